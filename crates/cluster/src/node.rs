@@ -1,0 +1,80 @@
+//! The interface that lets the real runtime and the simulation drive the same state machines.
+
+use std::time::Instant;
+
+use livejoin_protocol::{Address, Message};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a link within one process. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// The only access of a state machine to time and to other nodes. No method blocks or calls back into the node.
+pub trait Environment {
+    /// Returns monotonic time. It may decide when to send or whom to ask, never what is promised.
+    fn get_time(&self) -> Instant;
+
+    /// Returns the wall clock, which may jump.
+    fn get_unix_time_us(&self) -> u64;
+
+    /// Starts to connect. Messages can be sent at once; a failure arrives as [`Node::handle_link_closed`].
+    fn open_link(&mut self, address: &Address) -> LinkId;
+
+    /// Queues `message`, or drops it if `link` is closed. A link whose queue exceeds its byte limit is closed.
+    fn send_message(&mut self, link: LinkId, message: Message);
+
+    /// Closes `link` and drops its queue. The node gets no further call for it.
+    fn close_link(&mut self, link: LinkId);
+
+    /// Returns the bytes queued on `link`. The node is polled again when a non-empty queue drains.
+    fn get_queued_bytes(&self, link: LinkId) -> usize;
+}
+
+/// A role's state machine. Its behavior is a deterministic function of its seed and of these calls.
+pub trait Node {
+    /// Applies one message. An accepted link first appears here. Output is best left to `poll`, which batches it.
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message);
+
+    /// Reports that `link` failed or that the peer closed it. A silent link is not reported: nodes watch their own.
+    fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId);
+
+    /// Replaces the list of live engines, sorted by name. Lists of different nodes may disagree.
+    fn handle_members(&mut self, _environment: &mut dyn Environment, _members: &[Member]) {}
+
+    /// Does a bounded amount of work, fires timers and sends output. Called after every batch of inputs and at the
+    /// returned deadline. A deadline that is not in the future asks for another call after pending input is read.
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant;
+
+    /// Returns whether the node has caught up, so that it is safe to take down another one.
+    fn is_ready(&self) -> bool;
+
+    /// Starts a graceful shutdown. The process exits once `is_drained` holds, or after a timeout.
+    fn start_draining(&mut self, _environment: &mut dyn Environment) {}
+
+    fn is_drained(&self) -> bool {
+        true
+    }
+
+    /// Returns the role's part of the operator's view.
+    fn get_status(&self, environment: &dyn Environment) -> serde_json::Value;
+}
+
+/// An engine, as membership announces it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Stable across restarts. Placement hashes it.
+    pub name: String,
+    /// The replicas of a partition are on different machines where possible.
+    pub machine: String,
+    pub address: Address,
+    pub state: MemberState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberState {
+    /// `Node::is_ready` has not held yet: the engine is loading the partitions that it will own.
+    Joining,
+    Ready,
+    /// The engine is shutting down, and gateways move its views to other replicas.
+    Draining,
+}

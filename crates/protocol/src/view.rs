@@ -1,0 +1,155 @@
+//! Messages between a gateway and an engine.
+//!
+//! A gateway opens each view once per link and receives its deltas. A subscription attaches to a view with a fetch,
+//! which yields the whole result or the difference from a resume point. First results, client resumes, slow readers,
+//! engine failover and rewinds all attach this way, so gateways hold no result rows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use livejoin_data::PartitionId;
+use livejoin_progress::{Frontier, TimelineHistory, Version};
+use serde::{Deserialize, Serialize};
+
+/// An engine sends a `ViewResponse::Batch` at least this often on every link, once it has sent `Context`.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Chosen by the gateway, and never reused on a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId(pub u64);
+
+/// Identifies the result that a client holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handle {
+    /// A one-way hash of the log's identity.
+    pub log_tag: u32,
+    /// The low bits of the query's fingerprint.
+    pub query_tag: u32,
+    /// A keyed checksum of the query, its parameters, and the rows with their keys and order.
+    pub checksum: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ViewRequest {
+    /// The first message of a link. Answered by `Context` once the engine follows the log.
+    Hello,
+    /// Attaches subscriptions. The fetches of one message are answered at one version where possible.
+    Fetch(Vec<Fetch>),
+    /// Closes views and cancels their unanswered fetches.
+    Close(Vec<ViewId>),
+    /// Asks for a batch as soon as the link's frontier has passed the version. Replaces no earlier request.
+    AwaitFrontier(Version),
+    /// Asks for a version above this one on a silent log, which a reset needs. May be lost; repeat it.
+    AdvanceLog(Version),
+}
+
+/// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub request_id: u64,
+    pub view: ViewId,
+    /// Identifies the query by its name and definition.
+    pub query_fingerprint: u64,
+    /// The parameter values as an encoded row.
+    pub parameters: Bytes,
+    /// The answer's version is at least this, and at least the version in `resume` (except for `UnknownHistory`).
+    pub minimum_version: Version,
+    pub resume: Option<(Handle, Version)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ViewResponse {
+    /// Sent first, and again before the first batch that follows a fork or a deploy.
+    Context(LogContext),
+    Batch(Batch),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogContext {
+    pub log_tag: u32,
+    /// The engine's committed version when it sent this. Of two contexts of one log, the higher one is newer.
+    pub version: Version,
+    pub timelines: TimelineHistory,
+    pub application: Bytes,
+}
+
+/// Applied as a whole: `frontier` and `exceptions` hold for the views that are open after `events`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The `frontier` of the link's previous batch, or `None` in the first.
+    pub previous: Option<Frontier>,
+    pub events: Vec<ViewEvent>,
+    /// Every delta at or below this frontier has been sent, except for the views that `exceptions` match. Deltas
+    /// above it may have been sent too. A view is also complete through the version of its newest event.
+    pub frontier: Frontier,
+    /// Replaces the previous list. If several entries match a view, the lowest frontier holds.
+    pub exceptions: Vec<FrontierException>,
+    /// False while the engine has no feed that is in contact with the log's leader; the other replica may be ahead.
+    pub is_following_log: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrontierException {
+    pub query_fingerprint: u64,
+    /// `None` matches every partition.
+    pub partition: Option<PartitionId>,
+    pub frontier: Frontier,
+}
+
+/// The events of one view are in version order. Every version is the end of a commit record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ViewEvent {
+    /// The change that one record made to the result. `previous_checksum` chains it to the view's previous event.
+    Delta { view: ViewId, version: Version, previous_checksum: u64, change: ResultChange },
+    /// Brings one subscription to `version`. The view's deltas above `version` follow.
+    Fetched { view: ViewId, request_id: u64, version: Version, kind: FetchKind, change: ResultChange },
+    /// The view is closed and its unanswered fetches are cancelled. Earlier batches' frontiers still hold for it.
+    Ended { view: ViewId, cause: EndCause },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchKind {
+    /// The whole result, for a fetch without `resume`.
+    Initial,
+    /// The exact difference from the resume point.
+    Resumed,
+    /// The whole result, because the resume point cannot be honored.
+    Reset(ResetReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ResetReason {
+    Rewind,
+    FrontierViolation,
+    Expired,
+    QueryChanged,
+    UnknownHistory,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EndCause {
+    /// The engine dropped the view's state. Each subscription fetches again with its own resume point.
+    Invalidated,
+    /// An input broke its frontier. Each subscription fetches the whole result and is reset with this reason.
+    FrontierViolation,
+    /// The engine's application has no query with this fingerprint. `Context` precedes this event. If the gateway's
+    /// context is the newer one, `Fetch::minimum_version` must be at least its version, so that the engine waits.
+    QueryChanged,
+    /// Evaluation failed at `version`, for example by division by zero or a limit. The subscriptions end.
+    Failed { version: Version, code: String, message: String },
+}
+
+/// A change to a result in the client's format, encoded once by the engine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultChange {
+    /// The handle after the change.
+    pub handle: Handle,
+    /// The number of rows after the change.
+    pub row_count: u32,
+    /// The non-empty JSON members among `insert`, `update`, `delete` and `index`, each preceded by a comma.
+    pub members: Bytes,
+    /// For an ordered result, the ascending indexes before the change of the deleted and moved rows. Merging two
+    /// changes needs them to renumber the first one's `index`.
+    pub removed_indexes: Vec<u32>,
+}

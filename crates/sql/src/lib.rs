@@ -1,0 +1,1 @@
+//! SQL parsing, type checks and query plans. No I/O.
