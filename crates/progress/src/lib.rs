@@ -2,8 +2,10 @@
 
 mod frontier;
 mod timeline;
+mod tracker;
 mod version;
 
 pub use frontier::{Frontier, Frontiers};
 pub use timeline::TimelineHistory;
+pub use tracker::{FrontierTracker, Outstanding, ProgressError};
 pub use version::Version;

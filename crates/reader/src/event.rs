@@ -1,0 +1,93 @@
+use std::time::Instant;
+
+use bytes::Bytes;
+use livejoin_data::{InputId, StreamId};
+use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::record::RecordPoint;
+use smallvec::SmallVec;
+
+/// The output of a reader. Frontiers and the log state hold once all queued events have been applied.
+#[derive(Debug, PartialEq)]
+pub enum ReaderEvent {
+    /// The reader starts from `LogReader::get_log_state`. It follows no input and reads no snapshot any more.
+    Restarted(RestartCause),
+    /// Encoded puts for an input that is loading. A retried load repeats rows.
+    Rows {
+        input: InputId,
+        rows: Bytes,
+    },
+    /// The rows of `input` are complete, and valid at every position from `last_change_position` to `version`.
+    Loaded {
+        input: InputId,
+        version: Version,
+        last_change_position: u64,
+    },
+    /// All parts of one record for a loaded input. Order several with `livejoin_data::merge_changes`.
+    Changes {
+        input: InputId,
+        version: Version,
+        parts: SmallVec<[Bytes; 1]>,
+    },
+    /// Discard the rows of `input`. It is still followed: `Rows` and `Loaded` come again.
+    Invalidated {
+        input: InputId,
+        cause: InvalidationCause,
+    },
+    /// A fork record. `Invalidated` for the inputs that had discarded changes precedes it.
+    Forked {
+        version: Version,
+    },
+    Deployed {
+        version: Version,
+        application: Bytes,
+    },
+    /// Encoded puts for `LogReader::read_snapshot`. A retried load repeats rows.
+    SnapshotRows {
+        snapshot: SnapshotId,
+        input: InputId,
+        rows: Bytes,
+    },
+    /// One input of a snapshot is complete, or its version is below the retention window.
+    SnapshotEnded {
+        snapshot: SnapshotId,
+        input: InputId,
+        is_expired: bool,
+    },
+    HeadConfirmed {
+        request_id: u64,
+        head: RecordPoint,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestartCause {
+    /// The first contact, or the servers now hold a log with another identity.
+    NewLog,
+    /// The reader's position left the retention window.
+    Expired,
+    /// The log went back without a fork record. Its timeline is now above every one that the reader has seen.
+    Diverged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InvalidationCause {
+    Rewind,
+    /// A part arrived below the input's frontier and was not a proven duplicate.
+    FrontierViolation,
+    /// The input fell behind by more than the byte budget or the retention window.
+    Lag,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId(pub(crate) u64);
+
+/// A loaded input whose frontier is behind the committed one.
+#[derive(Clone, Copy, Debug)]
+pub struct StalledInput {
+    pub input: InputId,
+    pub frontier: Frontier,
+    /// A stream whose part is missing.
+    pub stream: StreamId,
+    /// When the record that names the missing part arrived.
+    pub since: Instant,
+}

@@ -1,0 +1,207 @@
+//! The followed inputs: their life cycle, their outstanding parts and their frontiers.
+//!
+//! An input is queued, then requested from the feed, then loaded as of exactly the record after which the feed
+//! acknowledged it, and then live. Records name its parts from that acknowledgement on, so none can slip in between.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use livejoin_data::{InputId, PartitionId, StreamId};
+use livejoin_progress::{FrontierTracker, ProgressError, Version};
+use livejoin_protocol::record::{PartId, RecordPoint};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::event::{ReaderEvent, StalledInput};
+
+/// The memory that one outstanding part takes besides its changes.
+const SLOT_BYTES: usize = 160;
+
+/// An input with the number of partitions of its table, which is 1 for an unpartitioned table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InputSource {
+    pub input: InputId,
+    pub partition_count: u32,
+}
+
+impl InputSource {
+    pub(crate) fn get_streams(self) -> impl ExactSizeIterator<Item = StreamId> {
+        let partitions = match self.input {
+            InputId::Stream(stream) => stream.partition.0..stream.partition.0 + 1,
+            InputId::Table(_) => 0..self.partition_count,
+        };
+        partitions.map(move |partition| StreamId { table: self.input.get_table(), partition: PartitionId(partition) })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Loaded at once, for a subscription that waits.
+    Urgent,
+    /// Loaded a few at a time.
+    Background,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Queued,
+    Requested { request_id: u64 },
+    Loading,
+    Live,
+}
+
+pub(crate) struct Input {
+    pub source: InputSource,
+    pub phase: Phase,
+    /// The record as of which the rows are loaded. Meaningful from `Phase::Loading` on.
+    pub start: RecordPoint,
+    /// The version of the newest record after `start` that named the input.
+    newest_version: Option<Version>,
+    /// At or above the position of the newest change in the loaded rows.
+    last_loaded_position: u64,
+    pending_bytes: usize,
+}
+
+impl Input {
+    pub fn is_started(&self) -> bool {
+        matches!(self.phase, Phase::Loading | Phase::Live)
+    }
+
+    /// Returns whether the input may hold or expect a change above `position`.
+    pub fn has_change_above(&self, position: u64) -> bool {
+        self.is_started() && self.newest_version.map_or(self.last_loaded_position, |newest| newest.position) > position
+    }
+}
+
+/// The parts of one record for one input.
+#[derive(Default)]
+pub(crate) struct RecordParts {
+    announced_at: Option<Instant>,
+    slots: SmallVec<[(PartId, Option<Bytes>); 1]>,
+    missing_count: usize,
+}
+
+impl RecordParts {
+    fn get_record_index(&self) -> u64 {
+        self.slots[0].0.record_index
+    }
+}
+
+pub(crate) struct Inputs {
+    inputs: FxHashMap<InputId, Input>,
+    pub tracker: FrontierTracker<InputId, RecordParts>,
+    pub pending_bytes: usize,
+}
+
+impl Inputs {
+    pub fn new(committed: Version) -> Self {
+        Self { inputs: FxHashMap::default(), tracker: FrontierTracker::new(committed), pending_bytes: 0 }
+    }
+
+    pub fn get_input(&self, input: InputId) -> Option<&Input> {
+        self.inputs.get(&input)
+    }
+
+    pub fn get_inputs(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.values()
+    }
+
+    /// Returns the inputs that contain `stream` and for which `predicate` holds.
+    pub fn find_inputs(&self, stream: StreamId, predicate: impl Fn(&Input) -> bool) -> SmallVec<[InputId; 2]> {
+        let candidates = [InputId::Stream(stream), InputId::Table(stream.table)].into_iter();
+        candidates.filter(|input| self.inputs.get(input).is_some_and(&predicate)).collect()
+    }
+
+    /// Adds the input, or discards its progress, and enters `phase` at the record `start`.
+    pub fn reset_input(&mut self, source: InputSource, phase: Phase, start: RecordPoint) {
+        self.remove_input(source.input);
+        let last_loaded_position = start.version.position;
+        let input = Input { source, phase, start, newest_version: None, last_loaded_position, pending_bytes: 0 };
+        self.inputs.insert(source.input, input);
+    }
+
+    pub fn remove_input(&mut self, input: InputId) -> Option<Input> {
+        let removed = self.inputs.remove(&input)?;
+        self.tracker.remove_input(input);
+        self.pending_bytes -= removed.pending_bytes;
+        Some(removed)
+    }
+
+    /// Records that the record ending at `version` names the part `id`, which holds `input` back until it arrives.
+    pub fn announce_part(
+        &mut self,
+        input: InputId,
+        version: Version,
+        id: PartId,
+        now: Instant,
+    ) -> Result<(), ProgressError> {
+        let record = self.tracker.announce_update(input, version)?;
+        record.announced_at = Some(now);
+        record.slots.push((id, None));
+        record.missing_count += 1;
+        self.add_pending_bytes(input, SLOT_BYTES).newest_version = Some(version);
+        Ok(())
+    }
+
+    pub fn is_part_missing(&mut self, input: InputId, id: PartId) -> bool {
+        self.find_empty_slot(input, id).is_some()
+    }
+
+    /// Stores the part if `input` waits for it, and returns whether it did.
+    pub fn store_part(&mut self, input: InputId, id: PartId, changes: &Bytes) -> bool {
+        let Some((record, slot_index)) = self.find_empty_slot(input, id) else { return false };
+        record.slots[slot_index].1 = Some(changes.clone());
+        record.missing_count -= 1;
+        self.add_pending_bytes(input, changes.len());
+        true
+    }
+
+    fn find_empty_slot(&mut self, input: InputId, id: PartId) -> Option<(&mut RecordParts, usize)> {
+        let record = self.tracker.find_update(input, id.record_index, RecordParts::get_record_index)?;
+        let slot_index = record.slots.iter().rposition(|(slot_id, changes)| *slot_id == id && changes.is_none())?;
+        Some((record, slot_index))
+    }
+
+    fn add_pending_bytes(&mut self, input: InputId, byte_count: usize) -> &mut Input {
+        let state = self.inputs.get_mut(&input).expect("an input with outstanding parts is followed");
+        state.pending_bytes += byte_count;
+        self.pending_bytes += byte_count;
+        state
+    }
+
+    pub fn finish_load(&mut self, input: InputId, last_change_position: u64, events: &mut VecDeque<ReaderEvent>) {
+        let state = self.inputs.get_mut(&input).expect("the load of a removed input is cancelled");
+        state.phase = Phase::Live;
+        state.last_loaded_position = last_change_position;
+        events.push_back(ReaderEvent::Loaded { input, version: state.start.version, last_change_position });
+        self.release_changes(input, events);
+    }
+
+    /// Emits the oldest records of a live input for as long as all their parts have arrived.
+    pub fn release_changes(&mut self, input: InputId, events: &mut VecDeque<ReaderEvent>) {
+        let Some(state) = self.inputs.get_mut(&input).filter(|state| state.phase == Phase::Live) else { return };
+        while let Some(record) = self.tracker.take_update(input, |record| record.missing_count == 0) {
+            let parts: SmallVec<[Bytes; 1]> = record.update.slots.into_iter().filter_map(|slot| slot.1).collect();
+            let byte_count: usize = parts.iter().map(|part| part.len() + SLOT_BYTES).sum();
+            state.pending_bytes -= byte_count;
+            self.pending_bytes -= byte_count;
+            events.push_back(ReaderEvent::Changes { input, version: record.version, parts });
+        }
+    }
+
+    pub fn find_largest_backlog(&self) -> Option<InputId> {
+        let stalled_inputs = self.tracker.get_stalled_inputs().map(|(input, ..)| input);
+        stalled_inputs.max_by_key(|input| self.inputs[input].pending_bytes)
+    }
+
+    pub fn get_stalled_inputs(&self) -> impl Iterator<Item = StalledInput> {
+        let live_inputs =
+            self.tracker.get_stalled_inputs().filter(|(input, ..)| self.inputs[input].phase == Phase::Live);
+        live_inputs.map(|(input, frontier, record)| {
+            let missing_slot = record.slots.iter().find(|slot| slot.1.is_none());
+            let stream = missing_slot.expect("a complete record of a live input is released").0.stream;
+            StalledInput { input, frontier, stream, since: record.announced_at.expect("set with the first slot") }
+        })
+    }
+}

@@ -1,0 +1,19 @@
+//! Follows the log on behalf of an engine or a writer. No I/O.
+//!
+//! For each followed input, a [`LogReader`] yields the rows as of one commit record and then the changes of every later
+//! record, in order, with a frontier. It survives lost parts and failing log servers by asking other replicas. Timers
+//! decide only whom to ask: a frontier moves when a record or a part arrives, and at no other time.
+
+mod event;
+mod feed;
+mod inputs;
+mod loads;
+mod metrics;
+mod parts;
+mod reader;
+mod servers;
+
+pub use event::{InvalidationCause, ReaderEvent, RestartCause, SnapshotId, StalledInput};
+pub use inputs::{InputSource, Priority};
+pub use metrics::ReaderMetrics;
+pub use reader::{LogReader, ReaderConfig};

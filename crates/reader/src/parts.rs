@@ -1,0 +1,230 @@
+//! Gets the parts that records name: by push from one replica per shard, and by fetch when a push did not come.
+//!
+//! A part that no followed input waits for is never dropped quietly. It is early (kept), outside every followed range
+//! (counted), a proven duplicate (counted), or a frontier violation (logged, counted, and the input is reloaded).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use livejoin_cluster::Environment;
+use livejoin_data::{ChangeReader, StreamId};
+use livejoin_progress::Frontiers;
+use livejoin_protocol::reader::ReaderRequest;
+use livejoin_protocol::record::{LogTopology, Part, PartId};
+use rustc_hash::FxHashSet;
+
+use crate::event::InvalidationCause;
+use crate::inputs::Phase;
+use crate::reader::LogReader;
+
+/// How long to wait for a push from a server that has not yet applied the part's record.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(15);
+const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
+const EARLY_BYTES_MAX: usize = 64 << 20;
+/// The ids of this many parts stay known even after every source has passed their records.
+const NAMED_PART_COUNT_MIN: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Parts {
+    /// The server that pushes each shard's parts.
+    shard_sources: Vec<Option<usize>>,
+    early: BTreeMap<PartId, Bytes>,
+    early_bytes: usize,
+    /// The parts that recent records named, in record order. They prove that a late part is a duplicate.
+    named: VecDeque<PartId>,
+    /// Missing parts with the time at which to stop waiting for their push.
+    awaiting_push: Vec<(PartId, Instant)>,
+    /// Fetched parts with the time at which to ask again, in that order.
+    awaiting_fetch: VecDeque<(PartId, Instant)>,
+    /// The unanswered fetches, with their server.
+    fetches: FxHashSet<(usize, PartId)>,
+}
+
+impl Parts {
+    pub fn new(topology: &LogTopology) -> Self {
+        Self { shard_sources: vec![None; topology.shard_count as usize], ..Self::default() }
+    }
+
+    pub fn uses_server(&self, server_index: usize) -> bool {
+        self.shard_sources.contains(&Some(server_index))
+    }
+
+    pub fn handle_server_lost(&mut self, server_index: usize) {
+        self.shard_sources.iter_mut().filter(|source| **source == Some(server_index)).for_each(|source| *source = None);
+        self.fetches.retain(|(index, _)| *index != server_index);
+    }
+
+    /// Notes that a record names `id`, and returns the part's changes if they arrived first.
+    pub fn name_part(&mut self, id: PartId, now: Instant) -> Option<Bytes> {
+        self.named.push_back(id);
+        let changes = self.early.remove(&id);
+        match &changes {
+            Some(changes) => self.early_bytes -= changes.len(),
+            None => self.awaiting_push.push((id, now + PUSH_TIMEOUT)),
+        }
+        changes
+    }
+
+    fn was_named(&self, id: PartId) -> bool {
+        let start = self.named.partition_point(|named| named.record_index < id.record_index);
+        self.named.range(start..).take_while(|named| named.record_index == id.record_index).any(|named| *named == id)
+    }
+
+    /// Groups `streams` by the server that pushes them, omitting shards without a source.
+    pub fn group_by_source(
+        &self,
+        topology: &LogTopology,
+        streams: impl Iterator<Item = StreamId>,
+    ) -> BTreeMap<usize, Vec<StreamId>> {
+        let mut groups: BTreeMap<usize, Vec<StreamId>> = BTreeMap::new();
+        for stream in streams {
+            if let Some(server_index) = self.shard_sources[topology.get_shard(stream) as usize] {
+                groups.entry(server_index).or_default().push(stream);
+            }
+        }
+        groups
+    }
+}
+
+impl LogReader {
+    pub(crate) fn handle_part(&mut self, server_index: usize, part: Part) {
+        let id = part.compute_id();
+        // Only parts that a record named are fetched, so a matching answer is proven to be one of them.
+        let was_fetched = !self.parts.fetches.is_empty() && self.parts.fetches.remove(&(server_index, id));
+        if self.withheld_streams.contains(&id.stream) {
+            self.metrics.unused_parts.inc();
+        } else if self.state.as_ref().is_some_and(|state| id.record_index <= state.head.index) {
+            self.match_part(id, &part.changes, was_fetched);
+        } else if self.parts.early.contains_key(&id) {
+            self.metrics.duplicate_parts.inc();
+        } else if self.parts.early_bytes < EARLY_BYTES_MAX {
+            self.parts.early_bytes += part.changes.len();
+            self.parts.early.insert(id, part.changes);
+        } else {
+            self.metrics.unused_parts.inc();
+        }
+    }
+
+    /// Classifies the early parts whose record has arrived without naming them.
+    pub(crate) fn match_unnamed_parts(&mut self, head_index: u64) {
+        while let Some(entry) = self.parts.early.first_entry().filter(|entry| entry.key().record_index <= head_index) {
+            let (id, changes) = entry.remove_entry();
+            self.parts.early_bytes -= changes.len();
+            self.match_part(id, &changes, false);
+        }
+    }
+
+    /// Handles a part whose record has arrived.
+    fn match_part(&mut self, id: PartId, changes: &Bytes, was_fetched: bool) {
+        let inputs =
+            self.inputs.find_inputs(id.stream, |input| input.is_started() && input.start.index < id.record_index);
+        if inputs.is_empty() {
+            self.metrics.unused_parts.inc();
+        }
+        for input in inputs {
+            if self.inputs.store_part(input, id, changes) {
+                self.metrics.parts.inc();
+                self.inputs.release_changes(input, &mut self.events);
+            } else if was_fetched || self.parts.was_named(id) {
+                self.metrics.duplicate_parts.inc();
+            } else {
+                let is_well_formed = ChangeReader::new(changes).validate().is_ok();
+                let position = is_well_formed.then(|| ChangeReader::new(changes).map(|change| change.position).max());
+                tracing::error!(
+                    stream = %id.stream, record_index = id.record_index, position = position.flatten(),
+                    frontier = %self.inputs.tracker.get_frontier(input),
+                    "frontier violation: no commit record names this part; reloading the input"
+                );
+                self.metrics.frontier_violations.inc();
+                self.reload_input(input, InvalidationCause::FrontierViolation);
+            }
+        }
+    }
+
+    pub(crate) fn handle_unserved_parts(&mut self, server_index: usize, unavailable: &[PartId], expired: &[PartId]) {
+        for id in unavailable.iter().chain(expired) {
+            self.parts.fetches.remove(&(server_index, *id));
+        }
+        for id in expired {
+            for input in self.inputs.find_inputs(id.stream, |_| true) {
+                if self.inputs.is_part_missing(input, *id) {
+                    self.reload_input(input, InvalidationCause::Lag);
+                }
+            }
+        }
+    }
+
+    /// Gives each shard without a source one, preferring the feed's server so that parts arrive with their record.
+    pub(crate) fn assign_shard_sources(&mut self, environment: &mut dyn Environment) {
+        let (Some(state), Some(feed_index)) = (&self.state, self.feed.get_open_server()) else { return };
+        let mut assigned_shards = FxHashSet::default();
+        for (shard, source) in (0..).zip(&mut self.parts.shard_sources).filter(|(_, source)| source.is_none()) {
+            let replicas = state.topology.get_replicas(shard);
+            let feed_replica = replicas.clone().find(|index| *index == feed_index);
+            *source = feed_replica.or_else(|| self.servers.choose_server(replicas, 0));
+            assigned_shards.extend(source.map(|_| shard));
+        }
+        if !assigned_shards.is_empty() {
+            let inputs = self.inputs.get_inputs().filter(|input| input.phase != Phase::Queued);
+            let streams = inputs.flat_map(|input| input.source.get_streams());
+            let assigned_streams =
+                streams.filter(|stream| assigned_shards.contains(&state.topology.get_shard(*stream)));
+            self.request_pushes(environment, assigned_streams);
+        }
+    }
+
+    pub(crate) fn request_pushes(&self, environment: &mut dyn Environment, streams: impl Iterator<Item = StreamId>) {
+        let Some(state) = &self.state else { return };
+        for (server_index, streams) in self.parts.group_by_source(&state.topology, streams) {
+            let request = ReaderRequest::PushParts { streams, after_index: state.head.index };
+            self.servers.send_request(environment, server_index, request);
+        }
+    }
+
+    /// Asks every replica for the missing parts that are due, and returns when the next one is.
+    pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let now = environment.get_time();
+        let topology = &self.state.as_ref()?.topology;
+        let Parts { shard_sources, awaiting_push, awaiting_fetch, fetches, .. } = &mut self.parts;
+        let is_push_overdue = |(id, deadline): &mut (PartId, Instant)| {
+            let source = shard_sources[topology.get_shard(id.stream) as usize];
+            let applied_index = source.and_then(|server_index| self.servers.get_applied_index(server_index));
+            *deadline <= now || applied_index.is_none_or(|index| index >= id.record_index)
+        };
+        let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
+        due.extend(std::iter::from_fn(|| awaiting_fetch.pop_front_if(|(_, deadline)| *deadline <= now)));
+
+        let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
+        for (id, _) in due {
+            let inputs = self.inputs.find_inputs(id.stream, |_| true);
+            if !inputs.into_iter().any(|input| self.inputs.is_part_missing(input, id)) {
+                continue;
+            }
+            awaiting_fetch.push_back((id, now + FETCH_RETRY_INTERVAL));
+            if self.withheld_streams.contains(&id.stream) {
+                continue;
+            }
+            self.metrics.fetched_parts.inc();
+            for server_index in topology.get_replicas(topology.get_shard(id.stream)) {
+                if self.servers.get_applied_index(server_index).is_some() && fetches.insert((server_index, id)) {
+                    requests.entry(server_index).or_default().push(id);
+                }
+            }
+        }
+        for (server_index, ids) in requests {
+            self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
+        }
+        awaiting_push.first().into_iter().chain(awaiting_fetch.front()).map(|(_, deadline)| *deadline).min()
+    }
+
+    /// Forgets named parts that no link can still push: a server pushes a part no later than it reports its record.
+    pub(crate) fn forget_named_parts(&mut self) {
+        let applied_indexes = (0..self.servers.get_count()).filter(|index| self.parts.uses_server(*index));
+        let passed_index = applied_indexes.map(|index| self.servers.get_applied_index(index).unwrap_or(0)).min();
+        let named = &mut self.parts.named;
+        let passed_count = named.partition_point(|id| passed_index.is_none_or(|index| id.record_index <= index));
+        named.drain(..passed_count.saturating_sub(NAMED_PART_COUNT_MIN));
+    }
+}

@@ -1,0 +1,336 @@
+//! The reader's public interface, and the dispatch of messages and timers to its components.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{InputId, StreamId};
+use livejoin_progress::{Frontier, Frontiers, Version};
+use livejoin_protocol::Address;
+use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
+use livejoin_protocol::record::{LogState, RecordPoint};
+use rustc_hash::FxHashSet;
+
+use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, StalledInput};
+use crate::feed::Feed;
+use crate::inputs::{InputSource, Inputs, Phase, Priority};
+use crate::loads::{LoadPoint, LoadResult, LoadTarget, Loads};
+use crate::metrics::ReaderMetrics;
+use crate::parts::Parts;
+use crate::servers::Servers;
+
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct ReaderConfig {
+    /// One or more log servers. The log's topology replaces this list.
+    pub log_servers: Vec<Address>,
+    /// Spreads readers over the servers.
+    pub seed: u64,
+    /// Bounds the parts that wait for an earlier part or for their input's rows. Above it, the input with the largest
+    /// backlog is invalidated and loaded again at a later version.
+    pub pending_bytes_max: usize,
+}
+
+/// Drive it with `handle_response`, `handle_link_closed` and `poll`, and drain `poll_event` before reading frontiers.
+/// Inputs can be followed after the first [`ReaderEvent::Restarted`].
+pub struct LogReader {
+    config: ReaderConfig,
+    pub(crate) state: Option<LogState>,
+    pub(crate) servers: Servers,
+    pub(crate) feed: Feed,
+    pub(crate) inputs: Inputs,
+    pub(crate) parts: Parts,
+    pub(crate) loads: Loads,
+    pub(crate) withheld_streams: FxHashSet<StreamId>,
+    pub(crate) events: VecDeque<ReaderEvent>,
+    pub(crate) metrics: ReaderMetrics,
+    next_request_id: u64,
+}
+
+impl LogReader {
+    pub fn new(config: ReaderConfig, metrics: ReaderMetrics) -> Self {
+        Self {
+            state: None,
+            servers: Servers::new(&config.log_servers, config.seed as u16 as usize),
+            feed: Feed::default(),
+            inputs: Inputs::new(Version::INITIAL),
+            parts: Parts::default(),
+            loads: Loads::default(),
+            withheld_streams: FxHashSet::default(),
+            events: VecDeque::new(),
+            metrics,
+            next_request_id: 0,
+            config,
+        }
+    }
+
+    /// Creates a reader that continues after `state.head`, for a consumer that already holds `inputs` as of that
+    /// record. Each input comes with a position at or above that of its newest change.
+    pub fn resume(
+        config: ReaderConfig,
+        metrics: ReaderMetrics,
+        state: LogState,
+        inputs: impl IntoIterator<Item = (InputSource, u64)>,
+    ) -> Self {
+        let mut reader = Self::new(ReaderConfig { log_servers: state.topology.servers.clone(), ..config }, metrics);
+        let head = state.head;
+        reader.reset_state(state);
+        for (source, last_change_position) in inputs {
+            reader.inputs.reset_input(source, Phase::Loading, head);
+            reader.inputs.finish_load(source.input, last_change_position, &mut reader.events);
+        }
+        reader.events.clear();
+        reader
+    }
+
+    /// Returns the log's state as of the newest record that the feed has delivered.
+    pub fn get_log_state(&self) -> Option<&LogState> {
+        self.state.as_ref()
+    }
+
+    /// Returns the frontier of every loaded input that is not stalled.
+    pub fn get_committed_frontier(&self) -> Frontier {
+        self.inputs.tracker.get_committed_frontier()
+    }
+
+    pub fn get_stalled_inputs(&self) -> impl Iterator<Item = StalledInput> {
+        self.inputs.get_stalled_inputs()
+    }
+
+    /// Returns the feed's server, if it is in contact with the leader and not behind the others.
+    pub fn get_current_feed(&self) -> Option<&Address> {
+        let server_index = self.feed.get_open_server().filter(|index| self.servers.is_healthy(*index))?;
+        Some(self.servers.get_address(server_index))
+    }
+
+    /// Returns how many records the feed's server has applied beyond those that it has delivered.
+    pub fn get_undelivered_record_count(&self) -> Option<u64> {
+        let applied_index = self.servers.get_applied_index(self.feed.get_open_server()?)?;
+        Some(applied_index.saturating_sub(self.state.as_ref()?.head.index))
+    }
+
+    pub fn is_input_loaded(&self, input: InputId) -> bool {
+        self.inputs.get_input(input).is_some_and(|state| state.phase == Phase::Live)
+    }
+
+    /// Starts to follow an input. For one that is followed and still queued, `Priority::Urgent` moves it ahead.
+    pub fn follow_input(&mut self, source: InputSource, priority: Priority) {
+        match self.inputs.get_input(source.input) {
+            None => self.inputs.reset_input(source, Phase::Queued, RecordPoint::ORIGIN),
+            Some(input) if input.phase == Phase::Queued && priority == Priority::Urgent => {}
+            Some(_) => return,
+        }
+        match priority {
+            Priority::Urgent => self.feed.urgent_queue.push_back(source.input),
+            Priority::Background => self.feed.background_queue.push_back(source.input),
+        }
+    }
+
+    /// Stops following `input`. Events for it that are already queued remain.
+    pub fn unfollow_input(&mut self, input: InputId) {
+        if let Some(removed) = self.inputs.remove_input(input) {
+            self.loads.cancel_load(LoadTarget { input, snapshot: None });
+            self.feed.released_streams.extend(removed.source.get_streams());
+        }
+    }
+
+    /// Discards the progress of a loading or loaded input, and loads it again as of the newest record.
+    pub fn reload_input(&mut self, input: InputId, cause: InvalidationCause) {
+        let Some(state) = self.inputs.get_input(input).filter(|state| state.is_started()) else { return };
+        if cause == InvalidationCause::Lag {
+            self.metrics.lag_reloads.inc();
+        }
+        self.start_loading(state.source);
+        self.events.push_back(ReaderEvent::Invalidated { input, cause });
+    }
+
+    /// Reads `sources` once as of `as_of`, which must not be above the committed frontier.
+    pub fn read_snapshot(&mut self, sources: impl IntoIterator<Item = InputSource>, as_of: Version) -> SnapshotId {
+        let snapshot = SnapshotId(self.create_request_id());
+        let record_index = self.state.as_ref().map_or(0, |state| state.head.index);
+        for source in sources {
+            self.loads.start_load(source, Some(snapshot), LoadPoint { as_of, record_index });
+        }
+        snapshot
+    }
+
+    /// Asks for [`ReaderEvent::HeadConfirmed`] with the returned id. The request is lost if the feed fails.
+    pub fn confirm_head(&mut self, environment: &mut dyn Environment) -> u64 {
+        let request_id = self.create_request_id();
+        self.send_to_feed(environment, ReaderRequest::ConfirmHead { request_id });
+        request_id
+    }
+
+    /// Asks the writer for a version above `version`. The request may be lost.
+    pub fn request_advance(&self, environment: &mut dyn Environment, version: Version) {
+        self.send_to_feed(environment, ReaderRequest::AdvanceLog { version });
+    }
+
+    /// Injects a fault: the parts and rows of `streams` are treated as lost, as if their shard were unreachable.
+    pub fn set_withheld_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
+        self.withheld_streams = streams.into_iter().collect();
+    }
+
+    pub fn poll_event(&mut self) -> Option<ReaderEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: ReaderResponse) {
+        let Some(server_index) = self.servers.find_server(link) else { return };
+        let now = environment.get_time();
+        let batch = if let ReaderResponse::Batch(batch) = &response { Some(batch) } else { None };
+        self.servers.record_message(server_index, link, batch, now);
+        match response {
+            ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
+            ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
+            ReaderResponse::Batch(batch) => {
+                batch.parts.into_iter().for_each(|part| self.handle_part(server_index, part));
+                if let Some(Err(error)) = batch.records.map(|range| self.handle_records(range, now)) {
+                    tracing::error!(server = self.servers.get_address(server_index), error, "reopening the feed");
+                    self.metrics.chain_breaks.inc();
+                    self.abandon_server(environment, server_index);
+                }
+            }
+            ReaderResponse::FetchedParts { parts, unavailable, expired } => {
+                parts.into_iter().for_each(|part| self.handle_part(server_index, part));
+                self.handle_unserved_parts(server_index, &unavailable, &expired);
+            }
+            ReaderResponse::Snapshots { request_id, chunks } => {
+                chunks.into_iter().for_each(|chunk| self.handle_chunk(request_id, chunk));
+            }
+            ReaderResponse::LoadEnded { request_id, outcome } => self.handle_load_ended(request_id, outcome),
+            ReaderResponse::HeadConfirmed { request_id, head } => {
+                self.events.push_back(ReaderEvent::HeadConfirmed { request_id, head });
+            }
+        }
+    }
+
+    /// Ignores links that are not the reader's.
+    pub fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        if let Some(server_index) = self.servers.find_server(link) {
+            self.abandon_server(environment, server_index);
+        }
+    }
+
+    /// Sends what is due and returns when to call again. Call it also after following inputs or reading a snapshot.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.check_servers(environment);
+        self.open_feed(environment);
+        self.assign_shard_sources(environment);
+        self.update_filter(environment);
+        while self.inputs.pending_bytes > self.config.pending_bytes_max
+            && let Some(input) = self.inputs.find_largest_backlog()
+        {
+            self.reload_input(input, InvalidationCause::Lag);
+        }
+        self.metrics.pending_bytes.set(self.inputs.pending_bytes as i64);
+        self.forget_named_parts();
+        let deadlines = [self.fetch_missing_parts(environment), self.send_loads(environment)];
+        deadlines.into_iter().flatten().fold(environment.get_time() + HEALTH_CHECK_INTERVAL, Instant::min)
+    }
+
+    /// Closes every link. The next `poll` reconnects and continues where the reader stopped.
+    pub fn close_links(&mut self, environment: &mut dyn Environment) {
+        (0..self.servers.get_count()).for_each(|server_index| self.abandon_server(environment, server_index));
+    }
+
+    /// Abandons silent servers, and unhealthy ones that the reader depends on while another is healthy.
+    fn check_servers(&mut self, environment: &mut dyn Environment) {
+        self.servers.update_health(environment);
+        let server_indexes = 0..self.servers.get_count();
+        let has_alternative = server_indexes.clone().any(|index| self.servers.is_healthy(index));
+        for index in server_indexes {
+            let is_replaceable = has_alternative && !self.servers.is_healthy(index) && self.uses_server(index);
+            if is_replaceable || self.servers.is_silent(index, environment.get_time()) {
+                self.abandon_server(environment, index);
+            }
+        }
+    }
+
+    fn uses_server(&self, index: usize) -> bool {
+        self.feed.server_index == Some(index) || self.parts.uses_server(index) || self.loads.uses_server(index)
+    }
+
+    fn abandon_server(&mut self, environment: &mut dyn Environment, server_index: usize) {
+        if self.uses_server(server_index) {
+            tracing::info!(server = self.servers.get_address(server_index), "leaving a log server");
+            self.metrics.source_changes.inc();
+        }
+        self.servers.disconnect(environment, server_index);
+        self.parts.handle_server_lost(server_index);
+        self.loads.handle_server_lost(server_index);
+        if self.feed.server_index == Some(server_index) {
+            self.handle_feed_lost();
+        }
+    }
+
+    pub(crate) fn replace_servers(&mut self, environment: &mut dyn Environment, addresses: &[Address]) {
+        self.close_links(environment);
+        self.servers = Servers::new(addresses, self.config.seed as u16 as usize);
+    }
+
+    pub(crate) fn reset_state(&mut self, state: LogState) {
+        self.inputs = Inputs::new(state.head.version);
+        self.parts = Parts::new(&state.topology);
+        self.loads = Loads::default();
+        self.events.clear();
+        self.state = Some(state);
+    }
+
+    pub(crate) fn create_request_id(&mut self) -> u64 {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+
+    fn send_to_feed(&self, environment: &mut dyn Environment, request: ReaderRequest) {
+        if let Some(server_index) = self.feed.get_open_server() {
+            self.servers.send_request(environment, server_index, request);
+        }
+    }
+
+    fn send_loads(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        if self.loads.is_idle() && self.feed.background_queue.is_empty() {
+            // Closing the links also cancels the requests whose jobs were cancelled.
+            self.servers.close_load_links(environment);
+            self.loads = Loads::default();
+            return None;
+        }
+        let topology = &self.state.as_ref()?.topology;
+        self.loads.send_requests(environment, &mut self.servers, topology, &self.withheld_streams)
+    }
+
+    fn handle_chunk(&mut self, request_id: u64, chunk: SnapshotChunk) {
+        for LoadTarget { input, snapshot } in
+            self.loads.handle_chunk(request_id, chunk.stream, chunk.last_change_position)
+        {
+            let rows = chunk.rows.clone();
+            self.events.push_back(match snapshot {
+                None => ReaderEvent::Rows { input, rows },
+                Some(snapshot) => ReaderEvent::SnapshotRows { snapshot, input, rows },
+            });
+        }
+    }
+
+    fn handle_load_ended(&mut self, request_id: u64, outcome: LoadOutcome) {
+        for (LoadTarget { input, snapshot }, result) in self.loads.handle_end(request_id, outcome) {
+            match (snapshot, result) {
+                (None, LoadResult::Complete { last_change_position }) => {
+                    self.inputs.finish_load(input, last_change_position, &mut self.events);
+                }
+                (None, LoadResult::Expired) => self.reload_input(input, InvalidationCause::Lag),
+                (Some(snapshot), result) => {
+                    let is_expired = matches!(result, LoadResult::Expired);
+                    self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, is_expired });
+                }
+            }
+        }
+    }
+}
+
+impl Frontiers<InputId> for LogReader {
+    #[inline]
+    fn get_frontier(&self, input: InputId) -> Frontier {
+        self.inputs.tracker.get_frontier(input)
+    }
+}
