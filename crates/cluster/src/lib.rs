@@ -1,5 +1,18 @@
 //! Transport, membership and placement, and the interface between a role's state machine and its I/O shell.
 
+mod http;
+mod metrics;
 mod node;
+mod options;
+mod placement;
+mod runtime;
+mod secret;
+mod transport;
 
+pub use http::build_error_response;
 pub use node::{Environment, LinkId, Member, MemberState, Node};
+pub use options::{NodeOptions, Role};
+pub use placement::Placement;
+pub use runtime::{LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, wait_for_termination};
+pub use secret::Secret;
+pub use transport::LINK_QUEUE_BYTES_MAX;

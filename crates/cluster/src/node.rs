@@ -26,7 +26,7 @@ pub trait Environment {
     /// Closes `link` and drops its queue. The node gets no further call for it.
     fn close_link(&mut self, link: LinkId);
 
-    /// Returns the bytes queued on `link`. The node is polled again when a non-empty queue drains.
+    /// Returns the bytes queued on `link`. Once it has asked, the node is polled whenever this link's queue drains.
     fn get_queued_bytes(&self, link: LinkId) -> usize;
 }
 

@@ -1,0 +1,94 @@
+//! The command-line options that all roles share.
+
+use std::net::SocketAddr;
+
+use livejoin_protocol::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::Secret;
+
+const NAME_BYTES_MAX: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Log,
+    Primary,
+    Engine,
+    Gateway,
+}
+
+impl Role {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Primary => "primary",
+            Self::Engine => "engine",
+            Self::Gateway => "gateway",
+        }
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Node options")]
+pub struct NodeOptions {
+    /// Name of this node: unique in the cluster, and the same after a restart
+    #[arg(long, env = "LIVEJOIN_NAME", value_parser = parse_name)]
+    pub name: String,
+
+    /// Failure domain of this node; the replicas of a partition are placed in different ones
+    #[arg(long, env = "LIVEJOIN_MACHINE", default_value_t = get_host_name(), value_parser = parse_name)]
+    pub machine: String,
+
+    /// Address on which to accept other nodes' links (TCP) and gossip (UDP)
+    #[arg(long, env = "LIVEJOIN_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+
+    /// Address at which other nodes reach --listen [default: the bound address]
+    #[arg(long, env = "LIVEJOIN_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub advertise: Option<Address>,
+
+    /// Address on which to serve HTTP: the role's API, /metrics, /healthz and /readyz
+    #[arg(long, env = "LIVEJOIN_HTTP_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub http_listen: SocketAddr,
+
+    /// Link addresses of all log servers, in the same order on every node; also the seeds of membership
+    #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = parse_address)]
+    pub log_servers: Vec<Address>,
+
+    /// Secret that all nodes share; it authenticates links and gossip
+    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    pub cluster_secret: Secret,
+
+    /// Bearer token for the primary's API and for /v1/node; without it, they refuse every request
+    #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "SECRET")]
+    pub admin_token: Option<Secret>,
+}
+
+impl NodeOptions {
+    /// Returns the address at which other nodes reach this one. Its port is 0 if `listen` leaves the choice to the OS.
+    pub fn get_advertised_address(&self) -> Address {
+        self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+}
+
+fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn parse_name(text: &str) -> Result<String, String> {
+    if text.is_empty() || text.len() > NAME_BYTES_MAX {
+        return Err(format!("expected 1 to {NAME_BYTES_MAX} bytes, got {}", text.len()));
+    }
+    Ok(text.to_owned())
+}
+
+fn parse_address(text: &str) -> Result<Address, String> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
+            Ok(text.to_owned())
+        }
+        _ => Err("expected HOST:PORT with a port from 1 to 65535".to_owned()),
+    }
+}

@@ -1,0 +1,206 @@
+//! Assigns partitions to engines by rendezvous hashing.
+//!
+//! A partition ranks the engines by a hash of (partition, engine name). Its replicas are the top engine and the best
+//! one on another machine, or the second one if there is only one machine. The result is a pure function of the member
+//! list, and a change of one engine moves only that engine's share. Nodes whose lists disagree only waste work.
+
+use livejoin_data::PartitionId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Member, MemberState};
+
+#[derive(Clone, Debug, Default)]
+pub struct Placement {
+    members: Vec<Member>,
+    /// The engines that gateways route to.
+    routing: Ranking,
+}
+
+impl Placement {
+    /// Routes over the `Ready` engines. If there is none, it routes over the `Joining` ones, and then over all.
+    pub fn new(members: &[Member]) -> Self {
+        let has_state = |state| members.iter().any(|member| member.state == state);
+        let routed_state = [MemberState::Ready, MemberState::Joining].into_iter().find(|&state| has_state(state));
+        let routing = Ranking::new(members, |member| routed_state.is_none_or(|state| member.state == state));
+        Self { members: members.to_vec(), routing }
+    }
+
+    pub fn get_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns up to two engines for the views of `partition`, the first choice first. Costs one hash per engine.
+    pub fn get_replicas(&self, partition: PartitionId) -> impl Iterator<Item = &Member> + Clone {
+        self.routing.find_replicas(partition).into_iter().flatten().map(|index| &self.members[index])
+    }
+
+    /// Returns, in ascending order, the partitions below `partition_count` that engine `name` keeps loaded: those that
+    /// are routed to it now (or would be, were it `Ready`), and those that will be once all `Joining` engines are
+    /// `Ready`. It is empty if `name` is not a member. Costs a few hashes per partition, however many engines exist.
+    pub fn compute_loaded_partitions(&self, name: &str, partition_count: u32) -> Vec<PartitionId> {
+        let Some(member_index) = self.members.iter().position(|member| member.name == name) else { return Vec::new() };
+        let routed_state = self.routing.candidates.first().map(|candidate| self.members[candidate.member_index].state);
+        let rankings = [
+            Ranking::new(&self.members, |member| member.name == name || Some(member.state) == routed_state),
+            Ranking::new(&self.members, |member| member.name == name || member.state != MemberState::Draining),
+        ];
+        let candidate = Candidate::new(member_index, &self.members[member_index]);
+        (0..partition_count)
+            .map(PartitionId)
+            .filter(|&partition| rankings.iter().any(|ranking| ranking.is_replica(&candidate, partition)))
+            .collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    member_index: usize,
+    name_hash: u64,
+    machine_hash: u64,
+}
+
+impl Candidate {
+    fn new(member_index: usize, member: &Member) -> Self {
+        let (name_hash, machine_hash) = (xxh3_64(member.name.as_bytes()), xxh3_64(member.machine.as_bytes()));
+        Self { member_index, name_hash, machine_hash }
+    }
+
+    /// The SplitMix64 finalizer. It is a bijection, so engines with different name hashes never tie.
+    fn compute_score(&self, partition: PartitionId) -> u64 {
+        let mut score = self.name_hash.wrapping_add(u64::from(partition.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        score = (score ^ (score >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        score = (score ^ (score >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        score ^ (score >> 31)
+    }
+}
+
+/// A set of engines that compete for partitions.
+#[derive(Clone, Debug, Default)]
+struct Ranking {
+    candidates: Vec<Candidate>,
+    has_several_machines: bool,
+}
+
+impl Ranking {
+    fn new(members: &[Member], is_candidate: impl Fn(&Member) -> bool) -> Self {
+        let selected = members.iter().enumerate().filter(|(_, member)| is_candidate(member));
+        let candidates: Vec<_> = selected.map(|(index, member)| Candidate::new(index, member)).collect();
+        let has_several_machines = candidates.windows(2).any(|pair| pair[0].machine_hash != pair[1].machine_hash);
+        Self { candidates, has_several_machines }
+    }
+
+    /// The two replicas of a partition are the best engines of its two best failure domains.
+    fn get_failure_domain(&self, candidate: &Candidate) -> u64 {
+        if self.has_several_machines { candidate.machine_hash } else { candidate.name_hash }
+    }
+
+    fn find_replicas(&self, partition: PartitionId) -> [Option<usize>; 2] {
+        let [mut first, mut second]: [Option<(u64, &Candidate)>; 2] = [None; 2];
+        for candidate in &self.candidates {
+            let score = candidate.compute_score(partition);
+            if second.is_some_and(|(second_score, _)| score < second_score) {
+                continue;
+            }
+            let domain = self.get_failure_domain(candidate);
+            let is_other_domain = first.is_some_and(|(_, best)| self.get_failure_domain(best) != domain);
+            if first.is_none_or(|(first_score, _)| score > first_score) {
+                second = if is_other_domain { first } else { second };
+                first = Some((score, candidate));
+            } else if is_other_domain {
+                second = Some((score, candidate));
+            }
+        }
+        [first, second].map(|replica| replica.map(|(_, candidate)| candidate.member_index))
+    }
+
+    /// Agrees with `find_replicas`, but returns as soon as `candidate` is outranked.
+    fn is_replica(&self, candidate: &Candidate, partition: PartitionId) -> bool {
+        let (score, domain) = (candidate.compute_score(partition), self.get_failure_domain(candidate));
+        let mut first_better_domain = None;
+        self.candidates.iter().filter(|other| other.compute_score(partition) > score).all(|better| {
+            let better_domain = self.get_failure_domain(better);
+            better_domain != domain && *first_better_domain.get_or_insert(better_domain) == better_domain
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PARTITION_COUNT: u32 = 10_000;
+
+    fn build_members(engine_count: usize, machine_count: usize, state: MemberState) -> Vec<Member> {
+        let build_member = |index| Member {
+            name: format!("engine-{index}"),
+            machine: format!("machine-{}", index % machine_count),
+            address: format!("127.0.0.1:{index}"),
+            state,
+        };
+        (0..engine_count).map(build_member).collect()
+    }
+
+    fn find_routed_partitions(placement: &Placement, name: &str) -> Vec<PartitionId> {
+        let is_routed = |&partition: &PartitionId| placement.get_replicas(partition).any(|member| member.name == name);
+        (0..PARTITION_COUNT).map(PartitionId).filter(is_routed).collect()
+    }
+
+    #[test]
+    fn spread_replicas_evenly_over_machines() {
+        let placement = Placement::new(&build_members(12, 3, MemberState::Ready));
+        let mut counts = std::collections::BTreeMap::new();
+        for partition in (0..PARTITION_COUNT).map(PartitionId) {
+            let replicas: Vec<_> = placement.get_replicas(partition).collect();
+            assert_ne!(replicas[0].machine, replicas[1].machine);
+            for (rank, member) in replicas.into_iter().enumerate() {
+                *counts.entry((rank, &member.name)).or_insert(0) += 1;
+            }
+        }
+        assert_eq!(counts.len(), 24);
+        assert!(counts.values().all(|count| (730..940).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn load_exactly_the_routed_partitions_in_steady_state_and_cold_start() {
+        for (engine_count, machine_count) in [(1, 1), (2, 1), (5, 1), (5, 2), (20, 7)] {
+            for state in [MemberState::Ready, MemberState::Joining] {
+                let placement = Placement::new(&build_members(engine_count, machine_count, state));
+                let loaded = placement.compute_loaded_partitions("engine-0", PARTITION_COUNT);
+                assert_eq!(loaded, find_routed_partitions(&placement, "engine-0"));
+            }
+        }
+    }
+
+    #[test]
+    fn load_partitions_before_they_are_routed() {
+        let mut members = build_members(8, 3, MemberState::Ready);
+        members[6].state = MemberState::Joining;
+        members[7].state = MemberState::Joining;
+        let placement = Placement::new(&members);
+        assert_eq!(find_routed_partitions(&placement, "engine-6"), []);
+        let loaded = placement.compute_loaded_partitions("engine-6", PARTITION_COUNT);
+        for index in [6, 7] {
+            members[index].state = MemberState::Ready;
+            let routed = find_routed_partitions(&Placement::new(&members), "engine-6");
+            assert!(!routed.is_empty() && routed.iter().all(|partition| loaded.binary_search(partition).is_ok()));
+        }
+    }
+
+    #[test]
+    fn keep_surviving_replica_when_engine_drains() {
+        let mut members = build_members(9, 3, MemberState::Ready);
+        let before = Placement::new(&members);
+        members[4].state = MemberState::Draining;
+        let after = Placement::new(&members);
+        assert_eq!(find_routed_partitions(&after, "engine-4"), []);
+        assert_eq!(
+            after.compute_loaded_partitions("engine-4", PARTITION_COUNT),
+            find_routed_partitions(&before, "engine-4")
+        );
+        for partition in (0..PARTITION_COUNT).map(PartitionId) {
+            for survivor in before.get_replicas(partition).filter(|member| member.name != "engine-4") {
+                assert!(after.get_replicas(partition).any(|member| member == survivor));
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The buffers of one link. An idle link holds no receive buffer: reads go to a buffer that all links share.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+
+use livejoin_protocol::Message;
+use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{Connection, HandshakeError};
+use crate::metrics::RuntimeMetrics;
+
+/// A link whose send queue exceeds this is closed.
+pub const LINK_QUEUE_BYTES_MAX: usize = 256 << 20;
+
+/// An empty buffer with a larger capacity is freed.
+const RETAINED_BUFFER_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LinkError {
+    #[error("peer closed the connection")]
+    ClosedByPeer,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("send queue of {queued_bytes} bytes exceeds the limit of {LINK_QUEUE_BYTES_MAX} bytes")]
+    QueueOverflow { queued_bytes: usize },
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub peer_address: String,
+    /// Whether the link is in the list of links to flush after the next poll.
+    pub is_flush_scheduled: bool,
+    /// Whether the node has ever asked for this link's queue length, and so may be waiting for it to drain.
+    pub is_paced: Cell<bool>,
+    /// The connection and the waker of the task that reads it. `None` until the handshake completes.
+    connection: Option<(Connection, Waker)>,
+    encoder: FrameEncoder,
+    /// Written from `written_bytes` on. New frames go to `queued`, so that a partial write moves no bytes.
+    writing: Vec<u8>,
+    written_bytes: usize,
+    queued: Vec<u8>,
+    decoder: FrameDecoder,
+    incomplete_frame: Vec<u8>,
+}
+
+impl Link {
+    pub fn new(peer_address: String) -> Self {
+        Self { peer_address, ..Self::default() }
+    }
+
+    /// `waker` is woken when a blocked write can continue.
+    pub fn attach_connection(&mut self, connection: Connection, waker: Waker) {
+        self.connection = Some((connection, waker));
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.writing.len() - self.written_bytes + self.queued.len()
+    }
+
+    pub fn queue_message(&mut self, message: &Message) -> Result<(), LinkError> {
+        self.encoder.append_frame(message, &mut self.queued)?;
+        match self.get_queued_bytes() {
+            queued_bytes if queued_bytes > LINK_QUEUE_BYTES_MAX => Err(LinkError::QueueOverflow { queued_bytes }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes until the queue is empty or the socket is full.
+    pub fn poll_flush(&mut self, metrics: &RuntimeMetrics) -> Poll<Result<(), LinkError>> {
+        let Some((connection, waker)) = &mut self.connection else { return Poll::Pending };
+        let context = &mut Context::from_waker(waker);
+        loop {
+            if self.written_bytes == self.writing.len() {
+                clear_buffer(&mut self.writing);
+                self.written_bytes = 0;
+                if self.queued.is_empty() {
+                    return Pin::new(connection).poll_flush(context).map_err(LinkError::Io);
+                }
+                std::mem::swap(&mut self.writing, &mut self.queued);
+            }
+            match ready!(Pin::new(&mut *connection).poll_write(context, &self.writing[self.written_bytes..]))? {
+                0 => return Poll::Ready(Err(LinkError::ClosedByPeer)),
+                byte_count => {
+                    self.written_bytes += byte_count;
+                    metrics.sent_bytes.inc_by(byte_count as u64);
+                }
+            }
+        }
+    }
+
+    /// Reads once into `read_buffer`, appends the completed messages to `messages`, and returns the bytes read.
+    pub fn poll_receive(
+        &mut self,
+        read_buffer: &mut [u8],
+        messages: &mut Vec<Message>,
+        metrics: &RuntimeMetrics,
+    ) -> Poll<Result<usize, LinkError>> {
+        let Some((connection, waker)) = &mut self.connection else { return Poll::Pending };
+        let mut read_buffer = ReadBuf::new(read_buffer);
+        ready!(Pin::new(connection).poll_read(&mut Context::from_waker(waker), &mut read_buffer))?;
+        let received = read_buffer.filled();
+        if received.is_empty() {
+            return Poll::Ready(Err(LinkError::ClosedByPeer));
+        }
+        metrics.received_bytes.inc_by(received.len() as u64);
+        if self.incomplete_frame.is_empty() {
+            let decoded_bytes = decode_frames(&mut self.decoder, received, messages, metrics)?;
+            self.incomplete_frame.extend_from_slice(&received[decoded_bytes..]);
+        } else {
+            self.incomplete_frame.extend_from_slice(received);
+            let decoded_bytes = decode_frames(&mut self.decoder, &self.incomplete_frame, messages, metrics)?;
+            if decoded_bytes > 0 {
+                self.incomplete_frame = self.incomplete_frame[decoded_bytes..].to_vec();
+            }
+        }
+        Poll::Ready(Ok(received.len()))
+    }
+}
+
+fn clear_buffer(buffer: &mut Vec<u8>) {
+    if buffer.capacity() > RETAINED_BUFFER_BYTES_MAX {
+        *buffer = Vec::new();
+    }
+    buffer.clear();
+}
+
+/// Returns the length of the complete frames at the start of `input`.
+fn decode_frames(
+    decoder: &mut FrameDecoder,
+    input: &[u8],
+    messages: &mut Vec<Message>,
+    metrics: &RuntimeMetrics,
+) -> Result<usize, FrameError> {
+    let mut remainder = input;
+    while let Some(frame) = decoder.decode_frame(&mut remainder)? {
+        match frame {
+            DecodedFrame::Message(message) => messages.push(message),
+            DecodedFrame::Duplicate => _ = metrics.duplicate_frames.inc(),
+        }
+    }
+    Ok(input.len() - remainder.len())
+}

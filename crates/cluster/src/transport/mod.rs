@@ -1,0 +1,37 @@
+//! Authenticated TCP links that carry framed messages.
+
+mod handshake;
+mod link;
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::Context;
+pub(crate) use handshake::{Authenticator, HandshakeError, Purpose};
+pub use link::LINK_QUEUE_BYTES_MAX;
+pub(crate) use link::{Link, LinkError};
+use socket2::{Domain, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Large enough for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> ByteStream for T {}
+
+/// A connection after its handshake.
+pub(crate) type Connection = Box<dyn ByteStream>;
+
+/// Returns a non-blocking listener. On Linux, the connections that it accepts inherit `TCP_NODELAY`.
+pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind_socket = || -> std::io::Result<TcpListener> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(socket.into())
+    };
+    bind_socket().with_context(|| format!("cannot listen on {address}"))
+}

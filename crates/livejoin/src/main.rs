@@ -1,0 +1,45 @@
+//! The `livejoin` binary: the four roles, the local supervisor and the developer tools.
+
+mod commands;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Keeps joined SQL results live in browser tabs.
+#[derive(Debug, Parser)]
+#[command(name = "livejoin", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::LoggingOptions,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let result = arguments.logging.install_subscriber().and_then(|()| {
+        raise_descriptor_limit();
+        livejoin_cluster::block_on_local(commands::run_command(arguments.command))
+    });
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Raises the soft limit, which is often 1,024, to the hard limit.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, ?maximum, "cannot raise the descriptor limit");
+    }
+}
