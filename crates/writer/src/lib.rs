@@ -1,0 +1,11 @@
+//! What every writer of the log needs: epochs, group commit, replication and a row store. No I/O.
+//!
+//! Positions may be sparse: the owner of a [`LogWriter`] assigns them.
+
+mod log_writer;
+mod store;
+mod undo;
+
+pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
+pub use store::{RowStore, StoredRow};
+pub use undo::UndoLog;

@@ -1,0 +1,271 @@
+//! The client of the writer protocol: acquires an epoch, groups commits into records, and replicates them.
+//!
+//! Guarantees: a version at or below [`LogWriter::get_committed_point`] is durable, and a commit's changes are in one
+//! record. After [`WriterEvent::Fenced`], the outcome of everything above the last committed point is unknown.
+//!
+//! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
+
+mod group;
+mod pipeline;
+mod servers;
+mod session;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{Change, StreamId};
+use livejoin_progress::Version;
+use livejoin_protocol::Address;
+use livejoin_protocol::record::{LogState, RecordBody, RecordPoint};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
+
+use self::servers::Server;
+use self::session::Session;
+
+#[derive(Clone, Debug)]
+pub struct WriterConfig {
+    /// Unique among the writers of a log, and stable across restarts.
+    pub name: String,
+    /// Any log servers that include the voters. The log's topology replaces the list once an epoch is granted.
+    pub log_servers: Vec<Address>,
+    /// The minimum time between records. The first commit after a longer pause is sealed at once.
+    pub commit_interval: Duration,
+    /// `LogWriter::has_capacity` is false while this many bytes are uncommitted.
+    pub buffer_bytes_max: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum WriterEvent {
+    /// This writer owns the log from `state.head` on.
+    EpochGranted(LogState),
+    /// The epoch has ended. `committed` is the newest record that is known to be committed.
+    Fenced { committed: RecordPoint },
+    /// The position of a fork is not retained. The fork, and anything that was added after it, is discarded.
+    ForkRefused,
+    /// A reader needs a version above the newest one. The owner adds a commit, which may be empty.
+    AdvanceRequested,
+    /// A reader has seen `timeline` in a state that the log has lost. The owner forks at its newest position.
+    ForkRequested { timeline: u32 },
+}
+
+pub struct LogWriter {
+    config: WriterConfig,
+    servers: Vec<Server>,
+    is_candidate: bool,
+    session: Option<Session>,
+    events: VecDeque<WriterEvent>,
+}
+
+impl LogWriter {
+    pub fn new(config: WriterConfig) -> Self {
+        let servers = config.log_servers.iter().cloned().map(Server::new).collect();
+        Self { config, servers, is_candidate: false, session: None, events: VecDeque::new() }
+    }
+
+    /// Sets whether to keep requesting an epoch while this writer has none.
+    pub fn set_candidate(&mut self, is_candidate: bool) {
+        self.is_candidate = is_candidate;
+    }
+
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.session.as_ref().map(|session| session.epoch)
+    }
+
+    /// Dequeues the next event. Call it until `None` after every message, before any method that requires an epoch.
+    pub fn poll_event(&mut self) -> Option<WriterEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn owns_link(&self, link: LinkId) -> bool {
+        self.find_server(link).is_some()
+    }
+
+    fn find_server(&self, link: LinkId) -> Option<usize> {
+        self.servers.iter().position(|server| server.link == Some(link))
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        if let Some(server_index) = self.find_server(link) {
+            self.servers[server_index].reset_link();
+        }
+    }
+
+    pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: WriterResponse) {
+        let Some(server_index) = self.find_server(link) else { return };
+        let server = &mut self.servers[server_index];
+        server.record_response();
+        let Some(session) = &mut self.session else {
+            if let WriterResponse::EpochGranted { epoch, state } = response {
+                self.start_session(environment, server_index, epoch, state);
+            }
+            return;
+        };
+        match response {
+            WriterResponse::Status { leader_index } => server.reported_leader = leader_index,
+            WriterResponse::NotLeader { leader_index } => {
+                server.reported_leader = leader_index;
+                session.schedule_retransmission(environment.get_time());
+            }
+            WriterResponse::PartsStored { batch_id } => {
+                server.unacknowledged_batches.retain(|(id, _)| *id != batch_id);
+                session.pipeline.handle_parts_stored(server_index, batch_id);
+            }
+            WriterResponse::Committed { head } => {
+                if !session.handle_commit(head) {
+                    self.end_session(environment, "the log committed a record of another writer");
+                }
+            }
+            WriterResponse::Refused { record_index, cause } => self.handle_refusal(environment, record_index, cause),
+            WriterResponse::EpochConfirmed { request_id } => session.handle_confirmation(request_id),
+            WriterResponse::Fenced { .. } => self.end_session(environment, "the log has another writer epoch"),
+            WriterResponse::AdvanceRequested { version } if version == session.get_version() => {
+                self.events.push_back(WriterEvent::AdvanceRequested);
+            }
+            WriterResponse::ForkRequested { timeline } if timeline >= session.get_version().timeline => {
+                self.events.push_back(WriterEvent::ForkRequested { timeline });
+            }
+            WriterResponse::AdvanceRequested { .. }
+            | WriterResponse::ForkRequested { .. }
+            | WriterResponse::EpochGranted { .. }
+            | WriterResponse::EpochRefused => {}
+        }
+    }
+
+    fn handle_refusal(&mut self, environment: &mut dyn Environment, record_index: u64, cause: RefusalCause) {
+        let session = self.get_session_mut();
+        let Some(record) = session.pipeline.get_record(record_index) else { return };
+        match cause {
+            RefusalCause::PositionNotRetained if record.body == RecordBody::Fork => {
+                session.discard_fork(record_index);
+                self.events.push_back(WriterEvent::ForkRefused);
+            }
+            RefusalCause::ChainMismatch if record.previous == session.pipeline.get_committed_point() => {
+                self.end_session(environment, "the log does not end at the last committed record");
+            }
+            // The leader missed an earlier record, for example because it was elected between the two.
+            _ => session.schedule_retransmission(environment.get_time()),
+        }
+    }
+
+    fn start_session(&mut self, environment: &mut dyn Environment, server_index: usize, epoch: u64, state: LogState) {
+        tracing::info!(epoch, version = %state.head.version, "acquired the writer epoch");
+        let leader_address = self.servers[server_index].get_address();
+        let leader_index = state.topology.servers.iter().position(|address| address == leader_address).unwrap_or(0);
+        self.close_links(environment);
+        self.servers = state.topology.servers.iter().cloned().map(Server::new).collect();
+        self.session = Some(Session::new(epoch, &state, leader_index, environment.get_time()));
+        self.events.push_back(WriterEvent::EpochGranted(state));
+    }
+
+    /// Stops writing and sending heartbeats, so that the lease expires. Emits `WriterEvent::Fenced`.
+    pub fn end_session(&mut self, environment: &mut dyn Environment, cause: &str) {
+        if let Some(session) = self.session.take() {
+            tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
+            self.close_links(environment);
+            self.events.push_back(WriterEvent::Fenced { committed: session.pipeline.get_committed_point() });
+        }
+    }
+
+    fn close_links(&mut self, environment: &mut dyn Environment) {
+        self.servers.iter_mut().for_each(|server| server.close_link(environment));
+    }
+
+    /// Fires timers and sends output. Returns the next deadline.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        let idle_deadline = environment.get_time() + HEARTBEAT_INTERVAL;
+        if self.session.is_none() && !self.is_candidate {
+            return idle_deadline;
+        }
+        for server in &mut self.servers {
+            if !server.poll_request_timer(environment) {
+                continue;
+            }
+            if let Some(session) = &self.session {
+                server.send_request(environment, WriterRequest::Heartbeat { epoch: session.epoch });
+            } else if !server.is_awaiting_response() {
+                // Only the leader grants an epoch, so a candidate asks every server and tracks no leader.
+                server.send_request(environment, WriterRequest::AcquireEpoch { writer_name: self.config.name.clone() });
+            }
+        }
+        let session_deadline =
+            self.session.as_mut().and_then(|session| session.poll(environment, &self.config, &mut self.servers));
+        let server_deadlines = self.servers.iter().filter_map(|server| server.next_request_at);
+        server_deadlines.chain(session_deadline).fold(idle_deadline, Instant::min)
+    }
+}
+
+/// These methods require an epoch, and panic without one.
+impl LogWriter {
+    fn get_session(&self) -> &Session {
+        self.session.as_ref().expect("the writer holds an epoch")
+    }
+
+    fn get_session_mut(&mut self) -> &mut Session {
+        self.session.as_mut().expect("the writer holds an epoch")
+    }
+
+    /// Returns the newest version, committed or not.
+    pub fn get_version(&self) -> Version {
+        self.get_session().get_version()
+    }
+
+    pub fn get_committed_point(&self) -> RecordPoint {
+        self.get_session().pipeline.get_committed_point()
+    }
+
+    /// Returns whether everything that was added is committed.
+    pub fn is_flushed(&self) -> bool {
+        self.get_session().pipeline.get_record_count() == 0 && self.get_version() == self.get_committed_point().version
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.get_session().get_buffered_bytes()
+    }
+
+    /// Returns whether the owner may add another commit. The buffer exceeds its limit by at most one commit.
+    pub fn has_capacity(&self) -> bool {
+        self.get_buffered_bytes() < self.config.buffer_bytes_max
+    }
+
+    /// Returns since when a record or a confirmation has been waiting without any of them completing.
+    pub fn get_waiting_since(&self) -> Option<Instant> {
+        self.get_session().waiting_since
+    }
+
+    /// Starts a commit at `position`, which must be above the newest. All its changes must follow before `poll`.
+    pub fn add_commit(&mut self, position: u64) -> Version {
+        self.get_session_mut().add_commit(position)
+    }
+
+    /// Adds a change to the newest commit.
+    pub fn add_change(&mut self, stream: StreamId, change: Change<'_>) {
+        self.get_session_mut().add_change(stream, change);
+    }
+
+    /// Replaces the application at `position`, which is 0 in the first record and otherwise above the newest position.
+    pub fn add_deploy(&mut self, environment: &dyn Environment, position: u64, application: Bytes) -> Version {
+        let version = Version::new(self.get_version().timeline, position);
+        self.get_session_mut().add_control_record(environment, version, RecordBody::Deploy(application));
+        version
+    }
+
+    /// Starts the timeline `fork.timeline` from `fork.position`. If that is below the newest position, the log may
+    /// refuse it: add nothing more until `is_flushed` holds.
+    pub fn add_fork(&mut self, environment: &dyn Environment, fork: Version) {
+        let version = self.get_version();
+        assert!(fork.timeline > version.timeline && fork.position <= version.position, "fork {fork} of {version}");
+        self.get_session_mut().add_control_record(environment, fork, RecordBody::Fork);
+    }
+
+    /// Returns an id for `is_confirmed`.
+    pub fn request_confirmation(&mut self) -> u64 {
+        self.get_session_mut().request_confirmation()
+    }
+
+    /// Returns whether a quorum has confirmed the epoch after the call that returned `confirmation_id`.
+    pub fn is_confirmed(&self, confirmation_id: u64) -> bool {
+        confirmation_id <= self.get_session().get_confirmed_id()
+    }
+}

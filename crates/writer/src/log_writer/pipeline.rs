@@ -1,0 +1,147 @@
+//! The sealed records of one epoch, from their parts' replication to their commit.
+//!
+//! A record is appended once a write quorum of every shard that it touches has stored its parts, and all earlier records
+//! have been appended. A slow server delays nothing while the other replicas form a quorum: it is sent at most
+//! `SERVER_WINDOW_BYTES` ahead of its acknowledgements, skips the records that commit meanwhile, and repairs them from
+//! its peers.
+
+use std::collections::VecDeque;
+
+use livejoin_cluster::Environment;
+use livejoin_protocol::record::{LogTopology, Part, Record, RecordPoint};
+use livejoin_protocol::writer::WriterRequest;
+
+use super::servers::Server;
+
+const SERVER_WINDOW_BYTES: usize = 16 << 20;
+
+struct PendingRecord {
+    record: Record,
+    point: RecordPoint,
+    parts: Vec<Part>,
+    byte_count: usize,
+    /// The shards on which a write quorum has not stored the parts yet.
+    incomplete_shards: Vec<u32>,
+    /// Indexed by server.
+    is_stored: Vec<bool>,
+}
+
+pub(super) struct Pipeline {
+    topology: LogTopology,
+    committed: RecordPoint,
+    /// The records above `committed`, without gaps.
+    records: VecDeque<PendingRecord>,
+    byte_count: usize,
+    /// The newest record that has been sent to the current leader.
+    appended_index: u64,
+}
+
+impl Pipeline {
+    pub fn new(topology: LogTopology, head: RecordPoint) -> Self {
+        Self { topology, committed: head, records: VecDeque::new(), byte_count: 0, appended_index: head.index }
+    }
+
+    pub fn get_committed_point(&self) -> RecordPoint {
+        self.committed
+    }
+
+    pub fn get_sealed_point(&self) -> RecordPoint {
+        self.records.back().map_or(self.committed, |pending| pending.point)
+    }
+
+    pub fn get_record_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn has_unanswered_appends(&self) -> bool {
+        self.appended_index > self.committed.index
+    }
+
+    pub fn add_record(&mut self, record: Record, parts: Vec<Part>) {
+        let mut incomplete_shards: Vec<u32> = parts.iter().map(|part| self.topology.get_shard(part.stream)).collect();
+        incomplete_shards.sort_unstable();
+        incomplete_shards.dedup();
+        let byte_count = count_bytes(&parts);
+        self.byte_count += byte_count;
+        let (point, is_stored) = (record.compute_point(), vec![false; self.topology.servers.len()]);
+        self.records.push_back(PendingRecord { record, point, parts, byte_count, incomplete_shards, is_stored });
+    }
+
+    /// Discards the records from `record_index` on, which the leader has refused.
+    pub fn truncate_records(&mut self, record_index: u64) {
+        self.records.retain(|pending| pending.point.index < record_index);
+        self.byte_count = self.records.iter().map(|pending| pending.byte_count).sum();
+        self.appended_index = self.appended_index.min(self.get_sealed_point().index);
+    }
+
+    pub fn get_record(&self, record_index: u64) -> Option<&Record> {
+        self.records.get(self.get_offset(record_index)?).map(|pending| &pending.record)
+    }
+
+    fn get_offset(&self, record_index: u64) -> Option<usize> {
+        record_index.checked_sub(self.committed.index + 1).map(|offset| offset as usize)
+    }
+
+    /// Sends one `StoreParts` per record that `server` has not been sent. The batch id is the record's hash, so an
+    /// acknowledgement can never be attributed to another record with the same index.
+    pub fn send_parts(&self, environment: &mut dyn Environment, epoch: u64, server_index: usize, server: &mut Server) {
+        let first_offset = self.get_offset(server.next_record_index).unwrap_or(0);
+        for pending in self.records.iter().skip(first_offset) {
+            if server.link.is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
+                return;
+            }
+            let is_replica = |part: &&Part| {
+                self.topology.get_replicas(self.topology.get_shard(part.stream)).any(|index| index == server_index)
+            };
+            let parts: Vec<Part> = pending.parts.iter().filter(is_replica).cloned().collect();
+            if !parts.is_empty() {
+                let batch_id = pending.point.hash;
+                server.unacknowledged_batches.push_back((batch_id, count_bytes(&parts)));
+                server.send_request(environment, WriterRequest::StoreParts { epoch, batch_id, parts });
+                // Records without parts do not move the cursor, so that a refused fork's index can be reused.
+                server.next_record_index = pending.point.index + 1;
+            }
+        }
+    }
+
+    pub fn handle_parts_stored(&mut self, server_index: usize, batch_id: u64) {
+        let Some(pending) = self.records.iter_mut().find(|pending| pending.point.hash == batch_id) else { return };
+        pending.is_stored[server_index] = true;
+        pending.incomplete_shards.retain(|&shard| {
+            let copy_count = self.topology.get_replicas(shard).filter(|&index| pending.is_stored[index]).count();
+            copy_count < self.topology.get_write_quorum()
+        });
+    }
+
+    /// Appends the records whose parts are durable, in order.
+    pub fn send_appends(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
+        let unsent = self.records.iter().skip((self.appended_index - self.committed.index) as usize);
+        for pending in unsent.take_while(|pending| pending.incomplete_shards.is_empty()) {
+            leader.send_request(environment, WriterRequest::Append(pending.record.clone()));
+            self.appended_index = pending.point.index;
+        }
+    }
+
+    /// Makes `send_appends` start again at the oldest uncommitted record.
+    pub fn restart_appends(&mut self) {
+        self.appended_index = self.committed.index;
+    }
+
+    /// Commits the records up to `head`. Returns false, and changes nothing, if `head` is not a pending record.
+    pub fn commit_through(&mut self, head: RecordPoint) -> bool {
+        let Some(offset) = self.records.iter().position(|pending| pending.point == head) else { return false };
+        self.byte_count -= self.records.drain(..=offset).map(|pending| pending.byte_count).sum::<usize>();
+        self.committed = head;
+        self.appended_index = self.appended_index.max(head.index);
+        true
+    }
+}
+
+/// Includes each part's header, so that many small parts also fill a window.
+fn count_bytes(parts: &[Part]) -> usize {
+    parts.iter().map(|part| size_of::<Part>() + part.changes.len()).sum()
+}

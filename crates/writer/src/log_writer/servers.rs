@@ -1,0 +1,111 @@
+//! The writer's links to the log servers, and what they report about the leader.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_protocol::Address;
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
+
+/// A link on which a request has waited this long without any response is closed and reopened.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A server's report of the leader is ignored once the server has been silent for this long.
+const LEADER_REPORT_LIFETIME: Duration = Duration::from_millis(500);
+
+pub(super) struct Server {
+    address: Address,
+    pub link: Option<LinkId>,
+    /// When the next heartbeat, epoch request or reconnection is due.
+    pub next_request_at: Option<Instant>,
+    /// When the oldest request since the last response was sent.
+    unanswered_since: Option<Instant>,
+    pub reported_leader: Option<usize>,
+    /// The oldest record whose parts have been neither sent on this link nor skipped.
+    pub next_record_index: u64,
+    /// The id and size in bytes of each `StoreParts` on this link that has not been answered.
+    pub unacknowledged_batches: VecDeque<(u64, usize)>,
+}
+
+impl Server {
+    pub fn new(address: Address) -> Self {
+        Self {
+            address,
+            link: None,
+            next_request_at: None,
+            unanswered_since: None,
+            reported_leader: None,
+            next_record_index: 0,
+            unacknowledged_batches: VecDeque::new(),
+        }
+    }
+
+    pub fn get_address(&self) -> &Address {
+        &self.address
+    }
+
+    pub fn is_awaiting_response(&self) -> bool {
+        self.unanswered_since.is_some()
+    }
+
+    pub fn get_unacknowledged_bytes(&self) -> usize {
+        self.unacknowledged_batches.iter().map(|(_, byte_count)| byte_count).sum()
+    }
+
+    pub fn record_response(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    /// Sends `request`, or drops it if the link is closed.
+    pub fn send_request(&mut self, environment: &mut dyn Environment, request: WriterRequest) {
+        if let Some(link) = self.link {
+            self.unanswered_since.get_or_insert(environment.get_time());
+            environment.send_message(link, request.into());
+        }
+    }
+
+    /// Discards the state of the link, so that everything unacknowledged is repeated on the next one.
+    pub fn reset_link(&mut self) {
+        *self = Self { next_request_at: self.next_request_at, ..Self::new(std::mem::take(&mut self.address)) };
+    }
+
+    pub fn close_link(&mut self, environment: &mut dyn Environment) {
+        if let Some(link) = self.link {
+            environment.close_link(link);
+        }
+        self.reset_link();
+    }
+
+    /// Returns whether a periodic request is due. If so, first replaces a closed or silent link.
+    pub fn poll_request_timer(&mut self, environment: &mut dyn Environment) -> bool {
+        let now = environment.get_time();
+        if self.next_request_at.is_some_and(|deadline| now < deadline) {
+            return false;
+        }
+        self.next_request_at = Some(now + HEARTBEAT_INTERVAL);
+        if self.is_silent(now, SILENCE_TIMEOUT) {
+            tracing::debug!(address = self.address, "log server is silent; reconnecting");
+            self.close_link(environment);
+        }
+        self.link.get_or_insert_with(|| environment.open_link(&self.address));
+        true
+    }
+
+    fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now >= since + timeout)
+    }
+}
+
+/// Returns the leader that most responsive servers report, since a deposed leader may still report itself. Ties and
+/// the absence of reports keep `current_leader`.
+pub(super) fn choose_leader(servers: &[Server], current_leader: usize, now: Instant) -> usize {
+    let count_reports = |candidate: usize| {
+        let is_reporting = |server: &&Server| {
+            server.reported_leader == Some(candidate) && !server.is_silent(now, LEADER_REPORT_LIFETIME)
+        };
+        servers.iter().filter(is_reporting).count()
+    };
+    (0..servers.len())
+        .max_by_key(|&candidate| (count_reports(candidate), candidate == current_leader))
+        .unwrap_or(current_leader)
+}

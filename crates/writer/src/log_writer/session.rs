@@ -1,0 +1,203 @@
+//! The state of one writer epoch: the open group, the records in flight, and epoch confirmations.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{Change, StreamId};
+use livejoin_progress::Version;
+use livejoin_protocol::record::{LogState, Part, PartEntry, Record, RecordBody, RecordPoint};
+use livejoin_protocol::writer::WriterRequest;
+
+use super::WriterConfig;
+use super::group::Group;
+use super::pipeline::Pipeline;
+use super::servers::{Server, choose_leader};
+
+/// A group of this size is sealed without waiting for `WriterConfig::commit_interval`.
+const GROUP_BYTES_TARGET: usize = 2 << 20;
+
+/// At this many records in flight, the open group grows instead of being sealed.
+const PENDING_RECORD_COUNT_MAX: usize = 32;
+
+/// Requests to the leader are repeated when none of them has been answered for this long.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The delay before requests that the leader refused are repeated.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
+
+/// Confirmations are numbered from 1. One request is in flight at a time, and serves all callers that preceded it.
+#[derive(Default)]
+struct Confirmations {
+    requested: u64,
+    sent: u64,
+    confirmed: u64,
+}
+
+pub(super) struct Session {
+    pub epoch: u64,
+    /// The newest version, committed or not.
+    version: Version,
+    group: Group,
+    pub pipeline: Pipeline,
+    confirmations: Confirmations,
+    next_seal_at: Instant,
+    leader_index: usize,
+    /// The link on which the unanswered requests to the leader were sent.
+    leader_link: Option<LinkId>,
+    retransmit_at: Option<Instant>,
+    /// The start of the current wait for a commit or a confirmation.
+    pub waiting_since: Option<Instant>,
+}
+
+impl Session {
+    pub fn new(epoch: u64, state: &LogState, leader_index: usize, now: Instant) -> Self {
+        Self {
+            epoch,
+            version: state.head.version,
+            group: Group::default(),
+            pipeline: Pipeline::new(state.topology.clone(), state.head),
+            confirmations: Confirmations::default(),
+            next_seal_at: now,
+            leader_index,
+            leader_link: None,
+            retransmit_at: None,
+            waiting_since: None,
+        }
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.version
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.group.get_byte_count() + self.pipeline.get_byte_count()
+    }
+
+    pub fn add_commit(&mut self, position: u64) -> Version {
+        assert!(position > self.version.position, "position {position} is not above version {}", self.version);
+        self.version.position = position;
+        self.version
+    }
+
+    pub fn add_change(&mut self, stream: StreamId, change: Change<'_>) {
+        assert!(self.has_open_group(), "change to stream {stream} belongs to no open commit");
+        assert_eq!(change.position, self.version.position, "change to stream {stream} is not at the newest commit");
+        self.group.add_change(stream, change);
+    }
+
+    /// Seals the open group, and then a record without parts that ends at `version`.
+    pub fn add_control_record(&mut self, environment: &dyn Environment, version: Version, body: RecordBody) {
+        self.seal_group(environment);
+        self.version = version;
+        self.seal_record(environment, body, Vec::new());
+    }
+
+    /// Discards the refused fork at `record_index` and all that follows it.
+    pub fn discard_fork(&mut self, record_index: u64) {
+        self.pipeline.truncate_records(record_index);
+        self.group = Group::default();
+        self.version = self.pipeline.get_sealed_point().version;
+        self.record_progress();
+    }
+
+    fn has_open_group(&self) -> bool {
+        self.version > self.pipeline.get_sealed_point().version
+    }
+
+    fn seal_group(&mut self, environment: &dyn Environment) {
+        if self.has_open_group() {
+            let parts = self.group.take_parts(self.pipeline.get_sealed_point().index + 1);
+            let create_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
+            self.seal_record(environment, RecordBody::Commits(parts.iter().map(create_entry).collect()), parts);
+        }
+    }
+
+    fn seal_record(&mut self, environment: &dyn Environment, body: RecordBody, parts: Vec<Part>) {
+        let (previous, unix_time_us) = (self.pipeline.get_sealed_point(), environment.get_unix_time_us());
+        let record = Record { writer_epoch: self.epoch, previous, version: self.version, unix_time_us, body };
+        self.pipeline.add_record(record, parts);
+    }
+
+    pub fn request_confirmation(&mut self) -> u64 {
+        self.confirmations.requested = self.confirmations.sent + 1;
+        self.confirmations.requested
+    }
+
+    pub fn get_confirmed_id(&self) -> u64 {
+        self.confirmations.confirmed
+    }
+
+    pub fn handle_confirmation(&mut self, request_id: u64) {
+        if request_id > self.confirmations.confirmed {
+            self.confirmations.confirmed = request_id;
+            self.record_progress();
+        }
+    }
+
+    /// Returns false if the log's `head` contradicts this session's records.
+    pub fn handle_commit(&mut self, head: RecordPoint) -> bool {
+        if head.index <= self.pipeline.get_committed_point().index {
+            return true;
+        }
+        self.record_progress();
+        self.pipeline.commit_through(head)
+    }
+
+    fn record_progress(&mut self) {
+        self.retransmit_at = None;
+        self.waiting_since = None;
+    }
+
+    pub fn schedule_retransmission(&mut self, now: Instant) {
+        let deadline = now + REFUSAL_BACKOFF;
+        self.retransmit_at = Some(self.retransmit_at.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Seals the group if it is due, sends what can be sent, and returns the session's next deadline.
+    pub fn poll(
+        &mut self,
+        environment: &mut dyn Environment,
+        config: &WriterConfig,
+        servers: &mut [Server],
+    ) -> Option<Instant> {
+        let now = environment.get_time();
+        if self.can_seal_group() && (now >= self.next_seal_at || self.group.get_byte_count() >= GROUP_BYTES_TARGET) {
+            self.seal_group(environment);
+            self.next_seal_at = now + config.commit_interval;
+        }
+        for (server_index, server) in servers.iter_mut().enumerate() {
+            self.pipeline.send_parts(environment, self.epoch, server_index, server);
+        }
+        self.leader_index = choose_leader(servers, self.leader_index, now);
+        self.send_to_leader(environment, &mut servers[self.leader_index]);
+        if self.pipeline.get_record_count() > 0 || self.confirmations.requested > self.confirmations.confirmed {
+            self.waiting_since.get_or_insert(now);
+        }
+        self.can_seal_group().then_some(self.next_seal_at).into_iter().chain(self.retransmit_at).min()
+    }
+
+    fn can_seal_group(&self) -> bool {
+        self.has_open_group() && self.pipeline.get_record_count() < PENDING_RECORD_COUNT_MAX
+    }
+
+    fn send_to_leader(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
+        let now = environment.get_time();
+        let must_retransmit =
+            leader.link != self.leader_link || self.retransmit_at.is_some_and(|deadline| now >= deadline);
+        if must_retransmit {
+            self.leader_link = leader.link;
+            self.retransmit_at = None;
+            self.pipeline.restart_appends();
+        }
+        self.pipeline.send_appends(environment, leader);
+        let Confirmations { requested, sent, confirmed } = self.confirmations;
+        let is_confirming = requested > confirmed;
+        if is_confirming && (sent == confirmed || must_retransmit) {
+            self.confirmations.sent = requested;
+            leader.send_request(environment, WriterRequest::ConfirmEpoch { epoch: self.epoch, request_id: requested });
+        }
+        if is_confirming || self.pipeline.has_unanswered_appends() {
+            self.retransmit_at.get_or_insert(now + RETRANSMISSION_TIMEOUT);
+        }
+    }
+}
