@@ -1,0 +1,138 @@
+//! A client of the gateway protocol that applies results strictly and resumes after a disconnect.
+
+mod error;
+mod message;
+mod result;
+mod socket;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::Context;
+use jsonwebtoken::{EncodingKey, Header};
+use rand::Rng;
+use serde_json::{Map, Value, json};
+
+pub use error::ProtocolError;
+pub use message::ResetReason;
+pub use result::{Cell, Column, ResultSet};
+pub use socket::Socket;
+pub use state::{ClientEvent, ClientState, Outcome, Subscription};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKOFF_INITIAL: Duration = Duration::from_millis(250);
+const BACKOFF_MAX: Duration = Duration::from_secs(4);
+
+/// Returns an HS256 token with `claims`, which expires after `lifetime` unless `claims` has its own `exp`.
+pub fn sign_token(secret: &str, mut claims: Map<String, Value>, lifetime: Duration) -> anyhow::Result<String> {
+    claims.entry("exp").or_insert((jsonwebtoken::get_current_timestamp() + lifetime.as_secs()).into());
+    Ok(jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(secret.as_bytes())?)?)
+}
+
+/// Connects to the gateway at `url` and queues `hello`.
+pub(crate) async fn connect_gateway(url: &str, token: &str) -> anyhow::Result<Socket> {
+    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, Socket::connect(url, "/v1/live", None)).await??;
+    socket.queue_text(&json!({"type": "hello", "token": token}).to_string());
+    Ok(socket)
+}
+
+/// Returns the delay before a reconnect: exponential in `failure_count`, with full jitter.
+pub(crate) fn draw_backoff(random: &mut impl Rng, failure_count: u32) -> Duration {
+    BACKOFF_INITIAL.saturating_mul(1 << failure_count.min(8)).min(BACKOFF_MAX).mul_f64(random.random())
+}
+
+/// Keeps subscriptions current across disconnects, rotating through the gateways.
+pub struct LiveClient {
+    gateway_urls: Vec<String>,
+    token: String,
+    state: ClientState<Value>,
+    socket: Option<Socket>,
+    /// The unapplied messages of the latest read.
+    received_messages: VecDeque<String>,
+    has_connected: bool,
+    attempt_count: usize,
+    consecutive_failure_count: u32,
+}
+
+impl LiveClient {
+    pub fn new(gateway_urls: Vec<String>, token: String) -> Self {
+        Self {
+            gateway_urls,
+            token,
+            state: ClientState::default(),
+            socket: None,
+            received_messages: VecDeque::new(),
+            has_connected: false,
+            attempt_count: 0,
+            consecutive_failure_count: 0,
+        }
+    }
+
+    /// Adds a subscription and returns its id. The request is sent by `receive_update`.
+    pub fn subscribe(&mut self, query: &str, params: &Value) -> u32 {
+        let params = serde_json::value::to_raw_value(params).expect("a JSON value serializes to JSON");
+        self.state.add_subscription(query.to_owned().into(), params, ())
+    }
+
+    pub fn get_subscription(&self, id: u32) -> Option<&Subscription<Value, ()>> {
+        self.state.list_subscriptions().iter().find(|subscription| subscription.id == id)
+    }
+
+    /// Waits for the next `subscribed`, `update` or `error`, and applies it. Cancellation-safe.
+    ///
+    /// Fails on a protocol violation, or if no gateway accepts the first connection. Later disconnects are retried
+    /// without limit.
+    pub async fn receive_update(&mut self) -> anyhow::Result<ClientEvent> {
+        loop {
+            while let Some(text) = self.received_messages.pop_front() {
+                self.consecutive_failure_count = 0;
+                let event = self.state.handle_message(&text).context("the gateway violated the protocol")?;
+                if let ClientEvent::Error { id: Some(id), .. } = event {
+                    self.state.remove_subscription(id);
+                }
+                if event != ClientEvent::Ignored {
+                    return Ok(event);
+                }
+            }
+            if self.socket.is_none() {
+                self.attempt_connection().await?;
+            } else if let Err(error) = self.exchange_messages().await {
+                tracing::debug!(%error, "gateway connection closed");
+                self.socket = None;
+            }
+        }
+    }
+
+    async fn attempt_connection(&mut self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.gateway_urls.is_empty(), "the list of gateway URLs is empty");
+        if self.has_connected {
+            let delay = draw_backoff(&mut rand::rng(), self.consecutive_failure_count);
+            tokio::time::sleep(delay).await;
+        }
+        let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];
+        self.attempt_count += 1;
+        self.consecutive_failure_count += 1;
+        match connect_gateway(url, &self.token).await {
+            Ok(socket) => {
+                self.state.handle_disconnect();
+                self.socket = Some(socket);
+                self.has_connected = true;
+            }
+            Err(error) if !self.has_connected && self.attempt_count >= self.gateway_urls.len() => {
+                return Err(error.context(format!("cannot connect to the gateway at {url}")));
+            }
+            Err(error) => tracing::debug!(url, %error, "cannot connect to the gateway"),
+        }
+        Ok(())
+    }
+
+    async fn exchange_messages(&mut self) -> std::io::Result<()> {
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        self.state.take_requests(|text| socket.queue_text(text));
+        socket.flush_output().await?;
+        socket.receive_messages(|text| self.received_messages.push_back(text.to_owned())).await
+    }
+}

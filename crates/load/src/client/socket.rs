@@ -1,0 +1,145 @@
+//! A client WebSocket that holds no buffer while it is idle.
+//!
+//! The library does the handshake and the frame headers. Its stream type is not used afterwards, because it keeps a read
+//! buffer as large as the largest message so far: about 34 kB per tab, or 14 GB for 400,000 tabs. Here all sockets of a
+//! thread read into one buffer, and only an incomplete frame is copied.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, Cursor};
+use std::pin::Pin;
+use std::task::{Poll, ready};
+
+use anyhow::Context;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::frame::{Frame, FrameHeader};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// A larger message fails the connection.
+const MESSAGE_BYTES_MAX: u64 = 1 << 30;
+
+pub struct Socket {
+    stream: TcpStream,
+    incomplete_frame: Vec<u8>,
+    /// The payload so far of a fragmented message.
+    incomplete_message: Vec<u8>,
+    output: Vec<u8>,
+}
+
+impl Socket {
+    /// Opens the WebSocket at `path` of the `http://` server `base_url`. The server must not send a message first.
+    pub async fn connect(base_url: &str, path: &str, bearer_token: Option<&str>) -> anyhow::Result<Self> {
+        let authority = base_url.strip_prefix("http://").or_else(|| base_url.strip_prefix("ws://"));
+        let authority = authority.with_context(|| format!("URL {base_url:?} must start with http:// or ws://"))?;
+        let mut request = format!("ws://{}{path}", authority.trim_end_matches('/')).into_client_request()?;
+        if let Some(token) = bearer_token {
+            request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
+        }
+        let address =
+            format!("{}:{}", request.uri().host().unwrap_or_default(), request.uri().port_u16().unwrap_or(80));
+        let mut stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        // Closing with a reset leaves no TIME_WAIT entry, so reconnect storms do not exhaust the ephemeral ports.
+        stream.set_zero_linger()?;
+        Box::pin(tokio_tungstenite::client_async(request, &mut stream)).await?;
+        Ok(Self { stream, incomplete_frame: Vec::new(), incomplete_message: Vec::new(), output: Vec::new() })
+    }
+
+    /// Queues a text message until the next `flush_output`.
+    pub fn queue_text(&mut self, text: &str) {
+        self.queue_frame(OpCode::Data(Data::Text), text.as_bytes());
+    }
+
+    fn queue_frame(&mut self, opcode: OpCode, payload: &[u8]) {
+        let header = FrameHeader { opcode, mask: Some(rand::random()), ..FrameHeader::default() };
+        let frame = Frame::from_payload(header, payload.to_vec().into());
+        frame.format(&mut self.output).expect("writing to a Vec cannot fail");
+    }
+
+    /// Writes the queued frames. Cancellation-safe.
+    pub async fn flush_output(&mut self) -> io::Result<()> {
+        while !self.output.is_empty() {
+            let written_bytes = self.stream.write(&self.output).await?;
+            self.output.drain(..written_bytes);
+        }
+        self.output = Vec::new();
+        Ok(())
+    }
+
+    /// Reads once, and passes each complete text message to `handle_text`. Cancellation-safe.
+    pub async fn receive_messages(&mut self, mut handle_text: impl FnMut(&str)) -> io::Result<()> {
+        thread_local! {
+            static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+        }
+        poll_fn(|context| {
+            READ_BUFFER.with_borrow_mut(|buffer| {
+                let mut buffer = ReadBuf::new(buffer);
+                ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+                Poll::Ready(self.handle_input(buffer.filled(), &mut handle_text))
+            })
+        })
+        .await
+    }
+
+    fn handle_input(&mut self, input: &[u8], handle_text: &mut impl FnMut(&str)) -> io::Result<()> {
+        if input.is_empty() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if self.incomplete_frame.is_empty() {
+            let consumed_bytes = self.handle_frames(input, handle_text)?;
+            self.incomplete_frame = input[consumed_bytes..].to_vec();
+        } else {
+            let mut buffered_input = std::mem::take(&mut self.incomplete_frame);
+            buffered_input.extend_from_slice(input);
+            self.incomplete_frame = match self.handle_frames(&buffered_input, handle_text)? {
+                0 => buffered_input,
+                consumed_bytes => buffered_input[consumed_bytes..].to_vec(),
+            };
+        }
+        Ok(())
+    }
+
+    /// Handles the complete frames at the start of `input`, and returns their length.
+    fn handle_frames(&mut self, input: &[u8], handle_text: &mut impl FnMut(&str)) -> io::Result<usize> {
+        let mut remaining_input = input;
+        loop {
+            let mut cursor = Cursor::new(remaining_input);
+            let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(io::Error::other)? else { break };
+            if length.saturating_add(self.incomplete_message.len() as u64) > MESSAGE_BYTES_MAX {
+                return Err(io::Error::other(format!("a message exceeds {MESSAGE_BYTES_MAX} bytes")));
+            }
+            let body = &remaining_input[cursor.position() as usize..];
+            let Some((payload, rest)) = body.split_at_checked(length as usize) else { break };
+            self.handle_frame(&header, payload, handle_text)?;
+            remaining_input = rest;
+        }
+        Ok(input.len() - remaining_input.len())
+    }
+
+    fn handle_frame(
+        &mut self,
+        header: &FrameHeader,
+        payload: &[u8],
+        handle_text: &mut impl FnMut(&str),
+    ) -> io::Result<()> {
+        let mut handle_payload =
+            |payload: &[u8]| str::from_utf8(payload).map(&mut *handle_text).map_err(io::Error::other);
+        match header.opcode {
+            OpCode::Data(Data::Text) if header.is_final => handle_payload(payload)?,
+            OpCode::Data(Data::Text | Data::Continue) => {
+                self.incomplete_message.extend_from_slice(payload);
+                if header.is_final {
+                    handle_payload(&std::mem::take(&mut self.incomplete_message))?;
+                }
+            }
+            OpCode::Control(Control::Ping) => self.queue_frame(OpCode::Control(Control::Pong), payload),
+            OpCode::Control(Control::Pong) => {}
+            OpCode::Control(Control::Close) => return Err(io::ErrorKind::ConnectionAborted.into()),
+            opcode => return Err(io::Error::other(format!("unexpected frame with opcode {opcode}"))),
+        }
+        Ok(())
+    }
+}
