@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use serde_json::json;
+use tokio::sync::{mpsc, oneshot};
 
+use crate::membership::Identity;
 use crate::{Node, NodeOptions, NodeStoppedError, RemoteHandle, Role};
 
 struct EndpointState<N> {
@@ -18,6 +21,7 @@ struct EndpointState<N> {
     role: Role,
     registry: Registry,
     handle: RemoteHandle<N>,
+    node_list_requests: mpsc::Sender<oneshot::Sender<Vec<Identity>>>,
 }
 
 type SharedState<N> = State<Arc<EndpointState<N>>>;
@@ -27,13 +31,17 @@ pub(crate) fn build_router<N: Node + 'static>(
     role: Role,
     registry: Registry,
     handle: RemoteHandle<N>,
+    node_list_requests: mpsc::Sender<oneshot::Sender<Vec<Identity>>>,
 ) -> Router {
+    let state = Arc::new(EndpointState { options: options.clone(), role, registry, handle, node_list_requests });
     Router::new()
+        .route("/v1/node", get(serve_status))
+        .route("/v1/members", get(serve_members))
+        .route_layer(from_fn_with_state(state.clone(), require_admin_token))
         .route("/metrics", get(serve_metrics))
         .route("/healthz", get(serve_health))
         .route("/readyz", get(serve_readiness))
-        .route("/v1/node", get(serve_status))
-        .with_state(Arc::new(EndpointState { options: options.clone(), role, registry, handle }))
+        .with_state(state)
 }
 
 /// Returns `{"error": {"code": ..., "message": ...}}`, the error body of every HTTP API.
@@ -67,14 +75,24 @@ async fn serve_readiness<N: Node + 'static>(State(state): SharedState<N>) -> Res
     })
 }
 
-async fn serve_status<N: Node + 'static>(
-    State(state): SharedState<N>,
-    headers: HeaderMap,
-) -> Result<Response, NodeStoppedError> {
-    if !state.options.admin_token.as_ref().is_some_and(|token| token.is_bearer_token_in(&headers)) {
-        let message = "expected the header `Authorization: Bearer` with the value of LIVEJOIN_ADMIN_TOKEN";
-        return Ok(build_error_response(StatusCode::UNAUTHORIZED, "unauthorized", message));
+async fn require_admin_token<N>(State(state): SharedState<N>, request: Request, next: Next) -> Response {
+    if state.options.admin_token.as_ref().is_some_and(|token| token.is_bearer_token_in(request.headers())) {
+        return next.run(request).await;
     }
+    let message = "expected the header `Authorization: Bearer` with the value of LIVEJOIN_ADMIN_TOKEN";
+    build_error_response(StatusCode::UNAUTHORIZED, "unauthorized", message)
+}
+
+async fn serve_members<N>(State(state): SharedState<N>) -> Result<Response, NodeStoppedError> {
+    let (reply, receiver) = oneshot::channel();
+    state.node_list_requests.send(reply).await.map_err(|_| NodeStoppedError)?;
+    let mut nodes = receiver.await.map_err(|_| NodeStoppedError)?;
+    nodes.sort_by(|left, right| (left.role, &left.name).cmp(&(right.role, &right.name)));
+    let describe_node = |Identity { name, role, machine, address, state, .. }| json!({"name": name, "role": role, "machine": machine, "address": address, "state": state});
+    Ok(Json(json!({"members": nodes.into_iter().map(describe_node).collect::<Vec<_>>()})).into_response())
+}
+
+async fn serve_status<N: Node + 'static>(State(state): SharedState<N>) -> Result<Response, NodeStoppedError> {
     let (is_ready, status) =
         state.handle.call(|node, environment| (node.is_ready(), node.get_status(environment))).await?;
     let body = json!({

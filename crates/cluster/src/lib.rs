@@ -1,6 +1,7 @@
 //! Transport, membership and placement, and the interface between a role's state machine and its I/O shell.
 
 mod http;
+mod membership;
 mod metrics;
 mod node;
 mod options;
@@ -15,4 +16,4 @@ pub use options::{NodeOptions, Role};
 pub use placement::Placement;
 pub use runtime::{LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, wait_for_termination};
 pub use secret::Secret;
-pub use transport::LINK_QUEUE_BYTES_MAX;
+pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort};

@@ -4,28 +4,33 @@ mod driver;
 mod handle;
 mod links;
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::Router;
 use driver::{Driver, PollHook};
 pub use handle::{LocalHandle, NodeStoppedError, RemoteHandle};
-use links::LinkTable;
+use links::{LinkTable, get_unix_time_us};
 use prometheus_client::registry::Registry;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use crate::membership::{Identity, MembershipService, NodeState};
 use crate::metrics::RuntimeMetrics;
-use crate::transport::{Authenticator, Purpose, bind_listener};
-use crate::{Environment, Node, NodeOptions, Role};
+use crate::transport::{Authenticator, Purpose, bind_link_sockets, bind_listener};
+use crate::{Environment, Member, Node, NodeOptions, Role};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The pause after a failed `accept`, whose usual cause is the descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Applies only until an engine is ready for the first time.
+const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Runs `future` on a single-threaded runtime in which `tokio::task::spawn_local` works, as `NodeRuntime` requires.
 pub fn block_on_local<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
@@ -49,6 +54,7 @@ pub fn wait_for_termination() -> std::io::Result<impl Future<Output = ()>> {
 pub struct NodeRuntime<N> {
     local_handle: LocalHandle<N>,
     remote_handle: RemoteHandle<N>,
+    membership: Rc<MembershipService>,
     poll_hook: PollHook<N>,
     http_server: Option<(TcpListener, Router)>,
     /// Aborted when the runtime is dropped.
@@ -58,21 +64,27 @@ pub struct NodeRuntime<N> {
 impl<N: Node + 'static> NodeRuntime<N> {
     /// Binds the node's sockets and adds the common metrics to `registry`. Must be called inside `block_on_local`.
     pub fn new(options: &NodeOptions, role: Role, node: N, mut registry: Registry) -> anyhow::Result<Self> {
-        let link_listener = tokio::net::TcpListener::from_std(bind_listener(options.listen)?)?;
+        let (link_listener, gossip_socket) = bind_link_sockets(options.listen)?;
         let http_listener = bind_listener(options.http_listen)?;
         let (link_address, http_address) = (link_listener.local_addr()?, http_listener.local_addr()?);
-        tracing::info!(role = role.get_name(), %link_address, %http_address, "listening");
+        let advertised_address = resolve_advertised_address(options, link_address)?;
+        tracing::info!(name = options.name, role = role.get_name(), %link_address, %http_address, "listening");
 
+        let authenticator = Authenticator::new(&options.cluster_secret);
+        let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
+        let membership = Rc::new(MembershipService::new(options, identity, gossip_socket, authenticator.clone()));
         let table = LinkTable::new(RuntimeMetrics::register(&mut registry));
-        let driver = Rc::new(Driver::new(node, table, Authenticator::new(&options.cluster_secret)));
-        let local_handle = LocalHandle(driver.clone());
+        let local_handle = LocalHandle(Rc::new(Driver::new(node, table, authenticator)));
         let (remote_handle, serve_calls) = RemoteHandle::new(local_handle.clone());
-        let router = crate::http::build_router(options, role, registry, remote_handle.clone());
+        let (node_list_requests, node_list_receiver) = mpsc::channel(1);
+        let router = crate::http::build_router(options, role, registry, remote_handle.clone(), node_list_requests);
+
         let mut tasks = JoinSet::new();
         tasks.spawn_local(serve_calls);
-        tasks.spawn_local(accept_connections(driver, link_listener));
+        tasks.spawn_local(accept_connections(local_handle.0.clone(), membership.clone(), link_listener));
+        tasks.spawn_local(run_membership(local_handle.clone(), membership.clone(), node_list_receiver));
         let http_server = Some((http_listener, router));
-        Ok(Self { local_handle, remote_handle, poll_hook: Box::new(|_, _| {}), http_server, tasks })
+        Ok(Self { local_handle, remote_handle, membership, poll_hook: Box::new(|_, _| {}), http_server, tasks })
     }
 
     pub fn get_local_handle(&self) -> LocalHandle<N> {
@@ -121,6 +133,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
             shutdown.await;
             tracing::info!("draining");
             self.remote_handle.set_draining();
+            self.membership.set_state(NodeState::Draining);
             self.local_handle.call(|node, environment| node.start_draining(environment));
             if tokio::time::timeout(DRAIN_TIMEOUT, wait_for_termination()?).await.is_err() {
                 tracing::warn!(timeout = ?DRAIN_TIMEOUT, "drain timed out");
@@ -128,14 +141,61 @@ impl<N: Node + 'static> NodeRuntime<N> {
             anyhow::Ok(())
         };
         // Only the poll task ever returns, unless a task panics.
-        tokio::select! {
+        let result = tokio::select! {
             result = drain_node => result,
             Some(result) = self.tasks.join_next() => result.context("a task of the node failed"),
-        }
+        };
+        self.membership.leave_cluster();
+        result
     }
 }
 
-async fn accept_connections<N: Node + 'static>(driver: Rc<Driver<N>>, listener: tokio::net::TcpListener) {
+fn resolve_advertised_address(options: &NodeOptions, bound_address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    let Some(advertise) = &options.advertise else {
+        ensure!(
+            !bound_address.ip().is_unspecified(),
+            "--listen {bound_address} is a wildcard address, so --advertise is required"
+        );
+        return Ok(bound_address);
+    };
+    let mut addresses =
+        advertise.to_socket_addrs().with_context(|| format!("cannot resolve --advertise {advertise}"))?;
+    let address = addresses.find(|address| address.is_ipv4() == bound_address.is_ipv4());
+    address.with_context(|| {
+        format!("--advertise {advertise} has no address of the same IP version as --listen {bound_address}")
+    })
+}
+
+async fn run_membership<N: Node + 'static>(
+    handle: LocalHandle<N>,
+    membership: Rc<MembershipService>,
+    mut node_list_requests: mpsc::Receiver<oneshot::Sender<Vec<Identity>>>,
+) {
+    let handle_members = |members: &[Member]| {
+        tracing::debug!(engine_count = members.len(), "membership changed");
+        handle.call(|node, environment| node.handle_members(environment, members));
+    };
+    let announce_readiness = async {
+        while matches!(membership.get_state(), NodeState::Joining | NodeState::Bootstrapping) {
+            if handle.inspect_node(N::is_ready) {
+                membership.set_state(NodeState::Ready);
+            }
+            tokio::time::sleep(READINESS_CHECK_INTERVAL).await;
+        }
+    };
+    let list_nodes = async {
+        while let Some(reply) = node_list_requests.recv().await {
+            _ = reply.send(membership.list_live_nodes());
+        }
+    };
+    tokio::join!(membership.run_gossip(handle_members), membership.run_syncs(), announce_readiness, list_nodes);
+}
+
+async fn accept_connections<N: Node + 'static>(
+    driver: Rc<Driver<N>>,
+    membership: Rc<MembershipService>,
+    listener: tokio::net::TcpListener,
+) {
     loop {
         let (stream, peer_address) = match listener.accept().await {
             Ok((stream, peer_address)) => (stream, peer_address.to_string()),
@@ -145,11 +205,15 @@ async fn accept_connections<N: Node + 'static>(driver: Rc<Driver<N>>, listener: 
                 continue;
             }
         };
-        let driver = driver.clone();
+        let (driver, membership) = (driver.clone(), membership.clone());
         tokio::task::spawn_local(async move {
             match driver.authenticator.accept_stream(stream).await {
                 Ok((connection, Purpose::Link)) => driver.accept_link(peer_address, connection),
-                Ok((_, Purpose::MembershipSync)) => {}
+                Ok((connection, Purpose::MembershipSync)) => {
+                    if let Err(error) = membership.serve_sync(connection).await {
+                        tracing::debug!(peer_address, "membership sync failed: {error:#}");
+                    }
+                }
                 Err(error) => driver.state.borrow().table.report_error(&peer_address, &error.into()),
             }
         });

@@ -2,13 +2,16 @@
 
 mod handshake;
 mod link;
+mod reserved_port;
 
-use std::net::{SocketAddr, TcpListener};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::Context;
 pub(crate) use handshake::{Authenticator, HandshakeError, Purpose};
 pub use link::LINK_QUEUE_BYTES_MAX;
 pub(crate) use link::{Link, LinkError};
+pub use reserved_port::ReservedPort;
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -34,4 +37,22 @@ pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> 
         Ok(socket.into())
     };
     bind_socket().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Binds the link listener and the gossip socket, which have the same port number.
+pub(crate) fn bind_link_sockets(
+    address: SocketAddr,
+) -> anyhow::Result<(tokio::net::TcpListener, tokio::net::UdpSocket)> {
+    loop {
+        let listener = bind_listener(address)?;
+        match UdpSocket::bind(listener.local_addr()?) {
+            // The OS chose a port that is free for TCP only.
+            Err(error) if address.port() == 0 && error.kind() == ErrorKind::AddrInUse => {}
+            socket => {
+                let socket = socket.with_context(|| format!("cannot bind the UDP socket {address}"))?;
+                socket.set_nonblocking(true)?;
+                return Ok((listener.try_into()?, socket.try_into()?));
+            }
+        }
+    }
 }

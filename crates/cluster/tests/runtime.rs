@@ -1,0 +1,214 @@
+//! Runs real runtimes against each other on loopback.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use livejoin_cluster::{
+    Environment, LINK_QUEUE_BYTES_MAX, LinkId, LocalHandle, Member, MemberState, Node, NodeOptions, NodeRuntime,
+    ReservedPort, Role, block_on_local,
+};
+use livejoin_protocol::Message;
+use livejoin_protocol::reader::{ReaderResponse, SnapshotChunk};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+
+const CLUSTER_SECRET: &str = "cluster secret of the tests";
+const ADMIN_TOKEN: &str = "admin-token-of-the-tests";
+
+#[derive(Default)]
+struct TestNode {
+    should_echo: bool,
+    is_ready: bool,
+    received: Vec<Message>,
+    closed_links: Vec<LinkId>,
+    members: Vec<Member>,
+}
+
+impl Node for TestNode {
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        if self.should_echo {
+            environment.send_message(link, message.clone());
+        }
+        self.received.push(message);
+    }
+
+    fn handle_link_closed(&mut self, _: &mut dyn Environment, link: LinkId) {
+        self.closed_links.push(link);
+    }
+
+    fn handle_members(&mut self, _: &mut dyn Environment, members: &[Member]) {
+        self.members = members.to_vec();
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        environment.get_time() + Duration::from_secs(3600)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    fn get_status(&self, _: &dyn Environment) -> serde_json::Value {
+        serde_json::json!({"received_count": self.received.len()})
+    }
+}
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+/// Dropping it shuts the node down.
+struct RunningNode {
+    handle: LocalHandle<TestNode>,
+    link_address: String,
+    http_address: SocketAddr,
+    _shutdown: oneshot::Sender<()>,
+}
+
+impl RunningNode {
+    /// A node without `seed` is a log server, and is its own seed.
+    fn start(name: &str, seed: Option<&RunningNode>, cluster_secret: &str) -> Self {
+        let (link_port, http_port) = (ReservedPort::reserve(0).unwrap(), ReservedPort::reserve(0).unwrap());
+        let (link_address, http_address) = (link_port.get_address().to_string(), http_port.get_address());
+        let seed_address = seed.map_or(&link_address, |seed| &seed.link_address);
+        let arguments = Arguments::parse_from([
+            "test".to_owned(),
+            format!("--name={name}"),
+            format!("--listen={link_address}"),
+            format!("--http-listen={http_address}"),
+            format!("--log-servers={seed_address}"),
+            format!("--cluster-secret={cluster_secret}"),
+            format!("--admin-token={ADMIN_TOKEN}"),
+        ]);
+        let role = if seed.is_some() { Role::Engine } else { Role::Log };
+        let node = TestNode { should_echo: seed.is_none(), ..TestNode::default() };
+        let runtime = NodeRuntime::new(&arguments.node, role, node, Default::default()).unwrap();
+        let (handle, (shutdown, receiver)) = (runtime.get_local_handle(), oneshot::channel());
+        tokio::task::spawn_local(runtime.run_until(async { _ = receiver.await }));
+        Self { handle, link_address, http_address, _shutdown: shutdown }
+    }
+
+    fn send_messages(&self, peer: &RunningNode, messages: &[Message]) -> LinkId {
+        self.handle.call(|_, environment| {
+            let link = environment.open_link(&peer.link_address);
+            messages.iter().for_each(|message| environment.send_message(link, message.clone()));
+            link
+        })
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&TestNode) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !self.handle.inspect_node(&condition) {
+            assert!(Instant::now() < deadline, "condition did not hold within 60 s");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn fetch_path(&self, path: &str, token: &str) -> String {
+        let mut stream = tokio::net::TcpStream::connect(self.http_address).await.unwrap();
+        let request =
+            format!("GET {path} HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {token}\r\nconnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        response
+    }
+}
+
+fn run_test(test: impl AsyncFnOnce(RunningNode)) {
+    block_on_local(async {
+        test(RunningNode::start("log", None, CLUSTER_SECRET)).await;
+        Ok(())
+    })
+    .unwrap();
+}
+
+fn build_message(request_id: u64, payload_bytes: usize) -> Message {
+    let stream = livejoin_data::StreamId { table: livejoin_data::TableId(1), partition: livejoin_data::PartitionId(0) };
+    let chunk = SnapshotChunk { stream, last_change_position: 0, rows: vec![request_id as u8; payload_bytes].into() };
+    ReaderResponse::Snapshots { request_id, chunks: vec![chunk] }.into()
+}
+
+#[test]
+fn deliver_small_and_large_messages_in_order() {
+    run_test(async |server| {
+        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let get_size = |index| if index == 5000 { 40 << 20 } else { index as usize % 700 };
+        let messages: Vec<_> = (0..10_000).map(|index| build_message(index, get_size(index))).collect();
+        client.send_messages(&server, &messages);
+        client.wait_until(|node| node.received.len() == messages.len()).await;
+        assert!(client.handle.inspect_node(|node| node.received == messages));
+    });
+}
+
+#[test]
+fn report_closed_link_only_to_peer() {
+    run_test(async |server| {
+        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let link = client.send_messages(&server, &[build_message(1, 1)]);
+        client.wait_until(|node| node.received.len() == 1).await;
+        client.handle.call(|_, environment| environment.close_link(link));
+        server.wait_until(|node| node.closed_links.len() == 1).await;
+        assert_eq!(client.handle.inspect_node(|node| node.closed_links.len()), 0);
+    });
+}
+
+#[test]
+fn close_link_at_queue_limit() {
+    run_test(async |server| {
+        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let link = client.send_messages(&server, &vec![build_message(1, LINK_QUEUE_BYTES_MAX / 16); 16]);
+        client.wait_until(|node| node.closed_links == [link]).await;
+        assert!(client.fetch_path("/metrics", "").await.contains("livejoin_link_queue_overflows_total 1\n"));
+    });
+}
+
+#[test]
+fn refuse_node_with_different_secret() {
+    run_test(async |server| {
+        let client = RunningNode::start("engine", Some(&server), "a different cluster secret");
+        let link = client.send_messages(&server, &[build_message(1, 1)]);
+        client.wait_until(|node| node.closed_links == [link]).await;
+        assert_eq!(server.handle.inspect_node(|node| node.received.len()), 0);
+        assert!(!server.fetch_path("/v1/members", ADMIN_TOKEN).await.contains("engine"));
+        assert!(client.fetch_path("/metrics", "").await.contains("livejoin_link_refused_handshakes_total 1\n"));
+    });
+}
+
+#[test]
+fn announce_engine_lifecycle() {
+    run_test(async |server| {
+        let has_states = |expected: &'static [MemberState]| {
+            move |node: &TestNode| node.members.iter().map(|member| &member.state).eq(expected)
+        };
+        let first = RunningNode::start("engine-0", Some(&server), CLUSTER_SECRET);
+        first.wait_until(has_states(&[MemberState::Joining])).await;
+        first.handle.call(|node, _| node.is_ready = true);
+        server.wait_until(has_states(&[MemberState::Ready])).await;
+
+        let second = RunningNode::start("engine-1", Some(&server), CLUSTER_SECRET);
+        first.wait_until(has_states(&[MemberState::Ready, MemberState::Joining])).await;
+        assert_eq!(first.handle.inspect_node(|node| node.members[1].address.clone()), second.link_address);
+        drop(second);
+        first.wait_until(has_states(&[MemberState::Ready])).await;
+    });
+}
+
+#[test]
+fn serve_common_endpoints() {
+    run_test(async |server| {
+        assert!(server.fetch_path("/healthz", "").await.starts_with("HTTP/1.1 200"));
+        assert!(server.fetch_path("/readyz", "").await.starts_with("HTTP/1.1 503"));
+        server.handle.call(|node, _| node.is_ready = true);
+        assert!(server.fetch_path("/readyz", "").await.starts_with("HTTP/1.1 200"));
+        assert!(server.fetch_path("/v1/node", "wrong").await.starts_with("HTTP/1.1 401"));
+        assert!(server.fetch_path("/v1/node", ADMIN_TOKEN).await.contains(r#""received_count":0"#));
+        let metrics = server.fetch_path("/metrics", "").await;
+        assert!(
+            metrics.contains("\nprocess_cpu_seconds_total ") && metrics.contains("\nprocess_resident_memory_bytes ")
+        );
+    });
+}
