@@ -1,7 +1,35 @@
-//! Values, rows, schemas and streams. No I/O.
+//! Values, rows, schemas, streams and scalar expressions. No I/O.
+//!
+//! Semantics are those of PostgreSQL 15 under collation C and time zone UTC.
 
+mod array_text;
 mod change;
+mod data_type;
+mod datetime;
+mod datum;
+mod error;
+mod interval;
+mod json;
+mod jsonb;
+mod key;
+mod numeric;
+mod row;
+mod schema;
+mod sort_key;
 mod stream;
+mod text;
 
+pub use bumpalo::Bump;
 pub use change::{Change, ChangeReader, MalformedChanges, append_change, merge_changes};
+pub use data_type::{DataType, EnumType};
+pub use datum::{Datum, Interval, Value};
+pub use error::{EvaluationError, TypeError};
+pub use json::{append_json, append_json_row, append_json_string, parse_json, parse_json_value};
+pub use jsonb::JSON_DEPTH_MAX;
+pub use key::{append_key, encode_key};
+pub use numeric::NUMERIC_DIGITS_MAX;
+pub use row::{EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, encode_row};
+pub use schema::{Column, Schema, Table, get_partition};
+pub use sort_key::{SortOrder, append_sort_key};
 pub use stream::{InputId, PartitionId, StreamId, TableId};
+pub use text::{VALUE_BYTES_MAX, append_text, parse_text};

@@ -1,0 +1,62 @@
+//! Errors of type resolution and of evaluation. Messages follow PostgreSQL's.
+
+use std::fmt::Display;
+
+/// A value could not be parsed, converted or computed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+pub enum EvaluationError {
+    #[error("division by zero")]
+    DivisionByZero,
+    /// The value does not fit its type, or exceeds a stated limit.
+    #[error("{0}")]
+    OutOfRange(Box<str>),
+    /// Text or JSON is not a value of the expected type.
+    #[error("{0}")]
+    InvalidInput(Box<str>),
+    /// A function is not defined for this argument.
+    #[error("{0}")]
+    InvalidArgument(Box<str>),
+}
+
+pub(crate) type Result<T, E = EvaluationError> = std::result::Result<T, E>;
+
+impl EvaluationError {
+    #[cold]
+    pub(crate) fn from_overflow(type_name: impl Display) -> Self {
+        Self::OutOfRange(format!("{type_name} out of range").into())
+    }
+
+    #[cold]
+    pub(crate) fn from_syntax(type_name: impl Display, input: &str) -> Self {
+        Self::InvalidInput(format!("invalid input syntax for type {type_name}: \"{}\"", abbreviate_input(input)).into())
+    }
+
+    #[cold]
+    pub(crate) fn from_argument(message: impl Display) -> Self {
+        Self::InvalidArgument(message.to_string().into())
+    }
+}
+
+/// Shortens `input` for quotation in an error message.
+pub(crate) fn abbreviate_input(input: &str) -> String {
+    const CHARACTER_COUNT_MAX: usize = 80;
+    match input.char_indices().nth(CHARACTER_COUNT_MAX) {
+        Some((end, _)) => format!("{}...", &input[..end]),
+        None => input.to_owned(),
+    }
+}
+
+/// An expression or a type name is not valid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TypeError {
+    #[error("{0} does not exist or is not supported")]
+    Undefined(String),
+    #[error("{0} is not unique; add an explicit cast")]
+    Ambiguous(String),
+    #[error("{0} is not supported: a live result must depend only on the data and the parameters; pass a parameter")]
+    Volatile(String),
+    #[error("{0}")]
+    Mismatch(String),
+    #[error(transparent)]
+    InvalidLiteral(#[from] EvaluationError),
+}

@@ -1,0 +1,171 @@
+//! Tables, columns and partitioning.
+
+use bumpalo::Bump;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{DataType, Datum, MalformedRow, PartitionId, Row, StreamId, TableId, Value, encode_key, text};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// In ascending order of id. Ids start at 1, and dropped tables leave gaps.
+    pub tables: Vec<Table>,
+    /// The id of the next new table: above every id that was ever used.
+    pub next_table_id: TableId,
+    /// The number of partitions of every partitioned table. At least 1.
+    pub partition_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    /// A column's index is its index in stored rows, and never changes. New columns are appended.
+    pub columns: Vec<Column>,
+    /// Column indexes, in key order.
+    pub primary_key: Vec<usize>,
+    /// The index of the partition column, or `None` for an unpartitioned table.
+    pub partition_column: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub data_type: DataType,
+    pub is_nullable: bool,
+    /// The constant that an insert uses if it omits the column.
+    pub default: Option<Value>,
+    /// A dropped column keeps its index. New rows hold NULL there, and old rows may still hold a value.
+    pub is_dropped: bool,
+}
+
+impl Default for Schema {
+    fn default() -> Self {
+        Self { tables: Vec::new(), next_table_id: TableId(1), partition_count: 1 }
+    }
+}
+
+impl Schema {
+    pub fn get_table(&self, id: TableId) -> Option<&Table> {
+        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|index| &self.tables[index])
+    }
+
+    pub fn find_table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    /// Returns the partition of a value of the partition column.
+    #[inline]
+    pub fn get_partition(&self, value: Datum<'_>) -> PartitionId {
+        get_partition(value, self.partition_count)
+    }
+
+    /// Returns the stream that holds `row` of `table`.
+    #[inline]
+    pub fn get_stream(&self, table: &Table, row: Row<'_>) -> StreamId {
+        let partition = table.partition_column.map_or(PartitionId(0), |index| self.get_partition(row.get(index)));
+        StreamId { table: table.id, partition }
+    }
+
+    /// Returns all streams of `table`, in ascending order.
+    pub fn list_streams(&self, table: &Table) -> impl Iterator<Item = StreamId> + use<> {
+        let stream_count = if table.partition_column.is_some() { self.partition_count } else { 1 };
+        let table = table.id;
+        (0..stream_count).map(move |partition| StreamId { table, partition: PartitionId(partition) })
+    }
+}
+
+/// Maps equal values to the same partition, and NULL to partition 0. Logs depend on this function never changing.
+///
+/// An integer is rotated by a hash of its block of `partition_count` consecutive values. Sequential ids therefore
+/// fill the partitions evenly, and ids with a common stride are spread as by any hash.
+#[inline]
+pub fn get_partition(value: Datum<'_>, partition_count: u32) -> PartitionId {
+    let count = u64::from(partition_count);
+    let hash = match value {
+        Datum::Null => 0,
+        Datum::Integer(integer) => integer as u64 % count + (xxh3_64(&(integer as u64 / count).to_le_bytes()) >> 1),
+        Datum::Text(bytes) => xxh3_64(bytes),
+        Datum::Uuid(bytes) => xxh3_64(&bytes),
+        _ => xxh3_64(&encode_key([value])),
+    };
+    PartitionId((hash % count) as u32)
+}
+
+impl Table {
+    /// Returns the columns that are not dropped, with their indexes.
+    pub fn list_columns(&self) -> impl Iterator<Item = (usize, &Column)> + Clone {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped)
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<(usize, &Column)> {
+        self.list_columns().find(|(_, column)| column.name == name)
+    }
+
+    /// Appends the key encoding of the primary key of `row`.
+    #[inline]
+    pub fn append_primary_key(&self, output: &mut Vec<u8>, row: Row<'_>) {
+        self.primary_key.iter().for_each(|&index| row.get_encoded(index).append_key(output));
+    }
+
+    /// Checks the encoding, the types and the NOT NULL constraints of untrusted bytes.
+    pub fn validate_row<'a>(&self, bytes: &'a [u8]) -> Result<Row<'a>, MalformedRow> {
+        let row = Row::validate(bytes)?;
+        let mut datums = row.iter();
+        for column in &self.columns {
+            column.validate_datum(datums.next().unwrap_or(Datum::Null))?;
+        }
+        match datums.next() {
+            None => Ok(row),
+            Some(_) => {
+                Err(MalformedRow::ValueCount { value_count: row.count_values(), expected_count: self.columns.len() })
+            }
+        }
+    }
+}
+
+impl Column {
+    /// Creates a nullable column without a default.
+    pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
+        Self { name: name.into(), data_type, is_nullable: true, default: None, is_dropped: false }
+    }
+
+    /// Checks that `datum` has the column's type and satisfies its NOT NULL constraint.
+    pub fn validate_datum(&self, datum: Datum<'_>) -> Result<(), MalformedRow> {
+        let reason = if datum.is_null() && !self.is_nullable && !self.is_dropped {
+            "NULL violates the NOT NULL constraint".to_owned()
+        } else if !is_instance(datum, &self.data_type) {
+            format!("the value is not of type {}", self.data_type)
+        } else {
+            return Ok(());
+        };
+        Err(MalformedRow::Column { column: self.name.clone(), reason })
+    }
+}
+
+fn is_instance(datum: Datum<'_>, data_type: &DataType) -> bool {
+    match (datum, data_type) {
+        (Datum::Null, _)
+        | (Datum::Boolean(_), DataType::Boolean)
+        | (Datum::Integer(_), DataType::BigInt)
+        | (Datum::Real(_), DataType::Real)
+        | (Datum::Double(_), DataType::Double)
+        | (Datum::Text(_), DataType::Text)
+        | (Datum::Uuid(_), DataType::Uuid)
+        | (Datum::Date(_), DataType::Date)
+        | (Datum::Interval(_), DataType::Interval)
+        | (Datum::Json(_), DataType::Json)
+        | (Datum::Jsonb(_), DataType::Jsonb) => true,
+        (Datum::Integer(_), DataType::SmallInt | DataType::Integer)
+        | (Datum::Numeric(_), DataType::Numeric(_))
+        | (Datum::Text(_), DataType::Varchar(_) | DataType::Enum(_))
+        | (Datum::Timestamp(_), DataType::Timestamp(_))
+        | (Datum::TimestampTz(_), DataType::TimestampTz(_)) => {
+            text::apply_constraints(datum, data_type, &Bump::new()) == Ok(datum)
+        }
+        (Datum::Array(elements), DataType::Array(element_type)) => {
+            elements.iter().all(|element| is_instance(element, element_type))
+        }
+        _ => false,
+    }
+}
