@@ -1,11 +1,13 @@
 //! The `livejoin` binary: the four roles, the local supervisor and the developer tools.
 
 mod commands;
+mod local;
 mod logging;
+mod terminal;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
@@ -22,10 +24,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    let result = arguments.logging.install_subscriber().and_then(|()| {
+    let matches = Arguments::command().get_matches();
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    // Only roles have `NodeOptions::name`.
+    let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);
+    let result = arguments.logging.install_subscriber(node_name.map(String::as_str)).and_then(|()| {
         raise_descriptor_limit();
-        livejoin_cluster::block_on_local(commands::run_command(arguments.command))
+        livejoin_cluster::block_on_local(commands::run_command(arguments.command, &arguments.logging))
     });
     match result {
         Ok(()) => ExitCode::SUCCESS,

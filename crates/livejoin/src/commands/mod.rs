@@ -1,17 +1,32 @@
 //! The subcommands. A role's options and entry point live in its own crate; each tool has a file here.
 
 mod completions;
+mod subscribe;
+mod token;
+mod up;
+
+use crate::local::ClusterOptions;
+use crate::logging::LoggingOptions;
 
 #[derive(Debug, clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
 pub enum Command {
+    /// Run a replicated cluster on this machine, one process per node
+    Up(ClusterOptions),
+    /// Show a query's result and keep it current
+    Subscribe(subscribe::SubscribeOptions),
+    /// Print a JWT for development
+    Token(token::TokenOptions),
     /// Print a shell completion script
     Completions(completions::CompletionsOptions),
 }
 
 /// Runs on a single-threaded runtime. A command that needs more threads starts them itself.
-pub async fn run_command(command: Command) -> anyhow::Result<()> {
+pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::Result<()> {
     match command {
+        Command::Up(options) => up::run_up(&options, logging).await,
+        Command::Subscribe(options) => subscribe::run_subscribe(options).await,
+        Command::Token(options) => token::print_token(options),
         Command::Completions(options) => completions::print_completions(&options),
     }
 }

@@ -1,0 +1,125 @@
+//! `livejoin subscribe`.
+
+use std::io::{ErrorKind, IsTerminal, Write, stdout};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::bail;
+use livejoin_cluster::wait_for_termination;
+use livejoin_load::client::{ClientEvent, LiveClient, Outcome};
+use serde_json::{Value, json};
+
+use super::token::{parse_assignment, sign_development_token};
+use crate::local::{DEFAULT_DATA_DIRECTORY, Manifest};
+use crate::terminal::{LiveTable, REDRAW_INTERVAL, Screen};
+
+const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Debug, clap::Args)]
+pub struct SubscribeOptions {
+    /// Name of a query in queries.sql
+    query: String,
+
+    /// Parameters such as project_id=7; a value is JSON, or else a string
+    #[arg(value_name = "NAME=VALUE", value_parser = parse_assignment)]
+    parameters: Vec<(String, Value)>,
+
+    /// Claim of the token that is signed when --token is absent; repeatable
+    #[arg(long = "claim", value_name = "NAME=VALUE", value_parser = parse_assignment, conflicts_with = "token")]
+    claims: Vec<(String, Value)>,
+
+    /// JWT with which to authenticate
+    #[arg(long, env = "LIVEJOIN_TOKEN", hide_env_values = true, value_name = "JWT")]
+    token: Option<String>,
+
+    /// Gateway to connect to; repeatable [default: those of the local cluster]
+    #[arg(long = "url", value_name = "URL")]
+    gateway_urls: Vec<String>,
+
+    /// Data directory of `livejoin up`
+    #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
+    data_directory: PathBuf,
+
+    /// Print each result as a line of JSON, which is the default when the output is not a terminal
+    #[arg(long)]
+    json: bool,
+
+    /// Exit after this many results
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    count: Option<u64>,
+}
+
+pub async fn run_subscribe(options: SubscribeOptions) -> anyhow::Result<()> {
+    let gateway_urls = match options.gateway_urls {
+        urls if urls.is_empty() => Manifest::read(&options.data_directory)?.gateway_urls,
+        urls => urls,
+    };
+    let token = match options.token {
+        Some(token) => token,
+        None => sign_development_token(&options.data_directory, options.claims, TOKEN_LIFETIME)?,
+    };
+    let parameters = Value::Object(options.parameters.into_iter().collect());
+    let mut client = LiveClient::new(gateway_urls, token);
+    let id = client.subscribe(&options.query, &parameters);
+    if options.json || options.count.is_some() || !stdout().is_terminal() {
+        return print_results(client, id, options.count.unwrap_or(u64::MAX)).await;
+    }
+    tokio::select! {
+        () = wait_for_termination()? => Ok(()),
+        result = show_results(client, vec![LiveTable::new(id, format!("{} {parameters}", options.query))], String::new) => result,
+    }
+}
+
+async fn receive_update(client: &mut LiveClient) -> anyhow::Result<()> {
+    match client.receive_update().await? {
+        ClientEvent::Error { code, message, .. } => bail!("{message} ({code})"),
+        ClientEvent::Advanced(_) | ClientEvent::Ignored => Ok(()),
+    }
+}
+
+/// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`.
+pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u64) -> anyhow::Result<()> {
+    while result_count > 0 {
+        receive_update(&mut client).await?;
+        let subscription = client.get_subscription(id).expect("only an error removes a subscription");
+        if matches!(subscription.outcome, Outcome::Skipped | Outcome::Unchanged) {
+            continue;
+        }
+        let result = &subscription.result;
+        let columns: Vec<_> =
+            result.get_columns().iter().map(|column| json!({"name": column.name, "type": column.type_name})).collect();
+        let rows: Vec<_> = result.iterate_rows().collect();
+        match writeln!(stdout(), "{}", json!({"version": subscription.version, "columns": columns, "rows": rows})) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            result => result?,
+        }
+        result_count -= 1;
+    }
+    Ok(())
+}
+
+/// Draws `tables` below the text of `format_header` until an error occurs.
+pub async fn show_results(
+    mut client: LiveClient,
+    mut tables: Vec<LiveTable>,
+    format_header: impl Fn() -> String,
+) -> anyhow::Result<()> {
+    let mut screen = None;
+    let mut redraws = tokio::time::interval(REDRAW_INTERVAL);
+    redraws.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            result = receive_update(&mut client) => {
+                result?;
+                tables.iter_mut().for_each(|table| table.update_rows(&client));
+                // The screen opens after the first result, so that an immediate error leaves the terminal untouched.
+                screen.get_or_insert_with(Screen::open);
+            }
+            _ = redraws.tick() => {
+                if let Some(screen) = &mut screen {
+                    screen.draw_tables(&format_header(), &tables)?;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The nodes of a local cluster, with their ports and command lines.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::value_parser;
+use livejoin_cluster::{ReservedPort, Role};
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct ClusterOptions {
+    /// Application directory, with schema.sql and queries.sql
+    #[arg(long = "app", value_name = "DIR")]
+    pub app_directory: PathBuf,
+
+    /// Directory for the log, the generated secrets and cluster.json; created if missing
+    #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = super::DEFAULT_DATA_DIRECTORY)]
+    pub data_directory: PathBuf,
+
+    /// HTTP port of the first gateway; the primaries and the other gateways take the next ones. 0 picks free ports
+    #[arg(long, default_value_t = 7400)]
+    pub port: u16,
+
+    /// Number of log servers: 1 (no replication), or 3 and more
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
+    pub log_servers: u16,
+
+    /// Number of primaries; all but one stand by
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
+    pub primaries: u16,
+
+    /// Number of engines
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
+    pub engines: u16,
+
+    /// Number of gateways
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    pub gateways: u16,
+
+    /// Number of simulated machines; node I of each role is on machine I mod N
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    pub machines: u16,
+
+    /// Extra argument for each log server, such as --log-arg=--retention=10m; repeatable
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    pub log_arg: Vec<OsString>,
+
+    /// Extra argument for each primary; repeatable
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    pub primary_arg: Vec<OsString>,
+
+    /// Extra argument for each engine; repeatable
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    pub engine_arg: Vec<OsString>,
+
+    /// Extra argument for each gateway; repeatable
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    pub gateway_arg: Vec<OsString>,
+}
+
+impl ClusterOptions {
+    /// Returns `None` if the port is above 65,535.
+    fn get_http_port(&self, role: Role, index: u16) -> Option<u16> {
+        match (role, index) {
+            _ if self.port == 0 => Some(0),
+            (Role::Log | Role::Engine, _) => Some(0),
+            (Role::Gateway, 0) => Some(self.port),
+            (Role::Primary, _) => self.port.checked_add(index + 1),
+            (Role::Gateway, _) => self.port.checked_add(self.primaries)?.checked_add(index),
+        }
+    }
+}
+
+/// A node's ports stay reserved, and so the same, for as long as this value exists.
+pub struct PlannedNode {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub data_directory: PathBuf,
+    pub http_port: ReservedPort,
+    pub arguments: Vec<OsString>,
+    link_port: ReservedPort,
+}
+
+/// Returns the nodes in the order in which they become ready.
+pub fn plan_nodes(options: &ClusterOptions, data_directory: &Path) -> anyhow::Result<Vec<PlannedNode>> {
+    ensure!(options.log_servers != 2, "--log-servers 2 tolerates no failure and doubles the cost; use 1 or 3");
+    let app_directory = options.app_directory.canonicalize()?;
+    let mut nodes = Vec::new();
+    for (role, node_count, extra_arguments) in [
+        (Role::Log, options.log_servers, &options.log_arg),
+        (Role::Primary, options.primaries, &options.primary_arg),
+        (Role::Engine, options.engines, &options.engine_arg),
+        (Role::Gateway, options.gateways, &options.gateway_arg),
+    ] {
+        for index in 0..node_count {
+            let mut node = plan_node(options, data_directory, role, index)?;
+            match role {
+                Role::Log => node.arguments.extend([
+                    format!("--server-index={index}").into(),
+                    "--data-dir".into(),
+                    node.data_directory.clone().into(),
+                ]),
+                Role::Primary => node.arguments.extend(["--app".into(), app_directory.clone().into()]),
+                Role::Engine | Role::Gateway => {}
+            }
+            node.arguments.extend_from_slice(extra_arguments);
+            nodes.push(node);
+        }
+    }
+    let log_servers = nodes.iter().filter(|node| node.role == Role::Log);
+    let addresses: Vec<_> = log_servers.map(|node| node.link_port.get_address().to_string()).collect();
+    for node in &mut nodes {
+        node.arguments.push(format!("--log-servers={}", addresses.join(",")).into());
+    }
+    Ok(nodes)
+}
+
+fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index: u16) -> anyhow::Result<PlannedNode> {
+    let name = format!("{}-{index}", role.get_name());
+    let port = options
+        .get_http_port(role, index)
+        .with_context(|| format!("--port {} leaves no port for {name}", options.port))?;
+    let http_port = ReservedPort::reserve(port)
+        .with_context(|| format!("port {port} for {name} is not available (choose another --port, or 0 for any)"))?;
+    let link_port = ReservedPort::reserve(0).with_context(|| format!("cannot reserve a port for {name}"))?;
+    let machine = format!("machine-{}", index % options.machines);
+    let arguments = [
+        role.get_name().to_owned(),
+        format!("--name={name}"),
+        format!("--machine={machine}"),
+        format!("--listen={}", link_port.get_address()),
+        format!("--advertise={}", link_port.get_address()),
+        format!("--http-listen={}", http_port.get_address()),
+    ];
+    let arguments = arguments.into_iter().map(OsString::from).collect();
+    Ok(PlannedNode { data_directory: data_directory.join(&name), name, role, machine, http_port, arguments, link_port })
+}

@@ -1,0 +1,88 @@
+//! `cluster.json`, which describes a running local cluster. It exists only between readiness and shutdown.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use livejoin_cluster::Role;
+use serde::{Deserialize, Serialize};
+
+use super::layout::PlannedNode;
+
+const FILE_NAME: &str = "cluster.json";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    format_version: u32,
+    pub primary_urls: Vec<String>,
+    pub gateway_urls: Vec<String>,
+    pub nodes: Vec<ManifestNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestNode {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    pub http_url: String,
+}
+
+impl Manifest {
+    /// The process ids are filled in as the nodes start.
+    pub(super) fn new(planned_nodes: &[PlannedNode]) -> Self {
+        let describe_node = |node: &PlannedNode| ManifestNode {
+            name: node.name.clone(),
+            role: node.role,
+            machine: node.machine.clone(),
+            pid: 0,
+            data_dir: node.data_directory.clone(),
+            http_url: format!("http://{}", node.http_port.get_address()),
+        };
+        let nodes: Vec<_> = planned_nodes.iter().map(describe_node).collect();
+        let list_urls =
+            |role| nodes.iter().filter(|node| node.role == role).map(|node| node.http_url.clone()).collect();
+        Self {
+            format_version: FORMAT_VERSION,
+            primary_urls: list_urls(Role::Primary),
+            gateway_urls: list_urls(Role::Gateway),
+            nodes,
+        }
+    }
+
+    pub fn read(data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(FILE_NAME);
+        let json = fs::read(&path).with_context(|| {
+            format!("cannot read {} (is `livejoin up` running with this --data-dir?)", path.display())
+        })?;
+        let manifest: Self =
+            serde_json::from_slice(&json).with_context(|| format!("{} is malformed", path.display()))?;
+        let version = manifest.format_version;
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has format version {version}, expected {FORMAT_VERSION}",
+            path.display()
+        );
+        Ok(manifest)
+    }
+
+    /// Replaces the file atomically.
+    pub(super) fn write(&self, data_directory: &Path) -> anyhow::Result<()> {
+        let path = data_directory.join(FILE_NAME);
+        let temporary_path = path.with_added_extension("tmp");
+        fs::write(&temporary_path, serde_json::to_string_pretty(self)? + "\n")
+            .and_then(|()| fs::rename(&temporary_path, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(super) fn remove(data_directory: &Path) -> anyhow::Result<()> {
+        let path = data_directory.join(FILE_NAME);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {}", path.display())),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! A cluster on one machine: one supervised process per node, on loopback.
+
+mod layout;
+mod manifest;
+mod process;
+mod secrets;
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+pub use layout::ClusterOptions;
+pub use manifest::Manifest;
+use process::{Launcher, NodeEvent};
+pub use secrets::{JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use crate::logging::LoggingOptions;
+
+pub const DEFAULT_DATA_DIRECTORY: &str = "state";
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const READINESS_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct LocalCluster {
+    data_directory: PathBuf,
+    manifest: Manifest,
+    events: mpsc::Receiver<NodeEvent>,
+    stop_request: watch::Sender<bool>,
+    supervisors: JoinSet<()>,
+    _lock: File,
+}
+
+impl LocalCluster {
+    /// Checks the application, locks the data directory and starts the nodes. They log to `log_file`, if given, and
+    /// otherwise to this process's standard error.
+    pub fn start(options: &ClusterOptions, logging: &LoggingOptions, log_file: Option<File>) -> anyhow::Result<Self> {
+        let (data_directory, lock) = lock_data_directory(&options.data_directory)?;
+        Manifest::remove(&data_directory)?;
+        let mut environment = secrets::load_or_generate_secrets(&data_directory)?;
+        environment.extend(logging.list_environment_variables());
+        let nodes = layout::plan_nodes(options, &data_directory)?;
+        let manifest = Manifest::new(&nodes);
+
+        let (event_sender, events) = mpsc::channel(nodes.len());
+        let (stop_request, stop_receiver) = watch::channel(false);
+        let executable = std::env::current_exe().context("cannot find the path of this executable")?;
+        let launcher =
+            Rc::new(Launcher { executable, environment, log_file, events: event_sender, stop_request: stop_receiver });
+        let mut supervisors = JoinSet::new();
+        for (node_index, node) in nodes.into_iter().enumerate() {
+            supervisors.spawn_local(launcher.clone().supervise_node(node_index, node));
+        }
+        Ok(Self { data_directory, manifest, events, stop_request, supervisors, _lock: lock })
+    }
+
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Waits for every node's `/readyz`, then writes the manifest. Fails if a node exits with an error before that,
+    /// since a restart does not cure a wrong option or an unreadable data directory.
+    pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let nodes = self.manifest.nodes.clone();
+        let readiness = wait_for_readiness(&nodes);
+        tokio::pin!(readiness);
+        loop {
+            tokio::select! {
+                biased;
+                Some(event) = self.events.recv() => match event {
+                    NodeEvent::Started { node_index, pid } => self.manifest.nodes[node_index].pid = pid,
+                    NodeEvent::Failed { node_index, cause } => bail!("{} failed to start: {cause}", nodes[node_index].name),
+                },
+                result = &mut readiness => return result.and_then(|()| self.manifest.write(&self.data_directory)),
+            }
+        }
+    }
+
+    /// Rewrites the manifest after each restart of a node. Never completes.
+    pub async fn track_restarts(&mut self) -> anyhow::Result<()> {
+        while let Some(event) = self.events.recv().await {
+            let NodeEvent::Started { node_index, pid } = event else { continue };
+            self.manifest.nodes[node_index].pid = pid;
+            if let Err(error) = self.manifest.write(&self.data_directory) {
+                tracing::error!("{error:#}");
+            }
+        }
+        bail!("all node supervisors have ended")
+    }
+
+    /// Returns once every node has exited.
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        self.stop_request.send_replace(true);
+        self.events.close();
+        self.supervisors.join_all().await;
+        Manifest::remove(&self.data_directory)
+    }
+}
+
+/// Returns the directory's absolute path, and the file whose lock lasts until it is closed.
+fn lock_data_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
+    let open_lock_file = || {
+        fs::create_dir_all(directory)?;
+        std::io::Result::Ok((directory.canonicalize()?, File::create(directory.join("lock"))?))
+    };
+    let (directory, lock) =
+        open_lock_file().with_context(|| format!("cannot use the data directory {}", directory.display()))?;
+    match lock.try_lock() {
+        Ok(()) => Ok((directory, lock)),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another `livejoin up` is using the data directory {}", directory.display())
+        }
+        Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {}", directory.display())),
+    }
+}
+
+async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<()> {
+    let client =
+        reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(READINESS_REPORT_INTERVAL).build()?;
+    let mut report_time = Instant::now() + READINESS_REPORT_INTERVAL;
+    for (ready_count, node) in nodes.iter().enumerate() {
+        let url = format!("{}/readyz", node.http_url);
+        while !client.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
+            if Instant::now() >= report_time {
+                tracing::info!(ready_count, node_count = nodes.len(), "waiting for {} to catch up", node.name);
+                report_time = Instant::now() + READINESS_REPORT_INTERVAL;
+            }
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
