@@ -23,7 +23,7 @@ pub enum ProgressError {
 #[derive(Debug)]
 pub struct Outstanding<Update> {
     /// The input's frontier while this is its oldest outstanding update: the end of the preceding record.
-    frontier: Frontier,
+    pub frontier: Frontier,
     pub version: Version,
     pub update: Update,
 }

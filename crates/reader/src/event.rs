@@ -23,8 +23,10 @@ pub enum ReaderEvent {
         last_change_position: u64,
     },
     /// All parts of one record for a loaded input. Order several with `livejoin_data::merge_changes`.
+    /// `previous` is the end of the log's preceding record.
     Changes {
         input: InputId,
+        previous: Version,
         version: Version,
         parts: SmallVec<[Bytes; 1]>,
     },
@@ -76,6 +78,8 @@ pub enum InvalidationCause {
     FrontierViolation,
     /// The input fell behind by more than the byte budget or the retention window.
     Lag,
+    /// The consumer called `LogReader::reload_input` for its own reasons.
+    Requested,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

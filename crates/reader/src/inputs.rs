@@ -186,7 +186,8 @@ impl Inputs {
             let byte_count: usize = parts.iter().map(|part| part.len() + SLOT_BYTES).sum();
             state.pending_bytes -= byte_count;
             self.pending_bytes -= byte_count;
-            events.push_back(ReaderEvent::Changes { input, version: record.version, parts });
+            let previous = record.frontier.get_complete_version();
+            events.push_back(ReaderEvent::Changes { input, previous, version: record.version, parts });
         }
     }
 
