@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{MalformedRow, Row, append_datum};
-use crate::{append_text, numeric, sort_key};
+use crate::{DataType, EvaluationError, append_text, numeric, sort_key};
 
 /// A borrowed SQL value.
 ///
@@ -49,6 +49,18 @@ pub struct Interval {
 pub(crate) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 impl Interval {
+    /// Returns months, days and microseconds, widened so that arithmetic on them cannot overflow.
+    pub(crate) fn to_fields(self) -> [i128; 3] {
+        [self.months.into(), self.days.into(), self.microseconds.into()]
+    }
+
+    pub(crate) fn from_fields([months, days, microseconds]: [i128; 3]) -> Result<Self, EvaluationError> {
+        match (months.try_into(), days.try_into(), microseconds.try_into()) {
+            (Ok(months), Ok(days), Ok(microseconds)) => Ok(Self { months, days, microseconds }),
+            _ => Err(EvaluationError::from_overflow("interval")),
+        }
+    }
+
     /// Returns the length in microseconds by which intervals compare: a month is 30 days.
     pub(crate) fn get_span(self) -> i128 {
         (i128::from(self.months) * 30 + i128::from(self.days)) * i128::from(MICROSECONDS_PER_DAY)
@@ -92,13 +104,22 @@ impl<'a> Datum<'a> {
 
     /// Compares two values of one type under collation C. NULL equals NULL and sorts last.
     ///
-    /// Enum labels compare as text here; [`append_sort_key`](crate::append_sort_key) gives their declared order.
+    /// Enum labels compare as text here; see [`Datum::compare_as`].
     #[inline]
     pub fn compare(self, other: Datum<'_>) -> Ordering {
         match (self, other) {
             (Self::Integer(left), Datum::Integer(right)) => left.cmp(&right),
             (Self::Text(left), Datum::Text(right)) => left.cmp(right),
             _ => self.compare_other_types(other),
+        }
+    }
+
+    /// As [`Datum::compare`], with enum labels in their declared order.
+    #[inline]
+    pub fn compare_as(self, other: Datum<'_>, data_type: &DataType) -> Ordering {
+        match data_type.get_element_type().unwrap_or(data_type) {
+            DataType::Enum(_) => sort_key::compare_sort_keys(self, other, data_type),
+            _ => self.compare(other),
         }
     }
 
@@ -115,7 +136,7 @@ impl<'a> Datum<'a> {
             (Timestamp(left), Timestamp(right)) | (TimestampTz(left), TimestampTz(right)) => left.cmp(&right),
             (Interval(left), Interval(right)) => left.get_span().cmp(&right.get_span()),
             (Json(left), Json(right)) => left.cmp(right),
-            (Jsonb(left), Jsonb(right)) => sort_key::compare_jsonb(left, right),
+            (Jsonb(_), Jsonb(_)) => sort_key::compare_sort_keys(self, other, &DataType::Jsonb),
             (Array(left), Array(right)) => {
                 let orderings = left.iter().zip(right.iter()).map(|(left, right)| left.compare(right));
                 orderings.fold(Ordering::Equal, Ordering::then).then(left.count_values().cmp(&right.count_values()))

@@ -26,6 +26,12 @@ impl EvaluationError {
         Self::OutOfRange(format!("{type_name} out of range").into())
     }
 
+    /// `direction` is "overflow" or "underflow".
+    #[cold]
+    pub(crate) fn from_float_range(direction: &str) -> Self {
+        Self::OutOfRange(format!("value out of range: {direction}").into())
+    }
+
     #[cold]
     pub(crate) fn from_syntax(type_name: impl Display, input: &str) -> Self {
         Self::InvalidInput(format!("invalid input syntax for type {type_name}: \"{}\"", abbreviate_input(input)).into())

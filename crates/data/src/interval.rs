@@ -148,14 +148,6 @@ impl Builder {
         }
         Some(())
     }
-
-    fn build_interval(&self, sign: i128) -> Option<Interval> {
-        Some(Interval {
-            months: (sign * self.months).try_into().ok()?,
-            days: (sign * self.days).try_into().ok()?,
-            microseconds: (sign * self.microseconds).try_into().ok()?,
-        })
-    }
 }
 
 /// Consumes the longest prefix of ASCII bytes that satisfy `predicate`, and the whitespace after it.
@@ -176,7 +168,7 @@ pub(crate) fn parse_interval(input: &str) -> Result<Interval> {
     if parsed.is_none() || builder.used_units == 0 {
         return Err(EvaluationError::from_syntax("interval", input));
     }
-    builder.build_interval(sign).ok_or_else(|| EvaluationError::from_overflow("interval"))
+    Interval::from_fields([builder.months, builder.days, builder.microseconds].map(|field| sign * field))
 }
 
 pub(crate) fn append_interval(output: &mut Vec<u8>, interval: Interval) {

@@ -2,12 +2,15 @@
 //!
 //! Semantics are those of PostgreSQL 15 under collation C and time zone UTC.
 
+mod aggregate;
 mod array_text;
 mod change;
 mod data_type;
 mod datetime;
 mod datum;
 mod error;
+mod expr;
+mod functions;
 mod interval;
 mod json;
 mod jsonb;
@@ -19,11 +22,18 @@ mod sort_key;
 mod stream;
 mod text;
 
+pub use aggregate::{Accumulator, AggregateCall, AggregateFunction, is_aggregate, resolve_aggregate};
 pub use bumpalo::Bump;
 pub use change::{Change, ChangeReader, MalformedChanges, append_change, merge_changes};
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};
 pub use error::{EvaluationError, TypeError};
+pub use expr::{
+    Comparison, Expr, ExprKind, Function, coerce_implicitly, find_common_type, resolve_array, resolve_case,
+    resolve_cast, resolve_condition, resolve_default, resolve_function, resolve_in_list, resolve_operator,
+    resolve_quantified,
+};
+pub use functions::Builtin;
 pub use json::{append_json, append_json_row, append_json_string, parse_json, parse_json_value};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};

@@ -152,11 +152,14 @@ impl Number {
         }
     }
 
+    pub fn check_divisor(&self, divisor: &Self) -> Result<()> {
+        let is_error = divisor.to_sign_or_special() == 0.0 && !self.to_sign_or_special().is_nan();
+        if is_error { Err(EvaluationError::DivisionByZero) } else { Ok(()) }
+    }
+
     /// Divides with PostgreSQL's result scale: at least 16 significant digits, and at least each operand's scale.
     pub fn divide(self, divisor: Self) -> Result<Self> {
-        if divisor.to_sign_or_special() == 0.0 && !self.to_sign_or_special().is_nan() {
-            return Err(EvaluationError::DivisionByZero);
-        }
+        self.check_divisor(&divisor)?;
         let (Self::Finite(left), Self::Finite(right)) = (&self, &divisor) else {
             return Ok(Self::NonFinite(self.to_sign_or_special() / divisor.to_sign_or_special()));
         };

@@ -143,9 +143,9 @@ fn append_jsonb_node(output: &mut Vec<u8>, text: &str) {
     }
 }
 
-pub(crate) fn compare_jsonb(left: &[u8], right: &[u8]) -> Ordering {
+pub(crate) fn compare_sort_keys(left: Datum<'_>, right: Datum<'_>, data_type: &DataType) -> Ordering {
     let (mut left_key, mut right_key) = (Vec::new(), Vec::new());
-    append_jsonb(&mut left_key, left);
-    append_jsonb(&mut right_key, right);
+    append_ascending(&mut left_key, left, data_type);
+    append_ascending(&mut right_key, right, data_type);
     left_key.cmp(&right_key)
 }

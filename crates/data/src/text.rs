@@ -42,6 +42,21 @@ pub(crate) fn collect_array<'a, 'b>(
     Ok(Datum::Array(Row::new(arena.alloc_slice_copy(&bytes))))
 }
 
+/// Joins the text forms of the values that are not NULL, if the result is within the size limit.
+pub(crate) fn join_texts<'a, 'b>(
+    datums: impl IntoIterator<Item = Datum<'b>>,
+    separator: &[u8],
+    arena: &'a Bump,
+) -> Result<Datum<'a>> {
+    let mut text = Vec::new();
+    for (index, datum) in datums.into_iter().filter(|datum| !datum.is_null()).enumerate() {
+        text.extend_from_slice(if index > 0 { separator } else { b"" });
+        append_text(&mut text, datum);
+        check_value_size(text.len())?;
+    }
+    Ok(Datum::Text(arena.alloc_slice_copy(&text)))
+}
+
 /// Parses the text form of a value, as storing it into a column of `data_type` does.
 pub fn parse_text<'a>(text: &'a str, data_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
     check_value_size(text.len())?;

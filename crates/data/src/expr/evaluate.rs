@@ -1,0 +1,161 @@
+//! Evaluation of expressions. Predicates on columns and literals allocate nothing and build no intermediate values.
+
+use std::cmp::Ordering;
+
+use bumpalo::Bump;
+use smallvec::SmallVec;
+
+use super::{Comparison, Expr, ExprKind, Function, cast_datum};
+use crate::error::Result;
+use crate::functions::Call;
+use crate::text::collect_array;
+use crate::{DataType, Datum};
+
+/// A value of three-valued logic: `None` is NULL.
+type Truth = Option<bool>;
+
+impl<C> Expr<C> {
+    /// Evaluates the expression. `get_column` returns values of the columns' types; computed values live in `arena`.
+    #[inline]
+    pub fn evaluate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Datum<'a>> {
+        match &self.kind {
+            ExprKind::Column(column) => Ok(get_column(column)),
+            ExprKind::Literal(value) => Ok(value.as_datum()),
+            ExprKind::Call(function, arguments) => self.evaluate_call(function, arguments, get_column, arena),
+        }
+    }
+
+    /// Returns whether a boolean expression is true, as `WHERE` does.
+    #[inline]
+    pub fn evaluate_predicate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<bool> {
+        Ok(self.evaluate_truth(get_column, arena)? == Some(true))
+    }
+
+    fn evaluate_truth<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Truth> {
+        match self.as_call() {
+            Some((Function::Compare(comparison), [left, right])) => {
+                let values = (left.evaluate(get_column, arena)?, right.evaluate(get_column, arena)?);
+                Ok(comparison.apply(values.0, values.1, &left.data_type))
+            }
+            Some((connective @ (Function::And | Function::Or), operands)) => {
+                let truths = operands.iter().map(|operand| operand.evaluate_truth(get_column, arena));
+                combine_truths(truths, matches!(connective, Function::Or))
+            }
+            Some((Function::Not, [operand])) => Ok(operand.evaluate_truth(get_column, arena)?.map(|value| !value)),
+            Some((Function::IsNull, [operand])) => Ok(Some(operand.evaluate(get_column, arena)?.is_null())),
+            _ => self.evaluate(get_column, arena).map(convert_to_truth),
+        }
+    }
+
+    fn evaluate_call<'a>(
+        &'a self,
+        function: &Function,
+        arguments: &'a [Self],
+        get_column: &impl Fn(&C) -> Datum<'a>,
+        arena: &'a Bump,
+    ) -> Result<Datum<'a>> {
+        let mut values = arguments.iter().map(|argument| argument.evaluate(get_column, arena));
+        match (function, arguments) {
+            (Function::And | Function::Or, _)
+            | (Function::Not | Function::IsNull, [_])
+            | (Function::Compare(_), [_, _]) => self.evaluate_truth(get_column, arena).map(Datum::from),
+            (Function::Case, [branches @ .., otherwise]) => {
+                for branch in branches.chunks_exact(2) {
+                    if branch[0].evaluate_predicate(get_column, arena)? {
+                        return branch[1].evaluate(get_column, arena);
+                    }
+                }
+                otherwise.evaluate(get_column, arena)
+            }
+            (Function::Coalesce, _) => {
+                values.find(|value| !matches!(value, Ok(Datum::Null))).unwrap_or(Ok(Datum::Null))
+            }
+            (Function::Array, _) => collect_array(values, arena),
+            _ => {
+                let mut datums = SmallVec::<[Datum<'a>; 4]>::new();
+                for value in values {
+                    datums.push(value?);
+                }
+                let argument_type = arguments.first().map_or(&DataType::Unknown, |argument| &argument.data_type);
+                apply_function(
+                    function,
+                    argument_type,
+                    &Call { arguments: &datums, result_type: &self.data_type, arena },
+                )
+            }
+        }
+    }
+}
+
+/// Applies a function that needs the values of all its arguments. `argument_type` is the type of the first.
+fn apply_function<'a>(function: &Function, argument_type: &DataType, call: &Call<'a, '_>) -> Result<Datum<'a>> {
+    match (function, call.arguments) {
+        (Function::Builtin(builtin), arguments)
+            if builtin.is_strict && arguments.iter().any(|datum| datum.is_null()) =>
+        {
+            Ok(Datum::Null)
+        }
+        (Function::Builtin(builtin), _) => (builtin.implementation)(call),
+        (Function::Cast, &[source]) => cast_datum(source, call.result_type, call.arena),
+        (Function::Compare(comparison), &[left, right]) => Ok(comparison.apply(left, right, argument_type).into()),
+        (Function::IsDistinctFrom, &[left, right]) => Ok(left.compare(right).is_ne().into()),
+        (Function::NullIf, &[left, right]) => Ok(if left.compare(right).is_eq() { Datum::Null } else { left }),
+        (Function::Greatest | Function::Least, arguments) => {
+            let replacing_order = if *function == Function::Greatest { Ordering::Greater } else { Ordering::Less };
+            let values = arguments.iter().copied().filter(|datum| !datum.is_null());
+            let is_better = |next: Datum<'_>, best| next.compare_as(best, call.result_type) == replacing_order;
+            Ok(values.reduce(|best, next| if is_better(next, best) { next } else { best }).into())
+        }
+        (Function::Any(_) | Function::All(_), [_, Datum::Null]) => Ok(Datum::Null),
+        (Function::Any(predicate) | Function::All(predicate), &[left, Datum::Array(elements)]) => {
+            let truths = elements.iter().map(|element| match **predicate {
+                Function::Compare(comparison) => Ok(comparison.apply(left, element, argument_type)),
+                _ => apply_function(predicate, argument_type, &Call { arguments: &[left, element], ..*call })
+                    .map(convert_to_truth),
+            });
+            combine_truths(truths, matches!(function, Function::Any(_))).map(Datum::from)
+        }
+        (_, arguments) => panic!("{function:?} is not defined for the arguments {arguments:?}"),
+    }
+}
+
+#[inline]
+fn convert_to_truth(datum: Datum<'_>) -> Truth {
+    (!datum.is_null()).then(|| datum.is_true())
+}
+
+/// Computes the disjunction if `decisive_value` is true, and the conjunction otherwise. Stops at that value.
+#[inline]
+fn combine_truths(truths: impl Iterator<Item = Result<Truth>>, decisive_value: bool) -> Result<Truth> {
+    let mut result = Some(!decisive_value);
+    for truth in truths {
+        match truth? {
+            Some(value) if value == decisive_value => return Ok(Some(value)),
+            Some(_) => {}
+            None => result = None,
+        }
+    }
+    Ok(result)
+}
+
+impl Comparison {
+    #[inline]
+    fn apply(self, left: Datum<'_>, right: Datum<'_>, data_type: &DataType) -> Truth {
+        let ordering = match (left, right) {
+            (Datum::Integer(left), Datum::Integer(right)) => left.cmp(&right),
+            (Datum::Null, _) | (_, Datum::Null) => return None,
+            (Datum::Text(left), Datum::Text(right)) if matches!(self, Self::Equal | Self::NotEqual) => {
+                return Some((left == right) == (self == Self::Equal));
+            }
+            _ => left.compare_as(right, data_type),
+        };
+        Some(match self {
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+        })
+    }
+}
