@@ -12,7 +12,7 @@ mod transport;
 
 pub use http::build_error_response;
 pub use node::{Environment, LinkId, Member, MemberState, Node};
-pub use options::{NodeOptions, Role};
+pub use options::{LinkEncryption, NodeOptions, Role};
 pub use placement::Placement;
 pub use runtime::{LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, wait_for_termination};
 pub use secret::Secret;

@@ -29,6 +29,16 @@ impl Role {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LinkEncryption {
+    /// Links to other IP addresses
+    Remote,
+    /// All links
+    Always,
+    /// No link, for a network that already encrypts
+    Never,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Node options")]
 pub struct NodeOptions {
@@ -60,6 +70,10 @@ pub struct NodeOptions {
     /// Secret that all nodes share; it authenticates links and gossip
     #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
     pub cluster_secret: Secret,
+
+    /// Links on which this node requires TLS; a link is encrypted if either end requires it
+    #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
+    pub link_encryption: LinkEncryption,
 
     /// Bearer token for the primary's API and for /v1/node; without it, they refuse every request
     #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "SECRET")]

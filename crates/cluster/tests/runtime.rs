@@ -55,6 +55,7 @@ impl Node for TestNode {
 }
 
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Arguments {
     #[command(flatten)]
     node: NodeOptions,
@@ -70,19 +71,23 @@ struct RunningNode {
 
 impl RunningNode {
     /// A node without `seed` is a log server, and is its own seed.
-    fn start(name: &str, seed: Option<&RunningNode>, cluster_secret: &str) -> Self {
+    fn start(name: &str, seed: Option<&RunningNode>, extra_argument: Option<&str>) -> Self {
         let (link_port, http_port) = (ReservedPort::reserve(0).unwrap(), ReservedPort::reserve(0).unwrap());
         let (link_address, http_address) = (link_port.get_address().to_string(), http_port.get_address());
         let seed_address = seed.map_or(&link_address, |seed| &seed.link_address);
-        let arguments = Arguments::parse_from([
-            "test".to_owned(),
-            format!("--name={name}"),
-            format!("--listen={link_address}"),
-            format!("--http-listen={http_address}"),
-            format!("--log-servers={seed_address}"),
-            format!("--cluster-secret={cluster_secret}"),
-            format!("--admin-token={ADMIN_TOKEN}"),
-        ]);
+        let arguments = Arguments::parse_from(
+            [
+                "test".to_owned(),
+                format!("--name={name}"),
+                format!("--listen={link_address}"),
+                format!("--http-listen={http_address}"),
+                format!("--log-servers={seed_address}"),
+                format!("--cluster-secret={CLUSTER_SECRET}"),
+                format!("--admin-token={ADMIN_TOKEN}"),
+            ]
+            .into_iter()
+            .chain(extra_argument.map(str::to_owned)),
+        );
         let role = if seed.is_some() { Role::Engine } else { Role::Log };
         let node = TestNode { should_echo: seed.is_none(), ..TestNode::default() };
         let runtime = NodeRuntime::new(&arguments.node, role, node, Default::default()).unwrap();
@@ -120,7 +125,7 @@ impl RunningNode {
 
 fn run_test(test: impl AsyncFnOnce(RunningNode)) {
     block_on_local(async {
-        test(RunningNode::start("log", None, CLUSTER_SECRET)).await;
+        test(RunningNode::start("log", None, None)).await;
         Ok(())
     })
     .unwrap();
@@ -133,9 +138,18 @@ fn build_message(request_id: u64, payload_bytes: usize) -> Message {
 }
 
 #[test]
-fn deliver_small_and_large_messages_in_order() {
+fn deliver_messages_in_order_without_tls() {
+    check_message_delivery("--link-encryption=never");
+}
+
+#[test]
+fn deliver_messages_in_order_with_tls() {
+    check_message_delivery("--link-encryption=always");
+}
+
+fn check_message_delivery(encryption_argument: &str) {
     run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let client = RunningNode::start("engine", Some(&server), Some(encryption_argument));
         let get_size = |index| if index == 5000 { 40 << 20 } else { index as usize % 700 };
         let messages: Vec<_> = (0..10_000).map(|index| build_message(index, get_size(index))).collect();
         client.send_messages(&server, &messages);
@@ -147,7 +161,7 @@ fn deliver_small_and_large_messages_in_order() {
 #[test]
 fn report_closed_link_only_to_peer() {
     run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let client = RunningNode::start("engine", Some(&server), None);
         let link = client.send_messages(&server, &[build_message(1, 1)]);
         client.wait_until(|node| node.received.len() == 1).await;
         client.handle.call(|_, environment| environment.close_link(link));
@@ -159,7 +173,7 @@ fn report_closed_link_only_to_peer() {
 #[test]
 fn close_link_at_queue_limit() {
     run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), CLUSTER_SECRET);
+        let client = RunningNode::start("engine", Some(&server), None);
         let link = client.send_messages(&server, &vec![build_message(1, LINK_QUEUE_BYTES_MAX / 16); 16]);
         client.wait_until(|node| node.closed_links == [link]).await;
         assert!(client.fetch_path("/metrics", "").await.contains("livejoin_link_queue_overflows_total 1\n"));
@@ -169,7 +183,7 @@ fn close_link_at_queue_limit() {
 #[test]
 fn refuse_node_with_different_secret() {
     run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), "a different cluster secret");
+        let client = RunningNode::start("engine", Some(&server), Some("--cluster-secret=a different cluster secret"));
         let link = client.send_messages(&server, &[build_message(1, 1)]);
         client.wait_until(|node| node.closed_links == [link]).await;
         assert_eq!(server.handle.inspect_node(|node| node.received.len()), 0);
@@ -184,12 +198,12 @@ fn announce_engine_lifecycle() {
         let has_states = |expected: &'static [MemberState]| {
             move |node: &TestNode| node.members.iter().map(|member| &member.state).eq(expected)
         };
-        let first = RunningNode::start("engine-0", Some(&server), CLUSTER_SECRET);
+        let first = RunningNode::start("engine-0", Some(&server), None);
         first.wait_until(has_states(&[MemberState::Joining])).await;
         first.handle.call(|node, _| node.is_ready = true);
         server.wait_until(has_states(&[MemberState::Ready])).await;
 
-        let second = RunningNode::start("engine-1", Some(&server), CLUSTER_SECRET);
+        let second = RunningNode::start("engine-1", Some(&server), None);
         first.wait_until(has_states(&[MemberState::Ready, MemberState::Joining])).await;
         assert_eq!(first.handle.inspect_node(|node| node.members[1].address.clone()), second.link_address);
         drop(second);

@@ -70,7 +70,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let advertised_address = resolve_advertised_address(options, link_address)?;
         tracing::info!(name = options.name, role = role.get_name(), %link_address, %http_address, "listening");
 
-        let authenticator = Authenticator::new(&options.cluster_secret);
+        let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
         let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
         let membership = Rc::new(MembershipService::new(options, identity, gossip_socket, authenticator.clone()));
         let table = LinkTable::new(RuntimeMetrics::register(&mut registry));

@@ -1,8 +1,9 @@
 //! The handshake that starts every connection between nodes.
 //!
-//! Each side sends a hello with its protocol version and a random nonce. Then the client, and after it the server,
-//! proves that it knows the cluster secret with a keyed hash of both hellos and its side. The secret never crosses the
-//! network, a recorded proof is useless on another connection, and a server reveals nothing to an unproven client.
+//! Each side sends a hello with its protocol version and a random nonce. If either hello asks for encryption, TLS starts.
+//! Then the client, and after it the server, proves that it knows the cluster secret with a keyed hash of its side,
+//! both hellos and the TLS session. The secret never crosses the network, a recorded proof is useless on another
+//! connection, a request for encryption cannot be stripped, and a server reveals nothing to an unproven client.
 
 use std::io;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::Connection;
-use crate::Secret;
+use super::tls::{ChannelBinding, accept_tls, connect_tls};
+use crate::{LinkEncryption, Secret};
 
 const MAGIC: &[u8; 8] = b"livejoin";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,53 +50,59 @@ impl HandshakeError {
     }
 }
 
-/// `MAGIC`, the protocol version, the purpose and the nonce.
-struct Hello([u8; 45]);
+/// Follows `MAGIC` and the protocol version.
+#[derive(Clone, Copy)]
+struct Hello {
+    purpose: Purpose,
+    requests_encryption: bool,
+    nonce: [u8; 32],
+}
 
 impl Hello {
-    fn generate(purpose: Purpose) -> Self {
-        let nonce: [u8; 32] = rand::random();
-        let bytes = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[purpose as u8], &nonce].concat();
-        Self(bytes.try_into().expect("the field lengths add up"))
+    fn encode(&self) -> Vec<u8> {
+        let flags = [self.purpose as u8, self.requests_encryption.into()];
+        [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &flags, &self.nonce].concat()
     }
 
     async fn receive(stream: &mut TcpStream) -> Result<Self, HandshakeError> {
-        let mut bytes = [0; 45];
-        stream.read_exact(&mut bytes[..MAGIC.len()]).await?;
-        if !bytes.starts_with(MAGIC) {
+        if stream.read_u64().await? != u64::from_be_bytes(*MAGIC) {
             return Err(HandshakeError::UnknownProtocol);
         }
-        stream.read_exact(&mut bytes[MAGIC.len()..]).await?;
-        let peer_version = u32::from_le_bytes([bytes[8], bytes[9], bytes[10], bytes[11]]);
+        let peer_version = stream.read_u32_le().await?;
         if peer_version != PROTOCOL_VERSION {
             return Err(HandshakeError::VersionMismatch { peer_version });
         }
-        Ok(Self(bytes))
-    }
-
-    fn get_purpose(&self) -> Result<Purpose, HandshakeError> {
-        let is_requested = |&purpose: &Purpose| purpose as u8 == self.0[12];
-        [Purpose::Link, Purpose::MembershipSync].into_iter().find(is_requested).ok_or(HandshakeError::UnknownProtocol)
+        let mut fields = [0; 34];
+        stream.read_exact(&mut fields).await?;
+        let [purpose, encryption_flag @ (0 | 1), nonce @ ..] = fields else {
+            return Err(HandshakeError::UnknownProtocol);
+        };
+        let purpose = [Purpose::Link, Purpose::MembershipSync].into_iter().find(|&known| known as u8 == purpose);
+        Ok(Self {
+            purpose: purpose.ok_or(HandshakeError::UnknownProtocol)?,
+            requests_encryption: encryption_flag == 1,
+            nonce,
+        })
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct Authenticator {
     key: [u8; 32],
+    encryption: LinkEncryption,
 }
 
 impl Authenticator {
-    pub fn new(cluster_secret: &Secret) -> Self {
-        Self { key: cluster_secret.derive_key("livejoin link handshake v1") }
+    pub fn new(cluster_secret: &Secret, encryption: LinkEncryption) -> Self {
+        Self { key: cluster_secret.derive_key("livejoin link handshake v1"), encryption }
     }
 
     pub async fn connect_to(&self, address: &str, purpose: Purpose) -> Result<Connection, HandshakeError> {
         run_with_timeout(async {
             let mut stream = TcpStream::connect(address).await?;
-            let client_hello = Hello::generate(purpose);
-            let server_hello = exchange_hellos(&mut stream, &client_hello).await?;
-            let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello);
-            let mut connection: Connection = Box::new(stream);
+            let [client_hello, server_hello] = self.exchange_hellos(&mut stream, purpose).await?;
+            let (mut connection, binding) = start_session(stream, [client_hello, server_hello], connect_tls).await?;
+            let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello, &binding);
             send_proof(&mut connection, client_proof).await?;
             verify_proof(&mut connection, server_proof).await?;
             Ok(connection)
@@ -104,35 +112,57 @@ impl Authenticator {
 
     pub async fn accept_stream(&self, mut stream: TcpStream) -> Result<(Connection, Purpose), HandshakeError> {
         run_with_timeout(async {
-            let server_hello = Hello::generate(Purpose::Link);
-            let client_hello = exchange_hellos(&mut stream, &server_hello).await?;
-            let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello);
-            let mut connection: Connection = Box::new(stream);
+            let [server_hello, client_hello] = self.exchange_hellos(&mut stream, Purpose::Link).await?;
+            let (mut connection, binding) = start_session(stream, [client_hello, server_hello], accept_tls).await?;
+            let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello, &binding);
             let verdict = verify_proof(&mut connection, client_proof).await;
             // An invalid proof in return lets a misconfigured client report the cause.
             send_proof(&mut connection, if verdict.is_ok() { server_proof } else { [0; 32].into() }).await?;
-            verdict?;
-            Ok((connection, client_hello.get_purpose()?))
+            verdict.map(|()| (connection, client_hello.purpose))
         })
         .await
     }
 
-    fn compute_proofs(&self, client_hello: &Hello, server_hello: &Hello) -> [blake3::Hash; 2] {
-        [b"client", b"server"]
-            .map(|side| blake3::keyed_hash(&self.key, &[&side[..], &client_hello.0, &server_hello.0].concat()))
+    /// Returns this side's hello and the peer's.
+    async fn exchange_hellos(&self, stream: &mut TcpStream, purpose: Purpose) -> Result<[Hello; 2], HandshakeError> {
+        stream.set_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME);
+        SockRef::from(&*stream).set_tcp_keepalive(&keepalive)?;
+        let requests_encryption = match self.encryption {
+            LinkEncryption::Remote => stream.peer_addr()?.ip() != stream.local_addr()?.ip(),
+            LinkEncryption::Always => true,
+            LinkEncryption::Never => false,
+        };
+        let hello = Hello { purpose, requests_encryption, nonce: rand::random() };
+        stream.write_all(&hello.encode()).await?;
+        Ok([hello, Hello::receive(stream).await?])
+    }
+
+    fn compute_proofs(
+        &self,
+        client_hello: &Hello,
+        server_hello: &Hello,
+        binding: &ChannelBinding,
+    ) -> [blake3::Hash; 2] {
+        let transcript = [&client_hello.encode(), &server_hello.encode(), &binding[..]].concat();
+        [b"client", b"server"].map(|side| blake3::keyed_hash(&self.key, &[&side[..], &transcript].concat()))
     }
 }
 
 async fn run_with_timeout<T>(handshake: impl Future<Output = Result<T, HandshakeError>>) -> Result<T, HandshakeError> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or(Err(HandshakeError::Timeout))
+    // Boxing keeps the handshake's large state out of the link's long-lived task.
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.unwrap_or(Err(HandshakeError::Timeout))
 }
 
-async fn exchange_hellos(stream: &mut TcpStream, hello: &Hello) -> Result<Hello, HandshakeError> {
-    stream.set_nodelay(true)?;
-    SockRef::from(&*stream)
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME))?;
-    stream.write_all(&hello.0).await?;
-    Hello::receive(stream).await
+async fn start_session(
+    stream: TcpStream,
+    hellos: [Hello; 2],
+    start_tls: impl AsyncFnOnce(TcpStream) -> io::Result<(Connection, ChannelBinding)>,
+) -> io::Result<(Connection, ChannelBinding)> {
+    if hellos.iter().any(|hello| hello.requests_encryption) {
+        return start_tls(stream).await;
+    }
+    Ok((Box::new(stream), ChannelBinding::default()))
 }
 
 async fn send_proof(connection: &mut Connection, proof: blake3::Hash) -> io::Result<()> {
@@ -145,4 +175,77 @@ async fn verify_proof(connection: &mut Connection, expected: blake3::Hash) -> Re
     connection.read_exact(&mut received).await?;
     // `blake3::Hash` compares in constant time.
     if expected == received { Ok(()) } else { Err(HandshakeError::SecretMismatch) }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    const PLAINTEXT: &[u8] = b"the rows of a private project";
+
+    fn build_authenticator(encryption: LinkEncryption) -> Authenticator {
+        Authenticator::new(&"cluster secret of the tests".parse().unwrap(), encryption)
+    }
+
+    async fn connect_streams() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(), listener.accept().await.unwrap().0)
+    }
+
+    /// Sends `PLAINTEXT` through a proxy, and returns whether the proxy could read it.
+    async fn is_plaintext_visible(client_encryption: LinkEncryption, server_encryption: LinkEncryption) -> bool {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut upstream, server_stream) = connect_streams().await;
+        let run_client = async {
+            let address = proxy.local_addr().unwrap().to_string();
+            let mut connection =
+                build_authenticator(client_encryption).connect_to(&address, Purpose::Link).await.unwrap();
+            connection.write_all(PLAINTEXT).await.unwrap();
+            connection.shutdown().await.unwrap();
+        };
+        let run_server = async {
+            let (mut connection, _) =
+                build_authenticator(server_encryption).accept_stream(server_stream).await.unwrap();
+            let mut received = Vec::new();
+            connection.read_to_end(&mut received).await.unwrap();
+            assert_eq!(received, PLAINTEXT);
+        };
+        let run_proxy = async {
+            let (mut client_reader, mut client_writer) = proxy.accept().await.unwrap().0.into_split();
+            let (mut server_reader, mut server_writer) = upstream.split();
+            let mut recorded = Vec::new();
+            let forward_requests = async {
+                while let byte_count @ 1.. = client_reader.read_buf(&mut recorded).await.unwrap() {
+                    server_writer.write_all(&recorded[recorded.len() - byte_count..]).await.unwrap();
+                }
+                _ = server_writer.shutdown().await;
+            };
+            _ = tokio::join!(forward_requests, tokio::io::copy(&mut server_reader, &mut client_writer));
+            recorded
+        };
+        let ((), (), recorded) = tokio::join!(run_client, run_server, run_proxy);
+        recorded.windows(PLAINTEXT.len()).any(|window| window == PLAINTEXT)
+    }
+
+    #[tokio::test]
+    async fn encrypt_if_either_side_requests_it() {
+        assert!(is_plaintext_visible(LinkEncryption::Remote, LinkEncryption::Never).await);
+        assert!(!is_plaintext_visible(LinkEncryption::Always, LinkEncryption::Never).await);
+        assert!(!is_plaintext_visible(LinkEncryption::Never, LinkEncryption::Always).await);
+    }
+
+    #[tokio::test]
+    async fn name_cause_of_refusal() {
+        for (input, expected) in [
+            (&b"GET /metrics HTTP/1.1\r\n"[..], "peer does not speak the livejoin link protocol"),
+            (b"livejoin\xff\0\0\0", "peer has protocol version 255"),
+        ] {
+            let (mut client_stream, server_stream) = connect_streams().await;
+            client_stream.write_all(input).await.unwrap();
+            let error = build_authenticator(LinkEncryption::Remote).accept_stream(server_stream).await.err().unwrap();
+            assert!(error.to_string().starts_with(expected), "{error}");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 mod handshake;
 mod link;
 mod reserved_port;
+mod tls;
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
