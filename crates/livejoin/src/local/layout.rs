@@ -17,7 +17,7 @@ pub struct ClusterOptions {
     #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = super::DEFAULT_DATA_DIRECTORY)]
     pub data_directory: PathBuf,
 
-    /// HTTP port of the first gateway; the primaries and the other gateways take the next ones. 0 picks free ports
+    /// Port of the first gateway; the primaries and the other gateways take the next ones. 0 picks free ports
     #[arg(long, default_value_t = 7400)]
     pub port: u16,
 
@@ -59,15 +59,13 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Returns `None` if the port is above 65,535.
-    fn get_http_port(&self, role: Role, index: u16) -> Option<u16> {
-        match (role, index) {
-            _ if self.port == 0 => Some(0),
-            (Role::Log | Role::Engine, _) => Some(0),
-            (Role::Gateway, 0) => Some(self.port),
-            (Role::Primary, _) => self.port.checked_add(index + 1),
-            (Role::Gateway, _) => self.port.checked_add(self.primaries)?.checked_add(index),
-        }
+    /// Reserves the port `offset` above `--port` for the API of node `name`.
+    fn reserve_api_port(&self, name: &str, offset: u32) -> anyhow::Result<ReservedPort> {
+        let port = if self.port == 0 { 0 } else { u32::from(self.port) + offset };
+        let port =
+            u16::try_from(port).ok().with_context(|| format!("--port {} leaves no port for {name}", self.port))?;
+        ReservedPort::reserve(port)
+            .with_context(|| format!("port {port} for {name} is not available (choose another --port, or 0 for any)"))
     }
 }
 
@@ -78,6 +76,8 @@ pub struct PlannedNode {
     pub machine: String,
     pub data_directory: PathBuf,
     pub http_port: ReservedPort,
+    /// Where a gateway accepts clients.
+    pub client_port: Option<ReservedPort>,
     pub arguments: Vec<OsString>,
     link_port: ReservedPort,
 }
@@ -85,7 +85,6 @@ pub struct PlannedNode {
 /// Returns the nodes in the order in which they become ready.
 pub fn plan_nodes(options: &ClusterOptions, data_directory: &Path) -> anyhow::Result<Vec<PlannedNode>> {
     ensure!(options.log_servers != 2, "--log-servers 2 tolerates no failure and doubles the cost; use 1 or 3");
-    let app_directory = options.app_directory.canonicalize()?;
     let mut nodes = Vec::new();
     for (role, node_count, extra_arguments) in [
         (Role::Log, options.log_servers, &options.log_arg),
@@ -95,15 +94,6 @@ pub fn plan_nodes(options: &ClusterOptions, data_directory: &Path) -> anyhow::Re
     ] {
         for index in 0..node_count {
             let mut node = plan_node(options, data_directory, role, index)?;
-            match role {
-                Role::Log => node.arguments.extend([
-                    format!("--server-index={index}").into(),
-                    "--data-dir".into(),
-                    node.data_directory.clone().into(),
-                ]),
-                Role::Primary => node.arguments.extend(["--app".into(), app_directory.clone().into()]),
-                Role::Engine | Role::Gateway => {}
-            }
             node.arguments.extend_from_slice(extra_arguments);
             nodes.push(node);
         }
@@ -118,21 +108,40 @@ pub fn plan_nodes(options: &ClusterOptions, data_directory: &Path) -> anyhow::Re
 
 fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index: u16) -> anyhow::Result<PlannedNode> {
     let name = format!("{}-{index}", role.get_name());
-    let port = options
-        .get_http_port(role, index)
-        .with_context(|| format!("--port {} leaves no port for {name}", options.port))?;
-    let http_port = ReservedPort::reserve(port)
-        .with_context(|| format!("port {port} for {name} is not available (choose another --port, or 0 for any)"))?;
-    let link_port = ReservedPort::reserve(0).with_context(|| format!("cannot reserve a port for {name}"))?;
     let machine = format!("machine-{}", index % options.machines);
-    let arguments = [
-        role.get_name().to_owned(),
-        format!("--name={name}"),
-        format!("--machine={machine}"),
-        format!("--listen={}", link_port.get_address()),
-        format!("--advertise={}", link_port.get_address()),
-        format!("--http-listen={}", http_port.get_address()),
+    let data_directory = data_directory.join(&name);
+    let reserve_any_port = || ReservedPort::reserve(0).with_context(|| format!("cannot reserve a port for {name}"));
+    let link_port = reserve_any_port()?;
+    let http_port = match role {
+        Role::Primary => options.reserve_api_port(&name, 1 + u32::from(index))?,
+        _ => reserve_any_port()?,
+    };
+    let mut client_port = None;
+    let mut arguments: Vec<OsString> = vec![
+        role.get_name().into(),
+        format!("--name={name}").into(),
+        format!("--machine={machine}").into(),
+        format!("--listen={}", link_port.get_address()).into(),
+        format!("--advertise={}", link_port.get_address()).into(),
+        format!("--http-listen={}", http_port.get_address()).into(),
     ];
-    let arguments = arguments.into_iter().map(OsString::from).collect();
-    Ok(PlannedNode { data_directory: data_directory.join(&name), name, role, machine, http_port, arguments, link_port })
+    match role {
+        Role::Log => arguments.extend([
+            format!("--server-index={index}").into(),
+            "--data-dir".into(),
+            data_directory.clone().into(),
+        ]),
+        Role::Primary => {
+            arguments.extend(["--app".into(), options.app_directory.canonicalize()?.into()]);
+            // The first of `primary_urls` is then normally the active one.
+            arguments.extend((index > 0).then(|| "--standby-delay=2s".into()));
+        }
+        Role::Engine => {}
+        Role::Gateway => {
+            let offset = if index == 0 { 0 } else { u32::from(options.primaries) + u32::from(index) };
+            let port = client_port.insert(options.reserve_api_port(&name, offset)?);
+            arguments.push(format!("--client-listen={}", port.get_address()).into());
+        }
+    }
+    Ok(PlannedNode { name, role, machine, data_directory, http_port, client_port, arguments, link_port })
 }

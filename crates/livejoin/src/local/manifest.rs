@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use livejoin_cluster::Role;
+use livejoin_cluster::{ReservedPort, Role};
 use serde::{Deserialize, Serialize};
 
 use super::layout::PlannedNode;
@@ -40,17 +40,13 @@ impl Manifest {
             machine: node.machine.clone(),
             pid: 0,
             data_dir: node.data_directory.clone(),
-            http_url: format!("http://{}", node.http_port.get_address()),
+            http_url: format_url(&node.http_port),
         };
         let nodes: Vec<_> = planned_nodes.iter().map(describe_node).collect();
-        let list_urls =
-            |role| nodes.iter().filter(|node| node.role == role).map(|node| node.http_url.clone()).collect();
-        Self {
-            format_version: FORMAT_VERSION,
-            primary_urls: list_urls(Role::Primary),
-            gateway_urls: list_urls(Role::Gateway),
-            nodes,
-        }
+        let primaries = nodes.iter().filter(|node| node.role == Role::Primary);
+        let primary_urls = primaries.map(|node| node.http_url.clone()).collect();
+        let gateway_urls = planned_nodes.iter().filter_map(|node| node.client_port.as_ref()).map(format_url).collect();
+        Self { format_version: FORMAT_VERSION, primary_urls, gateway_urls, nodes }
     }
 
     pub fn read(data_directory: &Path) -> anyhow::Result<Self> {
@@ -85,4 +81,8 @@ impl Manifest {
             result => result.with_context(|| format!("cannot remove {}", path.display())),
         }
     }
+}
+
+fn format_url(port: &ReservedPort) -> String {
+    format!("http://{}", port.get_address())
 }
