@@ -1,0 +1,274 @@
+//! Drives a reader with scripted log servers, message by message.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{Change, InputId, PartitionId, StreamId, TableId, append_change};
+use livejoin_progress::{Frontiers, TimelineHistory, Version};
+use livejoin_protocol::reader::*;
+use livejoin_protocol::record::*;
+use livejoin_protocol::{Address, Message};
+use livejoin_reader::*;
+
+const ISSUES: StreamId = StreamId { table: TableId(1), partition: PartitionId(0) };
+const COMMENTS: StreamId = StreamId { table: TableId(2), partition: PartitionId(0) };
+
+struct Network {
+    now: Instant,
+    link_count: u64,
+    open_links: BTreeMap<LinkId, Address>,
+    requests: Vec<(LinkId, ReaderRequest)>,
+}
+
+impl Environment for Network {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_us(&self) -> u64 {
+        0
+    }
+
+    fn open_link(&mut self, address: &Address) -> LinkId {
+        self.link_count += 1;
+        self.open_links.insert(LinkId(self.link_count), address.clone());
+        LinkId(self.link_count)
+    }
+
+    fn send_message(&mut self, link: LinkId, message: Message) {
+        let Message::ReaderRequest(request) = message else { panic!("unexpected message {message:?}") };
+        self.requests.push((link, request));
+    }
+
+    fn close_link(&mut self, link: LinkId) {
+        self.open_links.remove(&link);
+    }
+
+    fn get_queued_bytes(&self, _: LinkId) -> usize {
+        0
+    }
+}
+
+/// Three servers; the reader's feed is the first one's.
+struct Script {
+    reader: LogReader,
+    metrics: ReaderMetrics,
+    network: Network,
+    head: RecordPoint,
+}
+
+const FEED: LinkId = LinkId(1);
+
+fn create_part(record_index: u64, stream: StreamId, position: u64) -> Part {
+    let mut changes = Vec::new();
+    append_change(&mut changes, Change { position, key: b"key", row: Some(&[7; 100]) });
+    Part { record_index, stream, changes: changes.into() }
+}
+
+impl Script {
+    fn start(pending_bytes_max: usize) -> Self {
+        let servers: Vec<_> = ["a:1", "b:1", "c:1"].map(String::from).into();
+        let metrics = ReaderMetrics::default();
+        let config = ReaderConfig { log_servers: servers.clone(), seed: 0, pending_bytes_max };
+        let network = Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
+        let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
+        let mut script = Self { reader: LogReader::new(config, metrics.clone()), metrics, network, head };
+        script.reader.poll(&mut script.network);
+        script.wait(Duration::ZERO);
+        let topology = LogTopology { servers, shard_count: 4 };
+        let timelines = TimelineHistory::default();
+        let state = LogState { log_id: LogId([0; 16]), topology, head, timelines, application: None };
+        script.respond(FEED, ReaderResponse::FeedOpened(FeedStart::Restarted { state }));
+        assert_eq!(script.take_events(), ["Restarted(NewLog)"]);
+        script
+    }
+
+    fn start_with_loaded_inputs(pending_bytes_max: usize) -> Self {
+        let mut script = Self::start(pending_bytes_max);
+        script.request_follow();
+        script.acknowledge_follow();
+        script.finish_loads();
+        assert_eq!(script.take_events(), ["loaded 1/0 at [1, 10]", "loaded 2/0 at [1, 10]"]);
+        script
+    }
+
+    fn request_follow(&mut self) {
+        for stream in [ISSUES, COMMENTS] {
+            self.reader
+                .follow_input(InputSource { input: InputId::Stream(stream), partition_count: 1 }, Priority::Urgent);
+        }
+        self.reader.poll(&mut self.network);
+    }
+
+    fn acknowledge_follow(&mut self) {
+        for (link, request) in std::mem::take(&mut self.network.requests) {
+            if let ReaderRequest::Follow { request_id, .. } = request {
+                self.respond(link, ReaderResponse::Followed { request_id });
+            }
+        }
+    }
+
+    fn finish_loads(&mut self) {
+        for (link, request) in std::mem::take(&mut self.network.requests) {
+            if let ReaderRequest::LoadStreams { request_id, .. } = request {
+                self.respond(link, ReaderResponse::LoadEnded { request_id, outcome: LoadOutcome::Complete });
+            }
+        }
+    }
+
+    fn respond(&mut self, link: LinkId, response: ReaderResponse) {
+        self.reader.handle_response(&mut self.network, link, response);
+        self.reader.poll(&mut self.network);
+    }
+
+    fn send_batch(&mut self, link: LinkId, records: Option<RecordRange>, parts: Vec<Part>) {
+        let batch = Batch { records, parts, applied_index: self.head.index, is_in_contact: true };
+        self.respond(link, ReaderResponse::Batch(batch));
+    }
+
+    /// Lets time pass, with heartbeats on every link.
+    fn wait(&mut self, duration: Duration) {
+        for _ in 0..=duration.as_millis() / 100 {
+            self.network.now += duration.min(Duration::from_millis(100));
+            for link in self.network.open_links.keys().copied().collect::<Vec<_>>() {
+                self.send_batch(link, None, Vec::new());
+            }
+        }
+    }
+
+    fn append_record(&mut self, version: Version, body: RecordBody, pushed_parts: Vec<Part>) {
+        let previous = self.head;
+        self.head = RecordPoint { index: previous.index + 1, version, hash: previous.hash + 1 };
+        let records =
+            vec![FilteredRecord { index: self.head.index, previous_version: previous.version, version, body }];
+        self.send_batch(FEED, Some(RecordRange { previous, records, through: self.head }), pushed_parts);
+    }
+
+    /// Commits one change to each of `streams`, pushes the parts of `pushed`, and returns all parts.
+    fn commit(&mut self, streams: &[StreamId], pushed: &[StreamId]) -> Vec<Part> {
+        let version = Version::new(self.head.version.timeline, self.head.version.position + 1);
+        let parts: Vec<_> =
+            streams.iter().map(|stream| create_part(self.head.index + 1, *stream, version.position)).collect();
+        let entries = parts.iter().map(|part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum });
+        let pushed_parts = parts.iter().filter(|part| pushed.contains(&part.stream)).cloned().collect();
+        self.append_record(version, RecordBody::Commits(entries.collect()), pushed_parts);
+        parts
+    }
+
+    fn take_events(&mut self) -> Vec<String> {
+        let describe_event = |event| match event {
+            ReaderEvent::Loaded { input: InputId::Stream(stream), version, .. } => {
+                format!("loaded {stream} at {version}")
+            }
+            ReaderEvent::Changes { input: InputId::Stream(stream), version, .. } => {
+                format!("changed {stream} at {version}")
+            }
+            ReaderEvent::Invalidated { input: InputId::Stream(stream), cause } => {
+                format!("invalidated {stream}: {cause:?}")
+            }
+            ReaderEvent::Forked { version } => format!("forked at {version}"),
+            other => format!("{other:?}"),
+        };
+        std::iter::from_fn(|| self.reader.poll_event()).map(describe_event).collect()
+    }
+
+    fn get_positions(&self) -> [u64; 2] {
+        [ISSUES, COMMENTS]
+            .map(|stream| self.reader.get_frontier(InputId::Stream(stream)).get_complete_version().position)
+    }
+}
+
+#[test]
+fn advance_an_idle_input_with_the_record() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.commit(&[ISSUES], &[ISSUES]);
+    assert_eq!(script.take_events(), ["changed 1/0 at [1, 11]"]);
+    assert_eq!(script.get_positions(), [11, 11]);
+}
+
+#[test]
+fn hold_the_frontier_for_a_lost_part_however_long_it_takes() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let lost_part = script.commit(&[ISSUES, COMMENTS], &[ISSUES]).remove(1);
+    script.commit(&[COMMENTS], &[COMMENTS]);
+    script.wait(Duration::from_secs(3600));
+    assert_eq!(script.take_events(), ["changed 1/0 at [1, 11]"]);
+    assert_eq!(script.get_positions(), [12, 10]);
+
+    let fetch = ReaderRequest::FetchParts { ids: vec![lost_part.compute_id()] };
+    let links: Vec<_> =
+        script.network.requests.iter().filter(|(_, request)| *request == fetch).map(|(link, _)| *link).collect();
+    assert_eq!(links.len(), 3);
+    for link in links {
+        let parts = vec![lost_part.clone()];
+        script.respond(link, ReaderResponse::FetchedParts { parts, unavailable: Vec::new(), expired: Vec::new() });
+    }
+    assert_eq!(script.take_events(), ["changed 2/0 at [1, 11]", "changed 2/0 at [1, 12]"]);
+    assert_eq!(script.get_positions(), [12, 12]);
+    assert_eq!(script.metrics.duplicate_parts.get(), 2);
+}
+
+#[test]
+fn load_as_of_the_acknowledgement_and_keep_later_records() {
+    let mut script = Script::start(usize::MAX);
+    script.request_follow();
+    script.commit(&[], &[]);
+    script.acknowledge_follow();
+    script.commit(&[ISSUES], &[ISSUES]);
+    assert!(script.take_events().is_empty());
+    script.finish_loads();
+    assert_eq!(script.take_events(), ["loaded 1/0 at [1, 11]", "changed 1/0 at [1, 12]", "loaded 2/0 at [1, 11]"]);
+}
+
+#[test]
+fn count_a_proven_duplicate_and_reload_after_any_other_late_part() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let parts = script.commit(&[ISSUES], &[ISSUES]);
+    script.take_events();
+    script.send_batch(FEED, None, parts);
+    assert!(script.take_events().is_empty());
+    assert_eq!((script.metrics.duplicate_parts.get(), script.metrics.frontier_violations.get()), (1, 0));
+
+    script.send_batch(FEED, None, vec![create_part(2, ISSUES, 9), create_part(2, COMMENTS, 11)]);
+    assert_eq!(script.take_events(), ["invalidated 1/0: FrontierViolation", "invalidated 2/0: FrontierViolation"]);
+    assert_eq!(script.metrics.frontier_violations.get(), 2);
+    script.finish_loads();
+    assert_eq!(script.take_events(), ["loaded 1/0 at [1, 11]", "loaded 2/0 at [1, 11]"]);
+}
+
+#[test]
+fn reload_only_the_inputs_that_a_fork_touched() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.commit(&[COMMENTS], &[COMMENTS]);
+    script.commit(&[ISSUES], &[]);
+    script.take_events();
+    script.append_record(Version::new(2, 11), RecordBody::Fork, Vec::new());
+    script.finish_loads();
+    assert_eq!(script.take_events(), ["invalidated 1/0: Rewind", "forked at [2, 11]", "loaded 1/0 at [2, 11]"]);
+}
+
+#[test]
+fn reload_a_lagging_input_at_the_byte_budget() {
+    let mut script = Script::start_with_loaded_inputs(10_000);
+    script.commit(&[COMMENTS], &[]);
+    for _ in 0..50 {
+        script.commit(&[COMMENTS], &[COMMENTS]);
+        assert!(script.metrics.pending_bytes.get() <= 10_000);
+    }
+    assert_eq!(script.take_events(), ["invalidated 2/0: Lag"]);
+}
+
+#[test]
+fn reopen_the_feed_at_the_same_record_after_a_gap() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let last_received = script.head;
+    script.head = RecordPoint { index: 2, version: Version::new(1, 11), hash: 2 };
+    script.commit(&[], &[]);
+    assert_eq!((script.get_positions(), script.metrics.chain_breaks.get()), ([10, 10], 1));
+    let is_reopened = |(link, request): &(LinkId, ReaderRequest)| {
+        *link != FEED
+            && matches!(request, ReaderRequest::OpenFeed { resume: Some((_, point)), .. } if *point == last_received)
+    };
+    assert!(script.network.requests.iter().any(is_reopened));
+}
