@@ -1,1 +1,28 @@
-//! SQL parsing, type checks and query plans. No I/O.
+//! SQL parsing, type checks and query plans. No I/O, except [`ApplicationSource::read_directory`].
+//!
+//! [`Application::compile`] reads the schema, then takes each query through `sqlparser`, the binder (names and types)
+//! and the optimizer, to a [`plan::Plan`]. SQL that a plan cannot express with PostgreSQL's result is refused with
+//! its location. Compilation is deterministic.
+
+mod application;
+mod binder;
+mod error;
+mod explain;
+mod limits;
+mod optimizer;
+pub mod plan;
+mod query;
+mod query_file;
+mod relation;
+mod scalar;
+mod schema_file;
+mod source;
+mod tokens;
+mod type_name;
+
+pub use application::{Application, DecodeError, UnknownQuery};
+pub use error::CompileError;
+pub use limits::{EXPRESSION_SIZE_MAX, NESTING_DEPTH_MAX, RELATION_COUNT_MAX, TOKEN_COUNT_MAX};
+pub use plan::*;
+pub use query::{JsonObject, Parameter, ParameterError, Query, ResultColumn};
+pub use source::ApplicationSource;

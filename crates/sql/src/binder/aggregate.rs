@@ -1,0 +1,113 @@
+//! Calls of aggregate functions.
+
+use livejoin_data::{AggregateCall, resolve_aggregate};
+use sqlparser::ast::{Expr, OrderByExpr};
+
+use super::attach_location;
+use super::expression::ExpressionBinder;
+use super::syntax::derive_column_name;
+use crate::error::{Result, bail};
+use crate::plan::{Aggregate, Scalar, SortKey};
+use crate::relation::{Block, VariableSet};
+use crate::scalar::{self, ScalarExt};
+
+/// The aggregates of one `SELECT`, collected while its select list, `HAVING` and `ORDER BY` are bound.
+pub(super) struct Aggregation {
+    /// The rows before grouping. Subqueries and sort keys of aggregates are added to it.
+    pub input: Block,
+    pub aggregates: Vec<Aggregate>,
+    pub input_order: Vec<SortKey>,
+}
+
+pub(super) struct AggregateSyntax<'a> {
+    pub name: &'a str,
+    pub arguments: Vec<&'a Expr>,
+    pub is_distinct: bool,
+    pub filter: Option<&'a Expr>,
+    pub order_by: &'a [OrderByExpr],
+}
+
+impl ExpressionBinder<'_, '_> {
+    pub(super) fn bind_aggregate(&mut self, syntax: &AggregateSyntax<'_>) -> Result<Scalar> {
+        let location = self.binder.location;
+        let Some(aggregation) = &mut self.aggregation else {
+            bail!(location, "aggregate functions are not allowed in {}", self.clause);
+        };
+        let local_columns = aggregation.input.list_outputs();
+        let mut inner = ExpressionBinder::new(self.binder, self.scope, "the arguments of another aggregate");
+        let filter = syntax.filter.map(|filter| inner.bind_boolean(filter, "FILTER")).transpose()?;
+        inner.guards.extend(filter.clone());
+        let arguments = inner.bind_expressions(syntax.arguments.iter().copied())?;
+        let sort_values = inner.bind_expressions(syntax.order_by.iter().map(|element| &element.expr))?;
+        let mut references: VariableSet = inner.items.iter().flat_map(|item| item.list_free_variables()).collect();
+        let subquery_columns: VariableSet = inner.items.iter().flat_map(|item| item.list_outputs()).collect();
+        references.extend(arguments.iter().chain(&filter).chain(&sort_values).flat_map(Scalar::list_variables));
+        aggregation.input.items.append(&mut inner.items);
+
+        let binder = &mut *self.binder;
+        references.retain(|variable| {
+            variable.get_index() >= binder.variables.parameter_count && !subquery_columns.contains(variable)
+        });
+        if !references.is_empty() && references.is_disjoint(&local_columns) {
+            bail!(location, "an aggregate that reads only columns of an outer query is not supported");
+        }
+        if syntax.is_distinct && sort_values.iter().any(|value| Some(value) != arguments.first()) {
+            bail!(location, "in an aggregate with DISTINCT, ORDER BY expressions must equal the argument");
+        }
+        let AggregateCall { function, argument, data_type } =
+            resolve_aggregate(syntax.name, arguments).map_err(attach_location(location))?;
+        argument.iter().for_each(|argument| binder.record_parameter_types(argument));
+        if let Some(argument) =
+            argument.as_ref().filter(|argument| syntax.is_distinct && !argument.data_type.is_comparable())
+        {
+            bail!(location, "DISTINCT cannot compare values of type {}; use jsonb", argument.data_type);
+        }
+
+        let mut define_sort_column = |name: &str, value: Scalar| {
+            binder.define_column(&mut aggregation.input, name, guard_value(value, filter.as_ref()))
+        };
+        let sort_columns: Vec<_> = (syntax.order_by.iter().zip(sort_values))
+            .map(|(element, value)| define_sort_column(&derive_column_name(&element.expr), value))
+            .collect();
+        let default_order = match &argument {
+            _ if !function.depends_on_order() || !sort_columns.is_empty() => Vec::new(),
+            Some(argument) if syntax.is_distinct => {
+                let column = define_sort_column(syntax.name, argument.clone());
+                vec![SortKey { column, is_descending: false, is_nulls_first: false }]
+            }
+            _ => aggregation.input_order.clone(),
+        };
+        let sort_keys = syntax
+            .order_by
+            .iter()
+            .zip(sort_columns)
+            .map(|(element, column)| binder.build_sort_key(element, column, location));
+        let mut order: Vec<SortKey> = sort_keys.chain(default_order.into_iter().map(Ok)).collect::<Result<_>>()?;
+        order.truncate(if !function.depends_on_order() {
+            0
+        } else if syntax.is_distinct {
+            1
+        } else {
+            usize::MAX
+        });
+
+        let output = binder.variables.create_variable(syntax.name, data_type);
+        let aggregate = Aggregate { output, function, argument, is_distinct: syntax.is_distinct, filter, order };
+        let mut existing_aggregates = aggregation.aggregates.iter();
+        let existing =
+            existing_aggregates.find(|other| **other == Aggregate { output: other.output, ..aggregate.clone() });
+        let output = existing.map(|other| other.output).unwrap_or_else(|| {
+            aggregation.aggregates.push(aggregate);
+            output
+        });
+        Ok(binder.variables.build_reference(output))
+    }
+}
+
+/// A sort key is computed below the aggregate, so one that can fail must repeat the aggregate's `FILTER`.
+fn guard_value(value: Scalar, filter: Option<&Scalar>) -> Scalar {
+    match filter {
+        Some(filter) if value.can_fail() => scalar::build_conditional(filter.clone(), value),
+        _ => value,
+    }
+}

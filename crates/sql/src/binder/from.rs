@@ -1,0 +1,269 @@
+//! `FROM` clauses: tables, derived tables and joins.
+
+use livejoin_data::resolve_operator;
+use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableWithJoins};
+use sqlparser::tokenizer::Location;
+
+use super::query::BoundQuery;
+use super::scope::{NamedColumn, Namespace, Scope, find_column, get_name};
+use super::syntax::{list_name_parts, locate_expression, locate_query, read_object_name};
+use super::{Binder, attach_location, unify_types};
+use crate::error::{Result, bail, format_suggestion};
+use crate::plan::{SortKey, Variable};
+use crate::relation::{Block, Item, TableReference};
+
+#[derive(Default)]
+pub(super) struct BoundFrom {
+    pub block: Block,
+    pub namespace: Namespace,
+    /// The `ORDER BY` of a sole derived table. As in PostgreSQL, an aggregate without its own order follows it.
+    pub order: Vec<SortKey>,
+}
+
+impl From<BoundQuery> for BoundFrom {
+    fn from(query: BoundQuery) -> Self {
+        let columns =
+            query.columns.into_iter().map(|column| NamedColumn { name: column.name, variable: column.variable });
+        let namespace = Namespace { relations: Vec::new(), columns: columns.collect() };
+        Self { block: query.block, namespace, order: query.order.unwrap_or_default() }
+    }
+}
+
+/// The side of a join whose unmatched rows are kept.
+#[derive(Clone, Copy, PartialEq)]
+enum OuterSide {
+    Neither,
+    Left,
+    Right,
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_from(&mut self, elements: &[TableWithJoins], scope: Scope<'_>) -> Result<BoundFrom> {
+        let mut from = BoundFrom::default();
+        for element in elements {
+            let next = self.bind_joins(element, scope, scope.nest_namespace(&from.namespace))?;
+            from.namespace = merge_namespaces(from.namespace, next.namespace, self.location)?;
+            from.block.append(next.block);
+            from.order = if elements.len() == 1 { next.order } else { Vec::new() };
+        }
+        Ok(from)
+    }
+
+    /// `lateral_scope` adds the preceding elements of the `FROM` clause to `scope`.
+    fn bind_joins(
+        &mut self,
+        element: &TableWithJoins,
+        scope: Scope<'_>,
+        lateral_scope: Scope<'_>,
+    ) -> Result<BoundFrom> {
+        let mut left = self.bind_factor(&element.relation, scope, lateral_scope)?;
+        for join in &element.joins {
+            let (outer_side, constraint) = match &join.join_operator {
+                JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => {
+                    (OuterSide::Neither, Some(constraint))
+                }
+                JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => {
+                    (OuterSide::Left, Some(constraint))
+                }
+                JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => {
+                    (OuterSide::Right, Some(constraint))
+                }
+                JoinOperator::CrossJoin(JoinConstraint::None) if !join.global => (OuterSide::Neither, None),
+                JoinOperator::FullOuter(_) => bail!(
+                    self.locate_factor(&join.relation),
+                    "FULL JOIN is not supported; use LEFT JOIN, and UNION ALL with NOT EXISTS"
+                ),
+                _ => bail!(self.locate_factor(&join.relation), "this kind of join is not PostgreSQL syntax"),
+            };
+            let extended_scope = lateral_scope.nest_namespace(&left.namespace);
+            let right_scope = if outer_side == OuterSide::Right { lateral_scope } else { extended_scope };
+            let right = self.bind_factor(&join.relation, scope, right_scope)?;
+            self.location = self.locate_factor(&join.relation);
+            left = self.join_factors(left, right, outer_side, constraint, scope)?;
+        }
+        Ok(left)
+    }
+
+    fn join_factors(
+        &mut self,
+        left: BoundFrom,
+        right: BoundFrom,
+        outer_side: OuterSide,
+        constraint: Option<&JoinConstraint>,
+        scope: Scope<'_>,
+    ) -> Result<BoundFrom> {
+        let location = self.location;
+        let using_names = list_using_names(constraint, &left.namespace, &right.namespace, location)?;
+        let resolve_sides = |name| Ok([resolve_using(&left.namespace, name)?, resolve_using(&right.namespace, name)?]);
+        let using_pairs: Vec<[Variable; 2]> = using_names.iter().map(resolve_sides).collect::<Result<_>>()?;
+        let mut namespace = merge_namespaces(left.namespace, right.namespace, location)?;
+        let (mut block, mut other) =
+            if outer_side == OuterSide::Right { (right.block, left.block) } else { (left.block, right.block) };
+        if let Some(JoinConstraint::On(condition)) = constraint {
+            self.bind_condition(condition, "JOIN conditions", scope.nest_namespace(&namespace), &mut other)?;
+        }
+        let mut merged_values = Vec::new();
+        for pair in &using_pairs {
+            let operands = pair.map(|variable| self.variables.build_reference(variable)).to_vec();
+            other.add_predicate(resolve_operator("=", operands.clone()).map_err(attach_location(location))?);
+            let mut values = unify_types("JOIN/USING", operands).map_err(attach_location(location))?;
+            merged_values.push(values.swap_remove(usize::from(outer_side == OuterSide::Right)));
+        }
+        if outer_side == OuterSide::Neither {
+            block.append(other);
+        } else {
+            self.non_null_variables = &self.non_null_variables - &other.list_outputs();
+            block.items.push(Item::Left { input: other, gate: None });
+        }
+        let merged_names: Vec<String> = using_names.iter().map(get_name).collect();
+        namespace.columns.retain(|column| !merged_names.contains(&column.name));
+        for (name, value) in merged_names.into_iter().zip(merged_values).rev() {
+            let variable = self.define_column(&mut block, &name, value);
+            namespace.columns.insert(0, NamedColumn { name, variable });
+        }
+        Ok(BoundFrom { block, namespace, order: Vec::new() })
+    }
+
+    fn bind_factor(&mut self, factor: &TableFactor, scope: Scope<'_>, lateral_scope: Scope<'_>) -> Result<BoundFrom> {
+        let location = self.locate_factor(factor);
+        self.location = location;
+        let (mut from, alias) = match factor {
+            TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } | TableFactor::UNNEST { .. } => {
+                bail!(location, "functions in FROM are not supported; to match a list, use = ANY(:list)")
+            }
+            TableFactor::Table {
+                name,
+                alias,
+                sample: None,
+                version: None,
+                json_path: None,
+                with_hints,
+                partitions,
+                with_ordinality: false,
+                ..
+            } if with_hints.is_empty() && partitions.is_empty() => {
+                (self.bind_named_relation(name, alias.as_ref().map(|alias| &alias.name), scope)?, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let query = self.bind_query(subquery, if *lateral { lateral_scope } else { scope })?;
+                (BoundFrom::from(query), alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                (self.bind_nested(location, |binder| binder.bind_joins(table_with_joins, scope, lateral_scope))?, alias)
+            }
+            _ => bail!(location, "only tables, subqueries and joins are supported in FROM, without TABLESAMPLE"),
+        };
+        if let Some(alias) = alias {
+            apply_alias(&mut from.namespace, alias)?;
+        }
+        self.location = location;
+        Ok(from)
+    }
+
+    fn bind_named_relation(
+        &mut self,
+        object_name: &ObjectName,
+        alias: Option<&Ident>,
+        scope: Scope<'_>,
+    ) -> Result<BoundFrom> {
+        let location = self.location;
+        let name = read_object_name(object_name, location)?;
+        if let Some((table, scope)) = scope.find_common_table(&name).filter(|_| object_name.0.len() == 1) {
+            return self.bind_common_table(table, scope);
+        }
+        let Some(table) = self.schema.find_table(&name) else {
+            let suggestion = format_suggestion(&name, self.schema.tables.iter().map(|table| table.name.as_str()));
+            bail!(location, "table \"{name}\" does not exist{suggestion}");
+        };
+        self.count_relation(location)?;
+        let relation_name = alias.or(list_name_parts(object_name).last()).map(get_name).unwrap_or(name);
+        let mut reference = TableReference { table: table.id, alias: relation_name.clone(), columns: Vec::new() };
+        let mut columns = Vec::new();
+        for (index, column) in table.list_columns() {
+            let variable =
+                self.variables.create_variable(format!("{relation_name}.{}", column.name), column.data_type.clone());
+            self.non_null_variables.extend((!column.is_nullable).then_some(variable));
+            reference.columns.push((index, variable));
+            columns.push(NamedColumn { name: column.name.clone(), variable });
+        }
+        self.table_references.push(reference.clone());
+        let namespace = Namespace { relations: vec![(relation_name, columns.clone())], columns };
+        Ok(BoundFrom { block: Item::Table(reference).into(), namespace, order: Vec::new() })
+    }
+
+    /// Binds a `WITH` query again for each use, so that each use gets its own predicates and lookups.
+    pub(super) fn bind_common_table(&mut self, table: &ast::Cte, scope: Scope<'_>) -> Result<BoundFrom> {
+        self.used_common_tables.insert(table.alias.name.span.start);
+        let query = self.bind_query(&table.query, scope)?;
+        let mut from = BoundFrom::from(query);
+        apply_alias(&mut from.namespace, &table.alias)?;
+        Ok(from)
+    }
+
+    fn locate_factor(&self, factor: &TableFactor) -> Location {
+        match factor {
+            TableFactor::Table { name, .. } | TableFactor::Function { name, .. } => {
+                list_name_parts(name).next().map(|identifier| identifier.span.start)
+            }
+            TableFactor::Derived { subquery, .. } => locate_query(subquery),
+            TableFactor::NestedJoin { table_with_joins, .. } => Some(self.locate_factor(&table_with_joins.relation)),
+            TableFactor::UNNEST { array_exprs, .. } => array_exprs.first().and_then(locate_expression),
+            _ => None,
+        }
+        .unwrap_or(self.location)
+    }
+}
+
+fn apply_alias(namespace: &mut Namespace, alias: &ast::TableAlias) -> Result<()> {
+    let (name, location) = (get_name(&alias.name), alias.name.span.start);
+    if alias.columns.len() > namespace.columns.len() {
+        bail!(location, "\"{name}\" has {} columns, but {} names", namespace.columns.len(), alias.columns.len());
+    }
+    if alias.at.is_some() || alias.columns.iter().any(|column| column.data_type.is_some()) {
+        bail!(location, "an alias can only name a relation and its columns");
+    }
+    for (column, column_alias) in namespace.columns.iter_mut().zip(&alias.columns) {
+        column.name = get_name(&column_alias.name);
+    }
+    namespace.relations = vec![(name, namespace.columns.clone())];
+    Ok(())
+}
+
+fn merge_namespaces(mut left: Namespace, right: Namespace, location: Location) -> Result<Namespace> {
+    if let Some((name, _)) =
+        right.relations.iter().find(|(name, _)| left.relations.iter().any(|(other, _)| other == name))
+    {
+        bail!(location, "table name \"{name}\" is specified more than once; add an alias");
+    }
+    left.relations.extend(right.relations);
+    left.columns.extend(right.columns);
+    Ok(left)
+}
+
+fn list_using_names(
+    constraint: Option<&JoinConstraint>,
+    left: &Namespace,
+    right: &Namespace,
+    location: Location,
+) -> Result<Vec<Ident>> {
+    match constraint {
+        None | Some(JoinConstraint::On(_)) => Ok(Vec::new()),
+        Some(JoinConstraint::Using(names)) if names.iter().all(|name| name.0.len() == 1) => {
+            Ok(names.iter().flat_map(list_name_parts).cloned().collect())
+        }
+        Some(JoinConstraint::Natural) => {
+            let common =
+                left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
+            Ok(common.map(|column| Ident::with_quote_and_span('"', location.span_to(location), &column.name)).collect())
+        }
+        Some(JoinConstraint::None) => bail!(location, "JOIN needs ON or USING; for all pairs of rows, use CROSS JOIN"),
+        Some(_) => bail!(location, "USING takes a list of unqualified column names, without an alias"),
+    }
+}
+
+fn resolve_using(namespace: &Namespace, name: &Ident) -> Result<Variable> {
+    let Some(variable) = find_column(&namespace.columns, name)? else {
+        bail!(name.span.start, "column \"{}\" in USING must exist on both sides of the join", get_name(name));
+    };
+    Ok(variable)
+}

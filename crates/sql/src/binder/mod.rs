@@ -1,0 +1,204 @@
+//! Resolves names and types, and translates a syntax tree into the logical form.
+//!
+//! A statement is bound twice. In the first pass a parameter takes the type that its first typed context gives it, so
+//! `:status IS NULL OR status = :status` needs no cast. The rest become text, and the second pass uses these types.
+
+mod aggregate;
+mod expression;
+mod from;
+mod operator;
+mod query;
+mod scope;
+mod select;
+mod subquery;
+mod syntax;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use livejoin_data::{DataType, Schema, TypeError, Value, coerce_implicitly, find_common_type, resolve_default};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+
+use self::expression::ExpressionBinder;
+use self::scope::Scope;
+use crate::error::{Result, SqlError, bail};
+use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX};
+use crate::plan::{Scalar, SortKey, Variable, VariableInfo};
+use crate::relation::{Block, Item, TableReference, VariableSet, Variables};
+use crate::scalar::ScalarExt;
+use crate::tokens::{Cursor, parse_tokens};
+use crate::type_name::UserTypes;
+
+pub(crate) struct BoundStatement {
+    pub variables: Variables,
+    pub block: Block,
+    pub columns: Vec<(String, Variable)>,
+    pub order: Option<Vec<SortKey>>,
+}
+
+pub(crate) fn bind_statement(
+    schema: &Schema,
+    user_types: &UserTypes,
+    tokens: &[TokenWithSpan],
+) -> Result<BoundStatement> {
+    let cursor = Cursor::new(tokens);
+    if !cursor.starts_with_any(&["select", "with", "values"]) && cursor.peek_token() != &Token::LParen {
+        return Err(cursor.create_syntax_error("a SELECT statement"));
+    }
+    let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
+    let mut binder = Binder::new(schema, user_types, collect_parameters(tokens)?, cursor.get_location());
+    binder.bind_query(&statement, Scope::ROOT)?;
+
+    let mut parameters = binder.variables.infos;
+    parameters.truncate(binder.variables.parameter_count);
+    for parameter in parameters.iter_mut().filter(|parameter| parameter.data_type == DataType::Unknown) {
+        parameter.data_type = DataType::Text;
+    }
+    let mut binder = Binder::new(schema, user_types, parameters, cursor.get_location());
+    let query = binder.bind_query(&statement, Scope::ROOT)?;
+
+    let mut names = BTreeSet::new();
+    if let Some(column) = query.columns.iter().find(|column| !names.insert(&column.name)) {
+        bail!(column.location, "result column name \"{}\" is used more than once; rename one with AS", column.name);
+    }
+    let columns = query.columns.into_iter().map(|column| (column.name, column.variable)).collect();
+    Ok(BoundStatement { variables: binder.variables, block: query.block, columns, order: query.order })
+}
+
+/// Returns the value of a column's default, or `None` if only the primary database can evaluate it.
+pub(crate) fn evaluate_default(
+    tokens: &[TokenWithSpan],
+    data_type: &DataType,
+    user_types: &UserTypes,
+) -> Result<Option<Value>> {
+    let location = Cursor::new(tokens).get_location();
+    let expression = parse_tokens(tokens, |parser| parser.parse_expr())?;
+    let schema = Schema::default();
+    let mut binder = Binder::new(&schema, user_types, Vec::new(), location);
+    let Ok(default) = ExpressionBinder::new(&mut binder, Scope::ROOT, "DEFAULT").bind_expression(&expression) else {
+        return Ok(None);
+    };
+    resolve_default(default, data_type).map(Some).map_err(attach_location(location))
+}
+
+/// Returns the parameters in order of first appearance, without types.
+fn collect_parameters(tokens: &[TokenWithSpan]) -> Result<Vec<VariableInfo>> {
+    let mut parameters: Vec<VariableInfo> = Vec::new();
+    for token in tokens {
+        let Token::Placeholder(name) = &token.token else { continue };
+        if !name.starts_with(':') {
+            bail!(token.span.start, "parameter {name} needs a name; write it as :name");
+        }
+        if parameters.iter().all(|parameter| parameter.name != *name) {
+            parameters.push(VariableInfo { name: name.clone(), data_type: DataType::Unknown });
+        }
+    }
+    Ok(parameters)
+}
+
+fn attach_location<E: Display>(location: Location) -> impl Fn(E) -> SqlError {
+    move |error| SqlError::new(location, error)
+}
+
+/// Converts `values` to their common type.
+fn unify_types(construct: &str, values: Vec<Scalar>) -> Result<Vec<Scalar>, TypeError> {
+    let data_type = find_common_type(construct, values.iter().map(|value| &value.data_type))?;
+    values.into_iter().map(|value| coerce_implicitly(value, &data_type)).collect()
+}
+
+struct Binder<'a> {
+    schema: &'a Schema,
+    user_types: &'a UserTypes,
+    variables: Variables,
+    /// NOT NULL columns that no outer join has extended so far.
+    non_null_variables: VariableSet,
+    table_references: Vec<TableReference>,
+    /// The `WITH` queries that were bound, by the location of their names.
+    used_common_tables: BTreeSet<Location>,
+    /// The start of the innermost construct that has a location, for errors in those that have none.
+    location: Location,
+    depth: usize,
+    relation_count: usize,
+}
+
+impl<'a> Binder<'a> {
+    fn new(schema: &'a Schema, user_types: &'a UserTypes, parameters: Vec<VariableInfo>, location: Location) -> Self {
+        Self {
+            schema,
+            user_types,
+            variables: Variables { parameter_count: parameters.len(), infos: parameters },
+            non_null_variables: VariableSet::new(),
+            table_references: Vec::new(),
+            used_common_tables: BTreeSet::new(),
+            location,
+            depth: 0,
+            relation_count: 0,
+        }
+    }
+
+    /// Runs `bind` one nesting level deeper, at `location`.
+    fn bind_nested<T>(&mut self, location: Location, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer_location = self.enter_level(location)?;
+        let result = bind(self)?;
+        self.leave_level(outer_location);
+        Ok(result)
+    }
+
+    /// Returns the location to pass to [`Self::leave_level`].
+    fn enter_level(&mut self, location: Location) -> Result<Location> {
+        self.depth += 1;
+        if self.depth > NESTING_DEPTH_MAX {
+            bail!(location, "the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels");
+        }
+        Ok(std::mem::replace(&mut self.location, location))
+    }
+
+    fn leave_level(&mut self, outer_location: Location) {
+        self.depth -= 1;
+        self.location = outer_location;
+    }
+
+    fn count_relation(&mut self, location: Location) -> Result<()> {
+        self.relation_count += 1;
+        if self.relation_count > RELATION_COUNT_MAX {
+            bail!(location, "the query exceeds the limit of {RELATION_COUNT_MAX} table references and SELECT blocks");
+        }
+        Ok(())
+    }
+
+    /// Assigns the types that resolution inferred in `expression` to the parameters that have none yet.
+    fn record_parameter_types(&mut self, expression: &Scalar) {
+        expression.visit_columns(&mut |variable, data_type| {
+            let info = &mut self.variables.infos[variable.get_index()];
+            if info.data_type == DataType::Unknown {
+                info.data_type = data_type.clone();
+            }
+        });
+    }
+
+    /// Returns a column of `block` with the value of `expression`. An untyped value becomes text.
+    ///
+    /// A reference to an outer column is copied, because an outer join must be able to replace it by NULL.
+    fn define_column(&mut self, block: &mut Block, name: &str, mut expression: Scalar) -> Variable {
+        if let Some(variable) = expression.as_variable()
+            && block.items.iter().any(|item| item.list_outputs().contains(&variable))
+        {
+            return variable;
+        }
+        if expression.data_type == DataType::Unknown {
+            expression.data_type = DataType::Text;
+        }
+        let variable = self.variables.create_variable(name, expression.data_type.clone());
+        block.items.push(Item::Map(variable, expression));
+        variable
+    }
+
+    /// Checks that `variable` can be grouped or sorted by `clause`.
+    fn check_comparable(&self, variable: Variable, clause: &str, location: Location) -> Result<()> {
+        let data_type = &self.variables.get_info(variable).data_type;
+        if !data_type.is_comparable() {
+            bail!(location, "{clause} cannot compare values of type {data_type}; use jsonb");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,283 @@
+//! `WITH`, set operations, `VALUES`, `LIMIT` and `OFFSET`.
+
+use livejoin_data::{DataType, resolve_cast};
+use sqlparser::ast::{
+    self, Expr, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
+};
+use sqlparser::tokenizer::Location;
+
+use super::expression::ExpressionBinder;
+use super::scope::{Scope, get_name};
+use super::select::find_output_column;
+use super::syntax::{locate_body, locate_expression, locate_query};
+use super::{Binder, attach_location, unify_types};
+use crate::error::{Result, bail};
+use crate::plan::{Scalar, SortKey, Variable};
+use crate::relation::{Block, Item, Reduce, TopK};
+
+#[derive(Default)]
+pub(super) struct BoundQuery {
+    pub block: Block,
+    pub columns: Vec<OutputColumn>,
+    /// Over outputs of `block`, which need not be among `columns`.
+    pub order: Option<Vec<SortKey>>,
+}
+
+#[derive(Clone)]
+pub(super) struct OutputColumn {
+    pub name: String,
+    /// An output of the query's block.
+    pub variable: Variable,
+    pub location: Location,
+    /// The column's expression if it is an untyped literal or parameter. A union gives it the other branches' type.
+    pub untyped_value: Option<Scalar>,
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_query(&mut self, query: &ast::Query, scope: Scope<'_>) -> Result<BoundQuery> {
+        self.bind_nested(locate_query(query).unwrap_or(self.location), |binder| {
+            check_query_clauses(query, binder.location)?;
+            let common_tables = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
+            let scope = scope.nest_common_tables(common_tables);
+            let bound = binder.bind_body(&query.body, get_order_by(query, binder.location)?, scope)?;
+            let bound = binder.bind_window(bound, query, scope)?;
+            // An unused definition is still checked.
+            for table in common_tables.iter().rev() {
+                if !binder.used_common_tables.contains(&table.alias.name.span.start)
+                    && let Some((table, scope)) = scope.find_common_table(&get_name(&table.alias.name))
+                {
+                    binder.bind_common_table(table, scope)?;
+                }
+            }
+            Ok(bound)
+        })
+    }
+
+    fn bind_body(&mut self, body: &SetExpr, order_by: &[OrderByExpr], scope: Scope<'_>) -> Result<BoundQuery> {
+        let location = locate_body(body).unwrap_or(self.location);
+        let mut query = match body {
+            SetExpr::Select(select) => return self.bind_select(select, order_by, scope),
+            SetExpr::Query(query) => self.bind_query(query, scope)?,
+            SetExpr::SetOperation { .. } => self.bind_nested(location, |binder| binder.bind_union(body, scope))?,
+            SetExpr::Values(values) => self.bind_values(values, scope)?,
+            _ => bail!(location, "only SELECT and VALUES are supported in a query"),
+        };
+        let names: Vec<&str> = query.columns.iter().map(|column| column.name.as_str()).collect();
+        let bind_sort_key = |element: &OrderByExpr| {
+            let location = locate_expression(&element.expr).unwrap_or(location);
+            let Some(index) = find_output_column(&element.expr, &names, "ORDER BY", |_, _| false)? else {
+                bail!(
+                    location,
+                    "ORDER BY of a union or a parenthesized query takes only result column names and numbers"
+                );
+            };
+            self.build_sort_key(element, query.columns[index].variable, location)
+        };
+        if !order_by.is_empty() {
+            query.order = Some(order_by.iter().map(bind_sort_key).collect::<Result<_>>()?);
+        }
+        Ok(query)
+    }
+
+    pub(super) fn build_sort_key(
+        &self,
+        element: &OrderByExpr,
+        column: Variable,
+        location: Location,
+    ) -> Result<SortKey> {
+        self.check_comparable(column, "ORDER BY", location)?;
+        if element.with_fill.is_some() || matches!(element.options.sort, Some(OrderBySort::Using(_))) {
+            bail!(location, "ORDER BY supports only ASC, DESC, NULLS FIRST and NULLS LAST");
+        }
+        let is_descending = element.options.sort == Some(OrderBySort::Desc);
+        Ok(SortKey { column, is_descending, is_nulls_first: element.options.nulls_first.unwrap_or(is_descending) })
+    }
+
+    /// Binds a chain of unions as one operator. `UNION` also absorbs the `UNION ALL` operations on its left.
+    fn bind_union(&mut self, mut body: &SetExpr, scope: Scope<'_>) -> Result<BoundQuery> {
+        let is_distinct = !matches!(body, SetExpr::SetOperation { set_quantifier: SetQuantifier::All, .. });
+        let mut operands = Vec::new();
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
+            let location = locate_body(right).unwrap_or(self.location);
+            match (op, set_quantifier) {
+                (SetOperator::Union, SetQuantifier::None | SetQuantifier::Distinct) if !is_distinct => break,
+                (SetOperator::Union, SetQuantifier::None | SetQuantifier::Distinct | SetQuantifier::All) => {}
+                (SetOperator::Union, _) => bail!(location, "UNION {set_quantifier} is not PostgreSQL syntax"),
+                _ => bail!(location, "{op} is not supported; use EXISTS or NOT EXISTS"),
+            }
+            operands.push(&**right);
+            body = left;
+        }
+        operands.push(body);
+        let branches =
+            operands.into_iter().rev().map(|operand| self.bind_body(operand, &[], scope)).collect::<Result<_>>()?;
+        let query = self.combine_branches("UNION", branches)?;
+        if is_distinct { self.remove_duplicates(query, "UNION") } else { Ok(query) }
+    }
+
+    fn bind_values(&mut self, values: &ast::Values, scope: Scope<'_>) -> Result<BoundQuery> {
+        let mut branches = Vec::new();
+        for row in &values.rows {
+            let location = row.opening_token.0.span.start;
+            self.count_relation(location)?;
+            let mut query = BoundQuery::default();
+            for (index, expression) in row.content.iter().enumerate() {
+                let value = self.bind_value(expression, "VALUES", scope, &mut query.block)?;
+                let column = self.define_output(&mut query.block, format!("column{}", index + 1), value, location);
+                query.columns.push(column);
+            }
+            branches.push(query);
+        }
+        self.combine_branches("VALUES", branches)
+    }
+
+    pub(super) fn define_output(
+        &mut self,
+        block: &mut Block,
+        name: String,
+        value: Scalar,
+        location: Location,
+    ) -> OutputColumn {
+        let untyped_value = (value.data_type == DataType::Unknown).then(|| value.clone());
+        OutputColumn { variable: self.define_column(block, &name, value), name, location, untyped_value }
+    }
+
+    fn combine_branches(&mut self, construct: &str, mut branches: Vec<BoundQuery>) -> Result<BoundQuery> {
+        let mut columns = branches.first().map(|branch| branch.columns.clone()).unwrap_or_default();
+        if let Some(branch) = branches.iter().find(|branch| branch.columns.len() != columns.len()) {
+            let location = branch.columns.first().map_or(self.location, |column| column.location);
+            let (expected_count, count) = (columns.len(), branch.columns.len());
+            bail!(
+                location,
+                "each branch of {construct} must have {expected_count} columns, like the first, not {count}"
+            );
+        }
+        for (index, column) in columns.iter_mut().enumerate() {
+            let get_value = |branch: &BoundQuery| {
+                let OutputColumn { variable, untyped_value, .. } = &branch.columns[index];
+                untyped_value.clone().unwrap_or_else(|| self.variables.build_reference(*variable))
+            };
+            let values = unify_types(construct, branches.iter().map(get_value).collect())
+                .map_err(attach_location(column.location))?;
+            column.variable = self.variables.create_variable(&column.name, values[0].data_type.clone());
+            column.untyped_value = None;
+            for (branch, value) in branches.iter_mut().zip(values) {
+                self.record_parameter_types(&value);
+                branch.columns[index].variable = self.define_column(&mut branch.block, &column.name, value);
+            }
+        }
+        let branches = branches.into_iter().map(|branch| (branch.block, list_variables(&branch.columns))).collect();
+        let block = Item::UnionAll { branches, outputs: list_variables(&columns) }.into();
+        Ok(BoundQuery { block, columns, order: None })
+    }
+
+    pub(super) fn remove_duplicates(&mut self, mut query: BoundQuery, construct: &str) -> Result<BoundQuery> {
+        if query.columns.is_empty() {
+            bail!(self.location, "{construct} needs at least one column");
+        }
+        for column in &mut query.columns {
+            self.check_comparable(column.variable, construct, column.location)?;
+            column.untyped_value = None;
+        }
+        let mut group_key = list_variables(&query.columns);
+        group_key.sort();
+        group_key.dedup();
+        query.block = Item::Reduce(Reduce { input: query.block, group_key, aggregates: Vec::new() }).into();
+        Ok(query)
+    }
+
+    fn bind_window(&mut self, mut bound: BoundQuery, query: &ast::Query, scope: Scope<'_>) -> Result<BoundQuery> {
+        let one = Expr::value(ast::Value::Number("1".to_owned(), false));
+        let (mut limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => {
+                bail!(self.location, "this form of LIMIT is not PostgreSQL syntax; use LIMIT count OFFSET start")
+            }
+        };
+        if let Some(fetch) = &query.fetch {
+            if fetch.with_ties || fetch.percent || limit.is_some() {
+                bail!(self.location, "FETCH is not supported with WITH TIES, PERCENT or LIMIT");
+            }
+            limit = Some(fetch.quantity.as_ref().unwrap_or(&one));
+        }
+        let limit = limit.map(|limit| self.bind_row_count(limit, "LIMIT", scope)).transpose()?;
+        let offset = offset.map(|offset| self.bind_row_count(offset, "OFFSET", scope)).transpose()?;
+        if limit.is_some() || offset.is_some() {
+            let order = bound.order.clone().unwrap_or_default();
+            bound.block = Item::TopK(TopK { input: bound.block, order, limit, offset }).into();
+        }
+        Ok(bound)
+    }
+
+    fn bind_row_count(&mut self, expression: &Expr, clause: &'static str, scope: Scope<'_>) -> Result<Scalar> {
+        let location = locate_expression(expression).unwrap_or(self.location);
+        let mut binder = ExpressionBinder::new(self, scope, clause);
+        let value = binder.bind_expression(expression)?;
+        if !binder.items.is_empty() {
+            bail!(location, "a subquery is not supported in {clause}");
+        }
+        let data_type = &value.data_type;
+        if !data_type.is_integer()
+            && !matches!(data_type, DataType::Unknown | DataType::Numeric(_) | DataType::Real | DataType::Double)
+        {
+            bail!(location, "argument of {clause} must be type bigint, not type {data_type}");
+        }
+        let value = resolve_cast(value, &DataType::BigInt).map_err(attach_location(location))?;
+        if value.as_literal().and_then(|datum| datum.as_integer()).is_some_and(i64::is_negative) {
+            bail!(location, "{clause} must not be negative");
+        }
+        self.record_parameter_types(&value);
+        Ok(value)
+    }
+}
+
+fn list_variables(columns: &[OutputColumn]) -> Vec<Variable> {
+    columns.iter().map(|column| column.variable).collect()
+}
+
+fn get_order_by(query: &ast::Query, location: Location) -> Result<&[OrderByExpr]> {
+    match &query.order_by {
+        None => Ok(&[]),
+        Some(ast::OrderBy { kind: OrderByKind::Expressions(elements), interpolate: None }) => Ok(elements),
+        Some(_) => bail!(location, "this form of ORDER BY is not PostgreSQL syntax"),
+    }
+}
+
+fn check_query_clauses(query: &ast::Query, location: Location) -> Result<()> {
+    // No `..` in this pattern: a clause that a newer parser adds must be handled or refused.
+    let ast::Query {
+        with,
+        body: _,
+        order_by: _,
+        limit_clause: _,
+        fetch: _,
+        locks,
+        for_clause,
+        settings,
+        format_clause,
+        pipe_operators,
+    } = query;
+    if !locks.is_empty() {
+        bail!(location, "FOR UPDATE and FOR SHARE are not supported: a live query takes no locks");
+    }
+    if for_clause.is_some() || settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty() {
+        bail!(location, "the query ends with a clause that is not PostgreSQL syntax");
+    }
+    let Some(with) = with else { return Ok(()) };
+    if with.recursive {
+        bail!(location, "WITH RECURSIVE is not supported");
+    }
+    for (index, table) in with.cte_tables.iter().enumerate() {
+        let (name, location) = (get_name(&table.alias.name), table.alias.name.span.start);
+        if with.cte_tables[..index].iter().any(|other| get_name(&other.alias.name) == name) {
+            bail!(location, "WITH query name \"{name}\" is specified more than once");
+        }
+        if table.from.is_some() {
+            bail!(location, "FROM after the definition of \"{name}\" needs a SELECT before it");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! Limits on one query. They bound the compiler's time and stack, and the depth of a plan.
+
+/// Levels of nested expressions and queries. A chain of `AND`, `OR` or `UNION` is one level.
+pub const NESTING_DEPTH_MAX: usize = 50;
+
+pub const TOKEN_COUNT_MAX: usize = 10_000;
+
+/// Table references plus `SELECT` blocks, with each use of a `WITH` query counted separately.
+pub const RELATION_COUNT_MAX: usize = 100;
+
+/// Nodes of one expression, after `BETWEEN`, `IN` and `CASE` have copied their operands.
+pub const EXPRESSION_SIZE_MAX: usize = 20_000;

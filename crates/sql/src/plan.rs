@@ -1,0 +1,207 @@
+//! The executable form of a query: a tree of correlated operators.
+//!
+//! A node denotes a set of rows for each assignment of values to its [`Node::bindings`]. The query's parameters are
+//! the outermost bindings, and a [`Operator::Join`] binds the columns of each left row for its right side. Join
+//! conditions, `LATERAL` and all subqueries use this one mechanism. An executor instantiates a node once per distinct
+//! binding, and only on demand: a node whose left side has no row is never evaluated and raises no error.
+//!
+//! The executor derives each row's identity from the plan's structure (primary keys, group keys, branch numbers), and
+//! breaks ties in every order by it.
+
+use livejoin_data::{AggregateFunction, DataType, Expr, InputId, PartitionId, StreamId, TableId};
+
+/// A parameter, or a column of an intermediate result. Each variable of a plan is defined exactly once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Variable(pub u32);
+
+impl Variable {
+    pub fn get_index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A scalar expression over the columns of a node's input and the node's bindings.
+pub type Scalar = Expr<Variable>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct VariableInfo {
+    /// For display only, and not unique.
+    pub name: String,
+    pub data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    /// Its `bindings` are a subset of `parameters`.
+    pub root: Node,
+    /// Indexed by [`Variable::get_index`].
+    pub variables: Vec<VariableInfo>,
+    /// One per value of the encoded parameter row, in order.
+    pub parameters: Vec<Variable>,
+    /// The selected columns in order. A subset of `root.columns`, possibly with repetitions.
+    pub output: Vec<Variable>,
+    /// `Some` for a query with `ORDER BY`: the order of the result, over `root.columns`.
+    pub order: Option<Vec<SortKey>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    pub operator: Operator,
+    /// The columns that the parent needs, ascending and disjoint from `bindings`. Every operator projects its rows
+    /// onto these.
+    pub columns: Vec<Variable>,
+    /// True if no instance can have more than one row.
+    pub has_at_most_one_row: bool,
+    /// The variables that this subtree reads and does not define, ascending.
+    pub bindings: Vec<Variable>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Operator {
+    Scan(Scan),
+    /// One row without columns.
+    SingleRow,
+    /// One row per distinct non-NULL element of `array`, an expression over bindings. No row if it is NULL.
+    Elements {
+        array: Scalar,
+        output: Variable,
+    },
+    /// The input rows for which `predicate` is true.
+    Filter {
+        input: Box<Node>,
+        predicate: Scalar,
+    },
+    /// Adds computed columns. An expression does not reference other columns of the same `Map`.
+    Map {
+        input: Box<Node>,
+        columns: Vec<(Variable, Scalar)>,
+    },
+    /// Extends each left row by each row of `right`, whose bindings come from that left row and this node's bindings.
+    Join {
+        kind: JoinKind,
+        left: Box<Node>,
+        right: Box<Node>,
+    },
+    /// One row per group. With an empty `group_key`, always exactly one row. `DISTINCT` has no aggregates.
+    /// `group_key` is a subset of `input.columns`.
+    Reduce {
+        input: Box<Node>,
+        group_key: Vec<Variable>,
+        aggregates: Vec<Aggregate>,
+    },
+    /// A window of the input in `order` over `input.columns`. `limit` and `offset` are `bigint` expressions
+    /// over bindings. NULL is the same as `None`, and a negative value is a run-time error.
+    TopK {
+        input: Box<Node>,
+        order: Vec<SortKey>,
+        limit: Option<Scalar>,
+        offset: Option<Scalar>,
+    },
+    /// The rows of all branches. Each branch lists one of its `columns` per element of `outputs`.
+    UnionAll {
+        branches: Vec<(Node, Vec<Variable>)>,
+        outputs: Vec<Variable>,
+    },
+    /// The input's only row, if any. An instance with several input rows is a run-time error.
+    MaxOneRow {
+        input: Box<Node>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    /// A left row whose right side is empty yields one row in which all of `right.columns` are NULL.
+    Left,
+}
+
+/// A hash index lookup in a shared arrangement.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scan {
+    pub table: TableId,
+    /// The name of this reference in the SQL, for display.
+    pub alias: String,
+    /// True if only the view's partition can hold matching rows. False for a replicated or unpartitioned table. `key`
+    /// or `filter` still compares the partition column, so the rows depend on the bindings alone.
+    pub is_confined: bool,
+    /// Selects the rows in which each column equals an expression over bindings. No row matches if a value is NULL.
+    /// Ascending by column index. Exactly the primary key's columns if they are all bound; empty for a full scan. An
+    /// expression has the column's type, except that integer types may differ in width.
+    pub key: Vec<(usize, Scalar)>,
+    /// The indexes of the table columns that `filter` and the node's `columns` need.
+    pub columns: Vec<(usize, Variable)>,
+    /// Over `columns` and bindings. Evaluated only on rows that match `key`.
+    pub filter: Option<Scalar>,
+}
+
+impl Scan {
+    /// Returns the input that this scan reads for a view of `partition`.
+    pub fn get_input(&self, partition: PartitionId) -> InputId {
+        if self.is_confined {
+            InputId::Stream(StreamId { table: self.table, partition })
+        } else {
+            InputId::Table(self.table)
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Aggregate {
+    pub output: Variable,
+    pub function: AggregateFunction,
+    /// `None` for `COUNT(*)`. Evaluated only on rows that pass `filter`.
+    pub argument: Option<Scalar>,
+    pub is_distinct: bool,
+    pub filter: Option<Scalar>,
+    /// Empty unless the function depends on input order. Over `input.columns`. With `is_distinct`, it has at most one
+    /// key, whose value equals the argument.
+    pub order: Vec<SortKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SortKey {
+    pub column: Variable,
+    pub is_descending: bool,
+    /// Independent of `is_descending`; PostgreSQL's default is already applied.
+    pub is_nulls_first: bool,
+}
+
+impl Plan {
+    pub fn get_type(&self, variable: Variable) -> &DataType {
+        &self.variables[variable.get_index()].data_type
+    }
+
+    /// Returns all scans, left to right.
+    pub fn list_scans(&self) -> Vec<&Scan> {
+        self.root.list_scans()
+    }
+}
+
+impl Node {
+    /// Returns the scans of this subtree, left to right.
+    pub fn list_scans(&self) -> Vec<&Scan> {
+        let mut scans = Vec::new();
+        let mut stack = vec![self];
+        while let Some(node) = stack.pop() {
+            if let Operator::Scan(scan) = &node.operator {
+                scans.push(scan);
+            }
+            stack.extend(node.list_inputs().into_iter().rev());
+        }
+        scans
+    }
+
+    /// Returns the child nodes, left to right.
+    pub fn list_inputs(&self) -> Vec<&Node> {
+        match &self.operator {
+            Operator::Scan(_) | Operator::SingleRow | Operator::Elements { .. } => Vec::new(),
+            Operator::Filter { input, .. }
+            | Operator::Map { input, .. }
+            | Operator::Reduce { input, .. }
+            | Operator::TopK { input, .. }
+            | Operator::MaxOneRow { input } => vec![input],
+            Operator::Join { left, right, .. } => vec![left, right],
+            Operator::UnionAll { branches, .. } => branches.iter().map(|(branch, _)| branch).collect(),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The logical form of a query, between the binder and the optimizer.
+//!
+//! A [`Block`] is a set of items and a conjunction of predicates. An item yields rows for each assignment of its free
+//! variables, which other items of the block or enclosing blocks define. Every order that defines each variable before
+//! its use gives the same rows. That includes outer joins: the `ON` condition is inside the [`Item::Left`], so no
+//! predicate of the enclosing block can move below it.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::{DataType, Schema, Table, TableId};
+
+use crate::plan::{Aggregate, Scalar, SortKey, Variable, VariableInfo};
+use crate::scalar::{self, ScalarExt};
+
+pub(crate) type VariableSet = BTreeSet<Variable>;
+
+/// All variables of one query. The parameters come first.
+#[derive(Default)]
+pub(crate) struct Variables {
+    pub infos: Vec<VariableInfo>,
+    pub parameter_count: usize,
+}
+
+impl Variables {
+    pub fn create_variable(&mut self, name: impl Into<String>, data_type: DataType) -> Variable {
+        self.infos.push(VariableInfo { name: name.into(), data_type });
+        Variable(self.infos.len() as u32 - 1)
+    }
+
+    pub fn get_info(&self, variable: Variable) -> &VariableInfo {
+        &self.infos[variable.get_index()]
+    }
+
+    /// `name` includes the colon.
+    pub fn find_parameter(&self, name: &str) -> Option<Variable> {
+        self.infos[..self.parameter_count].iter().position(|info| info.name == name).map(|index| Variable(index as u32))
+    }
+
+    pub fn build_reference(&self, variable: Variable) -> Scalar {
+        Scalar::new_column(variable, self.get_info(variable).data_type.clone())
+    }
+
+    /// Returns whether `expression` has one value per view: it reads only parameters and literals.
+    pub fn is_view_constant(&self, expression: &Scalar) -> bool {
+        expression.list_variables().iter().all(|variable| variable.get_index() < self.parameter_count)
+    }
+}
+
+/// An item precedes the items that read its columns. A block without items has one row.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Block {
+    pub items: Vec<Item>,
+    pub predicates: Vec<Scalar>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Item {
+    Table(TableReference),
+    /// One row with one computed column.
+    Map(Variable, Scalar),
+    /// The rows of `input`, or one row of NULLs. `input` is evaluated only if `gate` is absent or true.
+    Left {
+        input: Block,
+        gate: Option<Scalar>,
+    },
+    /// One row without columns if the block has a row. The rewrite pass replaces it.
+    Semi(Block),
+    Reduce(Reduce),
+    TopK(TopK),
+    UnionAll {
+        branches: Vec<(Block, Vec<Variable>)>,
+        outputs: Vec<Variable>,
+    },
+    MaxOneRow(Block),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TableReference {
+    pub table: TableId,
+    pub alias: String,
+    /// Column indexes and their variables.
+    pub columns: Vec<(usize, Variable)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Reduce {
+    pub input: Block,
+    /// Outputs of `input`. If empty, the result has exactly one row.
+    pub group_key: Vec<Variable>,
+    pub aggregates: Vec<Aggregate>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TopK {
+    pub input: Block,
+    pub order: Vec<SortKey>,
+    pub limit: Option<Scalar>,
+    pub offset: Option<Scalar>,
+}
+
+impl TableReference {
+    pub fn get_table<'a>(&self, schema: &'a Schema) -> &'a Table {
+        schema.get_table(self.table).expect("the binder resolved the table in this schema")
+    }
+
+    pub fn list_outputs(&self) -> VariableSet {
+        self.columns.iter().map(|(_, variable)| *variable).collect()
+    }
+
+    pub fn list_primary_key(&self, schema: &Schema) -> VariableSet {
+        let primary_key = &self.get_table(schema).primary_key;
+        self.columns.iter().filter(|(index, _)| primary_key.contains(index)).map(|(_, variable)| *variable).collect()
+    }
+
+    pub fn get_column_index(&self, variable: Variable) -> usize {
+        self.columns.iter().find(|(_, other)| *other == variable).expect("the variable is a column of this table").0
+    }
+}
+
+impl From<Item> for Block {
+    fn from(item: Item) -> Self {
+        Self { items: vec![item], predicates: Vec::new() }
+    }
+}
+
+impl Aggregate {
+    pub(crate) fn list_scalars(&self) -> impl Iterator<Item = &Scalar> {
+        self.argument.iter().chain(&self.filter)
+    }
+}
+
+impl Block {
+    /// Forms the inner join with `other`.
+    pub fn append(&mut self, other: Self) {
+        self.items.extend(other.items);
+        self.predicates.extend(other.predicates);
+    }
+
+    pub fn add_predicate(&mut self, predicate: Scalar) {
+        self.predicates.extend(scalar::split_conjunction(predicate));
+    }
+
+    pub fn list_outputs(&self) -> VariableSet {
+        self.items.iter().flat_map(Item::list_outputs).collect()
+    }
+
+    pub fn list_free_variables(&self) -> VariableSet {
+        let item_variables = self.items.iter().flat_map(Item::list_free_variables);
+        let variables: VariableSet =
+            item_variables.chain(self.predicates.iter().flat_map(Scalar::list_variables)).collect();
+        &variables - &self.list_outputs()
+    }
+
+    /// Returns whether evaluation can raise an error that depends on the rows.
+    pub fn can_fail(&self) -> bool {
+        self.items.iter().any(Item::can_fail) || self.predicates.iter().any(Scalar::can_fail)
+    }
+}
+
+impl Item {
+    pub fn list_outputs(&self) -> VariableSet {
+        match self {
+            Self::Table(reference) => reference.list_outputs(),
+            Self::Map(variable, _) => [*variable].into(),
+            Self::Left { input, .. } | Self::TopK(TopK { input, .. }) | Self::MaxOneRow(input) => input.list_outputs(),
+            Self::Semi(_) => VariableSet::new(),
+            Self::Reduce(Reduce { group_key, aggregates, .. }) => {
+                group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output)).collect()
+            }
+            Self::UnionAll { outputs, .. } => outputs.iter().copied().collect(),
+        }
+    }
+
+    pub fn list_free_variables(&self) -> VariableSet {
+        let mut variables: VariableSet = self.list_scalars().into_iter().flat_map(Scalar::list_variables).collect();
+        for input in self.list_inputs() {
+            if !variables.is_empty() {
+                variables = &variables - &input.list_outputs();
+            }
+            variables.extend(input.list_free_variables());
+        }
+        variables
+    }
+
+    pub fn can_fail(&self) -> bool {
+        matches!(self, Self::MaxOneRow(_))
+            || self.list_scalars().into_iter().any(Scalar::can_fail)
+            || self.list_inputs().into_iter().any(Block::can_fail)
+    }
+
+    /// Returns whether the item has a row for every assignment of its free variables.
+    pub fn is_never_empty(&self) -> bool {
+        match self {
+            Self::Map(..) | Self::Left { .. } => true,
+            Self::Reduce(reduce) => reduce.group_key.is_empty(),
+            _ => false,
+        }
+    }
+
+    fn list_scalars(&self) -> Vec<&Scalar> {
+        match self {
+            Self::Map(_, expression) => vec![expression],
+            Self::Left { gate, .. } => gate.iter().collect(),
+            Self::Reduce(reduce) => reduce.aggregates.iter().flat_map(Aggregate::list_scalars).collect(),
+            Self::TopK(TopK { limit, offset, .. }) => limit.iter().chain(offset).collect(),
+            Self::Table(_) | Self::Semi(_) | Self::UnionAll { .. } | Self::MaxOneRow(_) => Vec::new(),
+        }
+    }
+
+    fn list_inputs(&self) -> Vec<&Block> {
+        match self {
+            Self::Table(_) | Self::Map(..) => Vec::new(),
+            Self::Left { input, .. }
+            | Self::Semi(input)
+            | Self::Reduce(Reduce { input, .. })
+            | Self::TopK(TopK { input, .. })
+            | Self::MaxOneRow(input) => vec![input],
+            Self::UnionAll { branches, .. } => branches.iter().map(|(branch, _)| branch).collect(),
+        }
+    }
+
+    pub fn list_inputs_mut(&mut self) -> Vec<&mut Block> {
+        match self {
+            Self::Table(_) | Self::Map(..) => Vec::new(),
+            Self::Left { input, .. }
+            | Self::Semi(input)
+            | Self::Reduce(Reduce { input, .. })
+            | Self::TopK(TopK { input, .. })
+            | Self::MaxOneRow(input) => vec![input],
+            Self::UnionAll { branches, .. } => branches.iter_mut().map(|(branch, _)| branch).collect(),
+        }
+    }
+}

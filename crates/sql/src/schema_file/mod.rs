@@ -1,0 +1,223 @@
+//! Reads `schema.sql`, written by hand or by `pg_dump --schema-only`.
+//!
+//! Only tables, enums and domains determine a result. Statements about other objects are recognized by their first
+//! keywords and skipped, so their syntax does not need a parser. A statement that changes a table in a way that is
+//! not understood is refused.
+
+mod evolution;
+mod table;
+
+use std::sync::Arc;
+
+use livejoin_data::{DataType, EnumType};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+pub(crate) use self::evolution::build_schema;
+use self::table::TableDefinition;
+use crate::error::{Result, SqlError, bail};
+use crate::tokens::{Cursor, tokenize_text};
+use crate::type_name::{UserTypes, read_type_name};
+
+#[rustfmt::skip]
+const SKIPPED_COMMANDS: &[&str] = &[
+    "set", "reset", "select", "comment", "grant", "revoke", "begin", "start", "commit", "end", "security label",
+    "analyze", "refresh",
+];
+
+#[rustfmt::skip]
+const SKIPPED_OBJECT_KINDS: &[&str] = &[
+    "index", "unique index", "sequence", "view", "recursive view", "materialized view", "function", "procedure",
+    "routine", "aggregate", "trigger", "constraint trigger", "event trigger", "rule", "policy", "extension", "schema",
+    "database", "role", "user", "group", "publication", "subscription", "statistics", "collation", "operator", "cast",
+    "text search", "default privileges", "foreign", "server", "language", "procedural language", "tablespace",
+];
+
+/// The tables and types of `schema.sql`, before ids are assigned.
+#[derive(Default)]
+pub(crate) struct SchemaFile {
+    tables: Vec<TableDefinition>,
+    user_types: UserTypes,
+    /// PostgreSQL partitions, whose rows are read through their parent table.
+    partition_names: Vec<String>,
+    /// Accepted declarations whose effect a reader could wrongly rely on.
+    pub warnings: Vec<SqlError>,
+}
+
+impl SchemaFile {
+    pub fn parse(text: &str) -> Result<Self> {
+        let tokens = strip_meta_commands(tokenize_text(text)?);
+        let mut file = Self::default();
+        let mut cursor = Cursor::new(&tokens);
+        while !cursor.is_empty() {
+            file.apply_statement(read_statement(&mut cursor))?;
+        }
+        file.tables.retain(|table| !file.partition_names.contains(&table.name));
+        if let Some(table) = file.tables.iter().find(|table| table.primary_key.is_empty()) {
+            bail!(table.location, "table \"{}\" has no primary key; every table needs one", table.name);
+        }
+        Ok(file)
+    }
+
+    pub fn list_column_names(&self) -> impl Iterator<Item = &str> {
+        self.tables.iter().flat_map(|table| &table.columns).map(|definition| definition.column.name.as_str())
+    }
+
+    fn find_table(&self, name: &str) -> Option<usize> {
+        self.tables.iter().position(|table| table.name == name)
+    }
+
+    fn apply_statement(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        if cursor.is_empty() || cursor.consume_any(SKIPPED_COMMANDS) {
+            Ok(())
+        } else if cursor.consume_keywords("create") {
+            cursor.consume_any(&["or replace", "unlogged"]);
+            self.create_object(cursor)
+        } else if cursor.consume_keywords("alter table") {
+            self.alter_table(cursor)
+        } else if cursor.consume_any(&["alter type", "alter domain"]) {
+            let name = cursor.read_qualified_name()?;
+            if self.user_types.contains_key(&name) && !cursor.starts_with_any(&["owner to", "add constraint"]) {
+                bail!(cursor.get_location(), "altering type \"{name}\" is not supported; edit its definition");
+            }
+            Ok(())
+        } else if cursor.consume_keywords("alter") {
+            skip_object(cursor)
+        } else if cursor.consume_keywords("drop") {
+            self.check_drop(cursor)
+        } else {
+            Err(cursor.create_syntax_error("a schema statement such as CREATE TABLE"))
+        }
+    }
+
+    fn create_object(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        if cursor.consume_keywords("table") {
+            self.create_table(cursor)
+        } else if cursor.consume_keywords("type") {
+            self.create_type(cursor)
+        } else if cursor.consume_keywords("domain") {
+            let name = cursor.read_qualified_name()?;
+            cursor.consume_keywords("as");
+            // A domain over an unsupported type is reported where a column uses it.
+            if let Ok(base_type) = read_type_name(&mut cursor, &self.user_types) {
+                self.user_types.insert(name, base_type);
+            }
+            Ok(())
+        } else {
+            skip_object(cursor)
+        }
+    }
+
+    fn create_table(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        let is_optional = cursor.consume_keywords("if not exists");
+        let location = cursor.get_location();
+        let name = cursor.read_qualified_name()?;
+        match self.find_table(&name) {
+            Some(_) if is_optional => return Ok(()),
+            Some(_) => bail!(location, "table \"{name}\" is already defined"),
+            None if cursor.consume_keywords("partition of") => return Ok(()),
+            None => {}
+        }
+        self.tables.push(TableDefinition::parse(name, location, cursor, &self.user_types)?);
+        Ok(())
+    }
+
+    fn create_type(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        let location = cursor.get_location();
+        let name = cursor.read_qualified_name()?;
+        if !cursor.consume_keywords("as enum") {
+            return Ok(());
+        }
+        let mut labels = Vec::new();
+        for mut element in cursor.read_list()? {
+            let (Token::SingleQuotedString(label) | Token::EscapedStringLiteral(label)) = element.peek_token() else {
+                return Err(element.create_syntax_error("a quoted enum label"));
+            };
+            if labels.contains(label) {
+                bail!(element.get_location(), "enum label \"{label}\" is used more than once");
+            }
+            labels.push(label.clone());
+            element.read_token();
+            element.expect_end("\",\" or \")\"")?;
+        }
+        let enum_type = DataType::Enum(Arc::new(EnumType { name: name.clone(), labels }));
+        if self.user_types.insert(name.clone(), enum_type).is_some() {
+            bail!(location, "type \"{name}\" is already defined");
+        }
+        cursor.expect_end("\";\"")
+    }
+
+    fn alter_table(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        let is_optional = cursor.consume_keywords("if exists");
+        cursor.consume_keywords("only");
+        let location = cursor.get_location();
+        let name = cursor.read_qualified_name()?;
+        for mut action in cursor.read_elements() {
+            let Some(index) = self.find_table(&name) else {
+                // `pg_dump` also alters sequences and views this way, and with `--clean`, tables that come later.
+                if !is_optional && action.starts_with_any(&["add"]) {
+                    bail!(location, "table \"{name}\" does not exist");
+                }
+                continue;
+            };
+            if action.consume_keywords("attach partition") {
+                let partition_name = action.read_qualified_name()?;
+                self.partition_names.push(partition_name);
+            } else if action.starts_with_any(&["enable row level security"]) {
+                let message = format!("row level security of table \"{name}\" is not applied; use a guard query");
+                self.warnings.push(SqlError::new(action.get_location(), message));
+            } else {
+                self.tables[index].apply_action(action, &self.user_types)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Accepts the `DROP` statements that precede the definitions in the output of `pg_dump --clean`.
+    fn check_drop(&self, mut cursor: Cursor<'_>) -> Result<()> {
+        if cursor.consume_any(&["table if exists", "table"]) {
+            for mut element in cursor.read_elements() {
+                let location = element.get_location();
+                let name = element.read_qualified_name()?;
+                if self.find_table(&name).is_some() {
+                    bail!(location, "dropping table \"{name}\" is not supported; remove its definition");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn skip_object(mut cursor: Cursor<'_>) -> Result<()> {
+    if !cursor.consume_any(SKIPPED_OBJECT_KINDS) {
+        return Err(cursor.create_syntax_error("TABLE, TYPE, INDEX or another kind of permanent object"));
+    }
+    // Without this check, a missing semicolon would hide the table that follows.
+    cursor.read_until(|cursor| cursor.starts_with_any(&["create table", "alter table"]));
+    cursor.expect_end("\";\"")
+}
+
+/// Removes whitespace, comments and `psql` meta-commands, which extend from a backslash to the end of its line.
+fn strip_meta_commands(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut meta_command_line = None;
+    tokens.retain(|token| {
+        if token.token == Token::Backslash {
+            meta_command_line = Some(token.span.start.line);
+        }
+        meta_command_line != Some(token.span.start.line) && !matches!(token.token, Token::Whitespace(_))
+    });
+    tokens
+}
+
+/// Reads one statement and its semicolon. The `BEGIN ATOMIC` body of a function contains semicolons of its own.
+fn read_statement<'a>(cursor: &mut Cursor<'a>) -> Cursor<'a> {
+    let statement = cursor
+        .read_until(|cursor| cursor.peek_token() == &Token::SemiColon || cursor.starts_with_any(&["begin atomic"]));
+    if cursor.consume_keywords("begin atomic") {
+        while !cursor.is_empty() && !cursor.consume_keywords("end") {
+            cursor.read_until(|cursor| cursor.peek_token() == &Token::SemiColon);
+            cursor.read_token();
+        }
+    }
+    cursor.consume_token(&Token::SemiColon);
+    statement
+}

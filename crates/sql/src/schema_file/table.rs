@@ -1,0 +1,226 @@
+//! `CREATE TABLE` and the actions of `ALTER TABLE`.
+
+use livejoin_data::Column;
+use sqlparser::tokenizer::Location;
+
+use crate::binder::evaluate_default;
+use crate::error::{Result, bail, format_suggestion};
+use crate::tokens::Cursor;
+use crate::type_name::{UserTypes, read_type_name};
+
+#[rustfmt::skip]
+const COLUMN_CONSTRAINT_KEYWORDS: &[&str] = &[
+    "constraint", "not null", "null", "primary", "unique", "check", "references", "default", "generated", "collate",
+    "deferrable", "not deferrable", "initially",
+];
+
+/// Clauses that affect only storage, or which rows the primary database accepts.
+#[rustfmt::skip]
+const SKIPPED_COLUMN_CLAUSES: &[&str] = &[
+    "null", "unique nulls not distinct", "unique nulls distinct", "unique", "check", "no inherit", "deferrable",
+    "not deferrable", "initially deferred", "initially immediate", "match full", "match simple", "stored", "virtual",
+    "with", "include",
+];
+
+#[rustfmt::skip]
+const SKIPPED_TABLE_ACTIONS: &[&str] = &[
+    "owner to", "replica identity", "enable", "disable", "force", "no force", "cluster on", "validate constraint",
+    "alter constraint",
+];
+
+pub(super) struct TableDefinition {
+    pub name: String,
+    pub location: Location,
+    pub columns: Vec<ColumnDefinition>,
+    pub primary_key: Vec<String>,
+}
+
+pub(super) struct ColumnDefinition {
+    pub column: Column,
+    pub location: Location,
+    /// True for a generated column, or a default such as `now()` that only the primary database can evaluate.
+    pub has_computed_default: bool,
+}
+
+impl TableDefinition {
+    /// Parses what follows the table's name in `CREATE TABLE`.
+    pub fn parse(name: String, location: Location, mut cursor: Cursor<'_>, user_types: &UserTypes) -> Result<Self> {
+        if cursor.starts_with_any(&["as", "of"]) {
+            bail!(cursor.get_location(), "CREATE TABLE must list the columns of table \"{name}\"");
+        }
+        let mut table = Self { name, location, columns: Vec::new(), primary_key: Vec::new() };
+        // A constraint may precede the columns that it names.
+        let (constraints, columns): (Vec<_>, Vec<_>) = cursor.read_list()?.into_iter().partition(is_table_constraint);
+        columns.into_iter().try_for_each(|element| table.add_column(element, user_types))?;
+        constraints.into_iter().try_for_each(|element| table.add_constraint(element))?;
+        if cursor.starts_with_any(&["inherits"]) {
+            bail!(cursor.get_location(), "table inheritance is not supported");
+        }
+        while !cursor.is_empty() {
+            if cursor.consume_any(&["partition by", "using", "tablespace"]) {
+                cursor.read_identifier()?;
+            } else if !cursor.consume_any(&["without oids", "with"]) {
+                return Err(cursor.create_syntax_error("\";\""));
+            }
+            cursor.skip_list()?;
+        }
+        Ok(table)
+    }
+
+    /// Applies one comma-separated action of `ALTER TABLE`.
+    pub fn apply_action(&mut self, mut cursor: Cursor<'_>, user_types: &UserTypes) -> Result<()> {
+        let location = cursor.get_location();
+        if cursor.consume_any(SKIPPED_TABLE_ACTIONS) {
+            return Ok(());
+        }
+        if cursor.consume_keywords("add") {
+            if is_table_constraint(&cursor) {
+                return self.add_constraint(cursor);
+            }
+            cursor.consume_any(&["column if not exists", "column"]);
+            return self.add_column(cursor, user_types);
+        }
+        if cursor.consume_any(&["alter column", "alter"]) {
+            let definition = self.read_column(&mut cursor)?;
+            if cursor.consume_keywords("set default") {
+                return definition.set_default(cursor, user_types);
+            } else if cursor.consume_keywords("set not null") {
+                definition.column.is_nullable = false;
+                return cursor.expect_end("\",\" or \";\"");
+            } else if cursor.consume_keywords("add generated") {
+                definition.has_computed_default = true;
+                return Ok(());
+            } else if cursor.consume_any(&["set statistics", "set storage", "set compression"]) {
+                return Ok(());
+            }
+        }
+        if cursor.consume_any(&["set", "reset"]) && cursor.read_list().is_ok() {
+            return Ok(());
+        }
+        bail!(location, "this ALTER TABLE action is not supported; edit the definition of table \"{}\"", self.name)
+    }
+
+    fn read_column(&mut self, cursor: &mut Cursor<'_>) -> Result<&mut ColumnDefinition> {
+        let location = cursor.get_location();
+        let name = cursor.read_identifier()?;
+        let Some(index) = self.columns.iter().position(|definition| definition.column.name == name) else {
+            let names = self.columns.iter().map(|definition| definition.column.name.as_str());
+            bail!(location, "table \"{}\" has no column \"{name}\"{}", self.name, format_suggestion(&name, names));
+        };
+        Ok(&mut self.columns[index])
+    }
+
+    fn add_constraint(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        if cursor.consume_keywords("constraint") {
+            cursor.read_identifier()?;
+        }
+        let location = cursor.get_location();
+        if cursor.consume_keywords("primary key") {
+            self.set_primary_key(location, cursor.read_list()?)?;
+        } else if cursor.consume_keywords("not null") {
+            self.read_column(&mut cursor)?.column.is_nullable = false;
+        } else if !cursor.consume_any(&["unique", "check", "foreign key", "exclude"]) {
+            return Err(cursor.create_syntax_error("a table constraint"));
+        }
+        Ok(())
+    }
+
+    fn set_primary_key(&mut self, location: Location, elements: Vec<Cursor<'_>>) -> Result<()> {
+        if !self.primary_key.is_empty() {
+            bail!(location, "table \"{}\" has more than one primary key", self.name);
+        }
+        for mut element in elements {
+            let column = &mut self.read_column(&mut element)?.column;
+            element.expect_end("\",\" or \")\"")?;
+            if !column.data_type.is_comparable() {
+                bail!(location, "column \"{}\" of type {} cannot be in a primary key", column.name, column.data_type);
+            }
+            column.is_nullable = false;
+            let name = column.name.clone();
+            if self.primary_key.contains(&name) {
+                bail!(location, "column \"{name}\" appears twice in the primary key");
+            }
+            self.primary_key.push(name);
+        }
+        Ok(())
+    }
+
+    fn add_column(&mut self, mut cursor: Cursor<'_>, user_types: &UserTypes) -> Result<()> {
+        let location = cursor.get_location();
+        if cursor.starts_with_any(&["like"]) {
+            bail!(location, "CREATE TABLE with LIKE is not supported; list the columns");
+        }
+        let name_cursor = Cursor::new(cursor.tokens.get(..1).unwrap_or_default());
+        let name = cursor.read_identifier()?;
+        if self.columns.iter().any(|definition| definition.column.name == name) {
+            bail!(location, "column \"{name}\" of table \"{}\" is already defined", self.name);
+        }
+        let is_serial =
+            cursor.starts_with_any(&["serial", "smallserial", "bigserial", "serial2", "serial4", "serial8"]);
+        let column = Column { is_nullable: !is_serial, ..Column::new(name, read_type_name(&mut cursor, user_types)?) };
+        let mut definition = ColumnDefinition { column, location, has_computed_default: is_serial };
+        let mut is_primary_key = false;
+        while !cursor.is_empty() {
+            if cursor.consume_keywords("primary key") {
+                is_primary_key = true;
+            } else {
+                definition.read_clause(&mut cursor, user_types)?;
+            }
+        }
+        self.columns.push(definition);
+        if is_primary_key { self.set_primary_key(location, vec![name_cursor]) } else { Ok(()) }
+    }
+}
+
+impl ColumnDefinition {
+    fn read_clause(&mut self, cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<()> {
+        let location = cursor.get_location();
+        if cursor.consume_keywords("not null") {
+            self.column.is_nullable = false;
+        } else if cursor.consume_keywords("default") {
+            // The expression has at least one token, which may be NULL.
+            let token_count = cursor.tokens.len();
+            let expression = cursor
+                .read_until(|rest| rest.tokens.len() < token_count && rest.starts_with_any(COLUMN_CONSTRAINT_KEYWORDS));
+            self.set_default(expression, user_types)?;
+        } else if cursor.consume_any(&["generated always as", "generated by default as"]) {
+            self.has_computed_default = true;
+            self.column.is_nullable &= !cursor.consume_keywords("identity");
+        } else if cursor.consume_keywords("collate") {
+            let name = cursor.read_qualified_name()?;
+            if !matches!(name.as_str(), "C" | "POSIX" | "default") {
+                bail!(location, "collation \"{name}\" is not supported; text is compared under collation \"C\"");
+            }
+        } else if cursor.consume_any(&["constraint", "references", "storage", "compression"]) {
+            cursor.read_qualified_name()?;
+        } else if cursor.consume_any(&["on delete", "on update"]) {
+            cursor.consume_any(&["cascade", "restrict", "no action", "set null", "set default"]);
+        } else if !cursor.consume_any(SKIPPED_COLUMN_CLAUSES) {
+            return Err(cursor.create_syntax_error("a column constraint, \",\" or \")\""));
+        }
+        cursor.skip_list()
+    }
+
+    fn set_default(&mut self, expression: Cursor<'_>, user_types: &UserTypes) -> Result<()> {
+        if expression.is_empty() {
+            return Err(expression.create_syntax_error("an expression"));
+        }
+        let value = evaluate_default(expression.tokens, &self.column.data_type, user_types)?;
+        self.has_computed_default = value.is_none();
+        self.column.default = value.filter(|value| !value.as_datum().is_null());
+        Ok(())
+    }
+}
+
+fn is_table_constraint(cursor: &Cursor<'_>) -> bool {
+    let mut rest = *cursor;
+    cursor.starts_with_any(&[
+        "constraint",
+        "primary key",
+        "unique",
+        "check",
+        "foreign key",
+        "exclude using",
+        "not null",
+    ]) || rest.consume_keywords("exclude") && rest.read_list().is_ok()
+}

@@ -1,0 +1,87 @@
+//! The files of an application directory.
+
+use std::io;
+use std::path::Path;
+
+use serde::Deserialize;
+use sqlparser::tokenizer::Location;
+use toml::Spanned;
+
+use crate::error::{Result, SqlError, bail};
+
+pub(crate) const SCHEMA_FILE_NAME: &str = "schema.sql";
+pub(crate) const QUERIES_FILE_NAME: &str = "queries.sql";
+pub(crate) const CONFIG_FILE_NAME: &str = "livejoin.toml";
+
+const PARTITION_COUNT_MAX: u32 = 1_000_000;
+
+/// The contents of an application directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, Deserialize)]
+pub struct ApplicationSource {
+    pub schema_sql: String,
+    pub queries_sql: String,
+    pub config_toml: Option<String>,
+}
+
+impl ApplicationSource {
+    /// Reads `schema.sql`, `queries.sql` and the optional `livejoin.toml`. An error names the file's path.
+    pub fn read_directory(directory: &Path) -> io::Result<Self> {
+        let read_file = |file_name| {
+            let path = directory.join(file_name);
+            std::fs::read_to_string(&path)
+                .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+        };
+        Ok(Self {
+            schema_sql: read_file(SCHEMA_FILE_NAME)?,
+            queries_sql: read_file(QUERIES_FILE_NAME)?,
+            config_toml: match read_file(CONFIG_FILE_NAME) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                result => Some(result?),
+            },
+        })
+    }
+}
+
+pub(crate) fn strip_byte_order_mark(text: &str) -> &str {
+    text.strip_prefix('\u{feff}').unwrap_or(text)
+}
+
+/// The `[partitioning]` table of `livejoin.toml`.
+pub(crate) struct Partitioning {
+    pub column: String,
+    pub count: u32,
+    /// The location of `column`.
+    pub location: Location,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    partitioning: Option<PartitioningTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PartitioningTable {
+    column: Spanned<String>,
+    count: Spanned<u32>,
+}
+
+pub(crate) fn parse_config(text: &str) -> Result<Option<Partitioning>> {
+    let config: ConfigFile = toml::from_str(text).map_err(|error| {
+        SqlError::new(locate_offset(text, error.span().map_or(0, |span| span.start)), error.message())
+    })?;
+    let Some(PartitioningTable { column, count }) = config.partitioning else { return Ok(None) };
+    if !(1..=PARTITION_COUNT_MAX).contains(count.get_ref()) {
+        let location = locate_offset(text, count.span().start);
+        bail!(location, "count is {}, and must be between 1 and {PARTITION_COUNT_MAX}", count.get_ref());
+    }
+    let location = locate_offset(text, column.span().start);
+    Ok(Some(Partitioning { column: column.into_inner(), count: count.into_inner(), location }))
+}
+
+fn locate_offset(text: &str, byte_offset: usize) -> Location {
+    let prefix = text.get(..byte_offset).unwrap_or_default();
+    let column = prefix.chars().rev().take_while(|character| *character != '\n').count();
+    Location::new(prefix.matches('\n').count() as u64 + 1, column as u64 + 1)
+}

@@ -1,0 +1,182 @@
+//! Tokenization, and a cursor for the statements of which only a part matters.
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+use crate::error::{Result, SqlError, bail};
+use crate::limits::{NESTING_DEPTH_MAX, TOKEN_COUNT_MAX};
+
+pub(crate) fn tokenize_text(text: &str) -> Result<Vec<TokenWithSpan>> {
+    Tokenizer::new(&PostgreSqlDialect {}, text)
+        .tokenize_with_location()
+        .map_err(|error| SqlError::new(error.location, format!("syntax error: {}", error.message)))
+}
+
+/// Applies `parse` to `tokens`, which must be non-empty, free of whitespace, and consumed entirely.
+pub(crate) fn parse_tokens<T>(
+    tokens: &[TokenWithSpan],
+    parse: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>,
+) -> Result<T> {
+    if let Some(token) = tokens.get(TOKEN_COUNT_MAX) {
+        bail!(token.span.start, "the statement exceeds the limit of {TOKEN_COUNT_MAX} tokens");
+    }
+    let end = tokens.last().map_or(Location::empty(), |token| token.span.end);
+    let locate_token = |token: &TokenWithSpan| if token.token == Token::EOF { end } else { token.span.start };
+    let mut parser = Parser::new(&PostgreSqlDialect {})
+        .with_recursion_limit(2 * NESTING_DEPTH_MAX)
+        .with_tokens_with_locations(tokens.to_vec());
+    let result = parse(&mut parser);
+    let next = parser.peek_token();
+    match result {
+        Ok(value) if next.token == Token::EOF => Ok(value),
+        Ok(_) => bail!(next.span.start, "syntax error at \"{}\"", next.token),
+        Err(ParserError::RecursionLimitExceeded) => {
+            bail!(locate_token(&next), "the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels")
+        }
+        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => {
+            let (message, location) = split_location(&message).unwrap_or((&message, locate_token(&next)));
+            bail!(location, "syntax error: {}", message.replacen("Expected:", "expected", 1).replace("found:", "found"))
+        }
+    }
+}
+
+/// Splits off the suffix with which `sqlparser` reports a location.
+fn split_location(message: &str) -> Option<(&str, Location)> {
+    let (message, suffix) = message.rsplit_once(" at Line: ")?;
+    let (line, column) = suffix.split_once(", Column: ")?;
+    Some((message, Location::new(line.parse().ok()?, column.parse().ok()?)))
+}
+
+/// Folds an unquoted identifier to lowercase, as PostgreSQL does.
+pub(crate) fn fold_identifier(value: &str, quote_style: Option<char>) -> String {
+    if quote_style.is_some() { value.to_owned() } else { value.to_ascii_lowercase() }
+}
+
+/// Joins the parts of a qualified name. The schemas on the default search path are omitted.
+pub(crate) fn join_name(parts: &[String]) -> String {
+    match parts {
+        [schema, name] if schema == "public" || schema == "pg_catalog" => name.clone(),
+        _ => parts.join("."),
+    }
+}
+
+fn is_keyword(token: &Token, keyword: &str) -> bool {
+    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(keyword))
+}
+
+/// Reads a slice of tokens that has no whitespace.
+#[derive(Clone, Copy)]
+pub(crate) struct Cursor<'a> {
+    pub tokens: &'a [TokenWithSpan],
+    end: Location,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(tokens: &'a [TokenWithSpan]) -> Self {
+        Self { tokens, end: tokens.last().map_or(Location::empty(), |token| token.span.end) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tokens.is_empty()
+    }
+
+    pub fn get_location(&self) -> Location {
+        self.tokens.first().map_or(self.end, |token| token.span.start)
+    }
+
+    pub fn peek_token(&self) -> &'a Token {
+        self.tokens.first().map_or(&Token::EOF, |token| &token.token)
+    }
+
+    pub fn read_token(&mut self) -> &'a Token {
+        self.tokens.split_off_first().map_or(&Token::EOF, |token| &token.token)
+    }
+
+    pub fn consume_token(&mut self, expected: &Token) -> bool {
+        self.peek_token() == expected && self.tokens.split_off_first().is_some()
+    }
+
+    /// Consumes the space-separated `keywords` if they all follow.
+    pub fn consume_keywords(&mut self, keywords: &str) -> bool {
+        let mut cursor = *self;
+        let is_match = keywords.split(' ').all(|keyword| is_keyword(cursor.read_token(), keyword));
+        if is_match {
+            *self = cursor;
+        }
+        is_match
+    }
+
+    pub fn consume_any(&mut self, alternatives: &[&str]) -> bool {
+        alternatives.iter().any(|keywords| self.consume_keywords(keywords))
+    }
+
+    pub fn starts_with_any(mut self, alternatives: &[&str]) -> bool {
+        self.consume_any(alternatives)
+    }
+
+    pub fn create_syntax_error(&self, expected: &str) -> SqlError {
+        let found = if self.is_empty() { "nothing".to_owned() } else { format!("\"{}\"", self.peek_token()) };
+        SqlError::new(self.get_location(), format!("syntax error: expected {expected}, found {found}"))
+    }
+
+    pub fn expect_end(&self, expected: &str) -> Result<()> {
+        if self.is_empty() { Ok(()) } else { Err(self.create_syntax_error(expected)) }
+    }
+
+    pub fn read_identifier(&mut self) -> Result<String> {
+        let Token::Word(word) = self.peek_token() else { return Err(self.create_syntax_error("a name")) };
+        self.read_token();
+        Ok(fold_identifier(&word.value, word.quote_style))
+    }
+
+    pub fn read_qualified_name(&mut self) -> Result<String> {
+        let mut parts = vec![self.read_identifier()?];
+        while self.consume_token(&Token::Period) {
+            parts.push(self.read_identifier()?);
+        }
+        Ok(join_name(&parts))
+    }
+
+    /// Reads up to the end, or to the first token outside brackets at which `is_end` holds.
+    pub fn read_until(&mut self, is_end: impl Fn(Self) -> bool) -> Self {
+        let start = self.tokens;
+        let mut depth = 0_usize;
+        while !self.is_empty() && (depth > 0 || !is_end(*self)) {
+            match self.read_token() {
+                Token::LParen | Token::LBracket => depth += 1,
+                Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
+                _ => {}
+            }
+        }
+        Self { tokens: &start[..start.len() - self.tokens.len()], end: self.get_location() }
+    }
+
+    /// Reads the remaining tokens as comma-separated elements.
+    pub fn read_elements(&mut self) -> Vec<Self> {
+        let mut elements = Vec::new();
+        let mut has_next = !self.is_empty();
+        while has_next {
+            elements.push(self.read_until(|cursor| cursor.peek_token() == &Token::Comma));
+            has_next = self.consume_token(&Token::Comma);
+        }
+        elements
+    }
+
+    /// Reads a comma-separated list in parentheses.
+    pub fn read_list(&mut self) -> Result<Vec<Self>> {
+        if !self.consume_token(&Token::LParen) {
+            return Err(self.create_syntax_error("\"(\""));
+        }
+        let elements = self.read_until(|cursor| cursor.peek_token() == &Token::RParen).read_elements();
+        if self.consume_token(&Token::RParen) { Ok(elements) } else { Err(self.create_syntax_error("\")\"")) }
+    }
+
+    /// Skips a list in parentheses, if one follows.
+    pub fn skip_list(&mut self) -> Result<()> {
+        if self.peek_token() == &Token::LParen {
+            self.read_list()?;
+        }
+        Ok(())
+    }
+}
