@@ -1,7 +1,7 @@
 //! Assigns partitions to engines by rendezvous hashing.
 //!
 //! A partition ranks the engines by a hash of (partition, engine name). Its replicas are the top engine and the best
-//! one on another machine, or the second one if there is only one machine. The result is a pure function of the member
+//! one on another machine, or the second one if there is only one machine. The replicas are a pure function of the member
 //! list, and a change of one engine moves only that engine's share. Nodes whose lists disagree only waste work.
 
 use livejoin_data::PartitionId;
@@ -14,6 +14,8 @@ pub struct Placement {
     members: Vec<Member>,
     /// The engines that gateways route to.
     routing: Ranking,
+    /// `routing` before its latest change. Its member indexes are stale.
+    previous_routing: Ranking,
 }
 
 impl Placement {
@@ -22,7 +24,15 @@ impl Placement {
         let has_state = |state| members.iter().any(|member| member.state == state);
         let routed_state = [MemberState::Ready, MemberState::Joining].into_iter().find(|&state| has_state(state));
         let routing = Ranking::new(members, |member| routed_state.is_none_or(|state| member.state == state));
-        Self { members: members.to_vec(), routing }
+        Self { members: members.to_vec(), routing, previous_routing: Ranking::default() }
+    }
+
+    /// Like `new`, but a replica that has a partition loaded stays ahead of one that has just been assigned it. Without
+    /// this, a failed first choice may be succeeded by its neighbor on the same machine, and not by the second choice.
+    pub fn update_members(&mut self, members: &[Member]) {
+        let previous = std::mem::replace(self, Self::new(members));
+        let is_unchanged = previous.routing.list_name_hashes().eq(self.routing.list_name_hashes());
+        self.previous_routing = if is_unchanged { previous.previous_routing } else { previous.routing };
     }
 
     pub fn get_members(&self) -> &[Member] {
@@ -31,7 +41,17 @@ impl Placement {
 
     /// Returns up to two engines for the views of `partition`, the first choice first. Costs one hash per engine.
     pub fn get_replicas(&self, partition: PartitionId) -> impl Iterator<Item = &Member> + Clone {
-        self.routing.find_replicas(partition).into_iter().flatten().map(|index| &self.members[index])
+        let mut replicas = self.routing.find_replicas(partition);
+        if replicas[0].is_some_and(|first| self.is_newly_assigned(first, partition)) {
+            replicas.reverse();
+        }
+        replicas.into_iter().flatten().map(|candidate| &self.members[candidate.member_index])
+    }
+
+    /// An engine that has just become `Ready` does not count: it loaded its partitions while `Joining`.
+    fn is_newly_assigned(&self, candidate: &Candidate, partition: PartitionId) -> bool {
+        !self.previous_routing.is_replica(candidate, partition)
+            && self.previous_routing.list_name_hashes().any(|name_hash| name_hash == candidate.name_hash)
     }
 
     /// Returns, in ascending order, the partitions below `partition_count` that engine `name` keeps loaded: those that
@@ -89,12 +109,16 @@ impl Ranking {
         Self { candidates, has_several_machines }
     }
 
+    fn list_name_hashes(&self) -> impl Iterator<Item = u64> {
+        self.candidates.iter().map(|candidate| candidate.name_hash)
+    }
+
     /// The two replicas of a partition are the best engines of its two best failure domains.
     fn get_failure_domain(&self, candidate: &Candidate) -> u64 {
         if self.has_several_machines { candidate.machine_hash } else { candidate.name_hash }
     }
 
-    fn find_replicas(&self, partition: PartitionId) -> [Option<usize>; 2] {
+    fn find_replicas(&self, partition: PartitionId) -> [Option<&Candidate>; 2] {
         let [mut first, mut second]: [Option<(u64, &Candidate)>; 2] = [None; 2];
         for candidate in &self.candidates {
             let score = candidate.compute_score(partition);
@@ -110,7 +134,7 @@ impl Ranking {
                 second = Some((score, candidate));
             }
         }
-        [first, second].map(|replica| replica.map(|(_, candidate)| candidate.member_index))
+        [first, second].map(|replica| replica.map(|(_, candidate)| candidate))
     }
 
     /// Agrees with `find_replicas`, but returns as soon as `candidate` is outranked.
@@ -187,20 +211,22 @@ mod tests {
     }
 
     #[test]
-    fn keep_surviving_replica_when_engine_drains() {
+    fn prefer_surviving_replica_when_engine_leaves() {
         let mut members = build_members(9, 3, MemberState::Ready);
         let before = Placement::new(&members);
         members[4].state = MemberState::Draining;
-        let after = Placement::new(&members);
+        let mut after = before.clone();
+        after.update_members(&members);
         assert_eq!(find_routed_partitions(&after, "engine-4"), []);
         assert_eq!(
             after.compute_loaded_partitions("engine-4", PARTITION_COUNT),
             find_routed_partitions(&before, "engine-4")
         );
+        members.remove(4);
+        after.update_members(&members);
         for partition in (0..PARTITION_COUNT).map(PartitionId) {
-            for survivor in before.get_replicas(partition).filter(|member| member.name != "engine-4") {
-                assert!(after.get_replicas(partition).any(|member| member == survivor));
-            }
+            let survivors: Vec<_> = before.get_replicas(partition).filter(|member| member.name != "engine-4").collect();
+            assert!(after.get_replicas(partition).collect::<Vec<_>>().starts_with(&survivors));
         }
     }
 }
