@@ -1,5 +1,28 @@
 //! The protocol client, the load generator and the result checker.
+//!
+//! The crate uses only the public interface of a cluster, and shares no query code with the engine. It takes the
+//! partition function from `livejoin-data`, to know which streams are idle.
+//!
+//! | Module | Responsibility |
+//! | --- | --- |
+//! | `client` | The client protocol, applied strictly |
+//! | `workload` | Teams, viewers, rows and transactions from a seed |
+//! | `model` | The expected rows, and hand-written queries over them |
+//! | `check` | Results against the model; delivery latencies |
+//! | `session` | The sockets and timers that drive one shard of the workload |
+//! | `bench` | Workers, their coordinator, faults and the report |
 
+mod bench;
+mod check;
 pub mod client;
+mod model;
+mod session;
+mod statistics;
+mod traffic;
+mod workload;
 
+pub use bench::{BenchOptions, run_bench};
 pub use client::sign_token;
+pub use session::Endpoints;
+pub use traffic::{FeaturedBoard, Traffic};
+pub use workload::{BOARDS_FILES, write_boards_application};

@@ -1,0 +1,101 @@
+//! The coordinator's side of the workers' connections: barriers, progress and the merged statistics.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::{self, LocalBoxStream, SelectAll};
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::net::tcp::OwnedWriteHalf;
+
+use super::link::{Progress, WorkerMessage, read_worker_message};
+use super::options::BenchOptions;
+use crate::statistics::{Merge, Statistics};
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
+/// Workers send progress several times per second, and keep their connection open until the coordinator closes it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Workers {
+    writers: Vec<OwnedWriteHalf>,
+    messages: SelectAll<LocalBoxStream<'static, (usize, anyhow::Result<WorkerMessage>)>>,
+    progress: Vec<Progress>,
+    statistics: Statistics,
+}
+
+impl Workers {
+    /// Accepts one connection per worker index.
+    pub async fn accept(listener: &TcpListener, options: &BenchOptions) -> anyhow::Result<Self> {
+        let (worker_count, expected_options) = (options.get_worker_count(), options.describe_shared_options());
+        let (mut writers, mut messages, mut has_joined) = (Vec::new(), SelectAll::new(), vec![false; worker_count]);
+        while writers.len() < worker_count {
+            let accepted = tokio::time::timeout(JOIN_TIMEOUT, listener.accept()).await;
+            let (stream, peer) =
+                accepted.with_context(|| format!("{} of {worker_count} workers joined", writers.len()))??;
+            stream.set_nodelay(true)?;
+            let (reader, writer) = stream.into_split();
+            let mut reader = BufReader::new(reader);
+            let hello = tokio::time::timeout(Duration::from_secs(10), read_worker_message(&mut reader)).await;
+            let Ok(Ok(WorkerMessage::Hello { worker_index, shared_options })) = hello else {
+                tracing::warn!(%peer, "ignoring a connection that is not from a worker");
+                continue;
+            };
+            ensure!(
+                shared_options == expected_options,
+                "worker {worker_index} has the options\n  {shared_options}\nbut the coordinator has\n  {expected_options}"
+            );
+            let is_first =
+                has_joined.get_mut(worker_index).is_some_and(|has_joined| !std::mem::replace(has_joined, true));
+            ensure!(is_first, "--worker-index {worker_index} is repeated or out of range");
+            writers.push(writer);
+            let read_message = move |mut reader| async move {
+                let message = tokio::time::timeout(SILENCE_TIMEOUT, read_worker_message(&mut reader)).await;
+                Some(((worker_index, message.unwrap_or_else(|timeout| Err(timeout.into()))), reader))
+            };
+            messages.push(stream::unfold(reader, read_message).boxed_local());
+        }
+        Ok(Self {
+            writers,
+            messages,
+            progress: vec![Progress::default(); worker_count],
+            statistics: Statistics::default(),
+        })
+    }
+
+    /// Waits until every worker has reached the next barrier, then releases them.
+    pub async fn pass_barrier(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<()> {
+        self.wait_for_all(show_progress).await?;
+        for writer in &mut self.writers {
+            writer.write_all(b"\n").await?;
+        }
+        Ok(())
+    }
+
+    pub async fn collect_statistics(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<Statistics> {
+        self.wait_for_all(show_progress).await?;
+        Ok(std::mem::take(&mut self.statistics))
+    }
+
+    /// Waits for one barrier message or report from every worker.
+    async fn wait_for_all(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<()> {
+        let mut arrived_count = 0;
+        while arrived_count < self.writers.len() {
+            let (index, message) = self.messages.next().await.context("no worker is connected")?;
+            match message.with_context(|| format!("lost worker {index}"))? {
+                WorkerMessage::Progress(progress) => {
+                    self.progress[index] = progress;
+                    show_progress(&self.progress);
+                }
+                WorkerMessage::BarrierReached => arrived_count += 1,
+                WorkerMessage::Report(statistics) => {
+                    self.statistics.merge(&statistics);
+                    arrived_count += 1;
+                }
+                WorkerMessage::Failed(message) => bail!("worker {index}: {message}"),
+                WorkerMessage::Hello { .. } => bail!("worker {index} sent a second hello"),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The syntax of `--fault`.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use humantime::parse_duration;
+
+pub const SYNTAX_HELP: &str = "\
+Inject a fault at TIME after the start of the measured window, such as 20s:kill:engine. Repeatable.
+NODE is a node's name, a role (its first node; for `primary` the active one), or `log-leader`.
+
+  TIME:kill:NODE                      SIGKILL; the supervisor restarts the node
+  TIME:terminate:NODE                 SIGTERM
+  TIME:erase:NODE                     SIGKILL, and delete the node's data directory
+  TIME:pause:NODE:DURATION            SIGSTOP, then SIGCONT
+  TIME:rolling-restart[:ROLE]         SIGTERM to each node in turn, once the previous one is ready
+  TIME:rewind:DURATION                Discard about that much of the newest commits
+  TIME:failover:DURATION              Promote the standby primary, which lags by about that much
+  TIME:reconnect                      All tabs reconnect at once
+  TIME:stop-reading:PERCENT%:DURATION That share of the tabs stops reading
+  TIME:external                       Mark the time of a fault that you inject yourself";
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultAction {
+    Kill { node: String },
+    Terminate { node: String },
+    Erase { node: String },
+    Pause { node: String, duration: Duration },
+    RollingRestart { role: Option<String> },
+    Rewind { distance: Duration },
+    Failover { lag: Duration },
+    Reconnect,
+    StopReading { share: f64, duration: Duration },
+    External,
+}
+
+impl FaultAction {
+    pub fn is_process_fault(&self) -> bool {
+        self.get_node_selector().is_some() || matches!(self, Self::RollingRestart { .. })
+    }
+
+    /// Returns the `NODE` or `ROLE` argument.
+    pub fn get_node_selector(&self) -> Option<&str> {
+        match self {
+            Self::Kill { node } | Self::Terminate { node } | Self::Erase { node } | Self::Pause { node, .. } => {
+                Some(node)
+            }
+            Self::RollingRestart { role } => role.as_deref(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// Relative to the start of the measured window.
+    pub time: Duration,
+    pub action: FaultAction,
+    text: String,
+}
+
+impl Fault {
+    pub fn get_end_time(&self) -> Duration {
+        match self.action {
+            FaultAction::Pause { duration, .. } | FaultAction::StopReading { duration, .. } => {
+                self.time.saturating_add(duration)
+            }
+            _ => self.time,
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.text)
+    }
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let fields: Vec<_> = text.split(':').collect();
+        let action = match fields[1..] {
+            ["kill", node] => FaultAction::Kill { node: node.into() },
+            ["terminate", node] => FaultAction::Terminate { node: node.into() },
+            ["erase", node] => FaultAction::Erase { node: node.into() },
+            ["pause", node, duration] => FaultAction::Pause { node: node.into(), duration: parse_duration(duration)? },
+            ["rolling-restart"] => FaultAction::RollingRestart { role: None },
+            ["rolling-restart", role] => FaultAction::RollingRestart { role: Some(role.into()) },
+            ["rewind", distance] => FaultAction::Rewind { distance: parse_duration(distance)? },
+            ["failover", lag] => FaultAction::Failover { lag: parse_duration(lag)? },
+            ["reconnect"] => FaultAction::Reconnect,
+            ["stop-reading", percent, duration] => {
+                FaultAction::StopReading { share: parse_percent(percent)?, duration: parse_duration(duration)? }
+            }
+            ["external"] => FaultAction::External,
+            _ => bail!("expected TIME:ACTION, such as 20s:kill:engine; --help lists the actions"),
+        };
+        Ok(Self { time: parse_duration(fields[0])?, action, text: text.to_owned() })
+    }
+}
+
+fn parse_percent(text: &str) -> anyhow::Result<f64> {
+    let percent = text.strip_suffix('%').and_then(|number| number.parse::<f64>().ok());
+    let percent = percent.filter(|percent| (0.0..=100.0).contains(percent));
+    Ok(percent.with_context(|| format!("{text:?} is not a percentage from 0% to 100%"))? / 100.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_a_fault_with_arguments() {
+        let fault: Fault = "20s:stop-reading:5%:1500ms".parse().unwrap();
+        assert_eq!(fault.action, FaultAction::StopReading { share: 0.05, duration: Duration::from_millis(1500) });
+        assert_eq!(fault.get_end_time(), Duration::from_millis(21_500));
+    }
+
+    #[test]
+    fn reject_malformed_faults() {
+        for text in ["", "20s", "20:kill:engine", "20s:kill", "20s:pause:engine", "20s:stop-reading:500%:1s"] {
+            assert!(text.parse::<Fault>().is_err(), "{text:?} was accepted");
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Injects the faults that concern the cluster. Workers inject those that concern tabs.
+//!
+//! Signals go only to the nodes of the cluster that this process started.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::fault::{Fault, FaultAction};
+use super::manifest::{Manifest, Node};
+use super::resources::{fetch_metrics, find_metric};
+use crate::session::PrimaryClient;
+
+const RESTART_TIMEOUT: Duration = Duration::from_secs(300);
+const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LOG_LEADER: &str = "log-leader";
+
+pub struct Injector<'a> {
+    pub manifest_path: &'a Path,
+    pub primary: &'a PrimaryClient,
+    pub http: &'a reqwest::Client,
+    /// Converts the duration of a rewind into positions.
+    pub commit_rate: f64,
+}
+
+/// Sends SIGCONT when dropped, also if the run is interrupted.
+struct PausedNode(Node);
+
+impl Drop for PausedNode {
+    fn drop(&mut self) {
+        if let Err(error) = send_signal(&self.0, Signal::CONT) {
+            tracing::warn!(%error, "cannot resume the node");
+        }
+    }
+}
+
+/// Rejects a fault that names no node, before the run spends time on loading.
+pub fn validate_node_selectors(faults: &[Fault], manifest: &Manifest) -> anyhow::Result<()> {
+    for (fault, selector) in faults.iter().filter_map(|fault| Some((fault, fault.action.get_node_selector()?))) {
+        let is_known = selector == LOG_LEADER || manifest.nodes.iter().any(|node| node.is_selected_by(selector));
+        let names: Vec<_> = manifest.nodes.iter().map(|node| &node.name).collect();
+        ensure!(is_known, "--fault {fault}: {selector:?} is not a role, {LOG_LEADER:?}, or one of {names:?}");
+    }
+    Ok(())
+}
+
+impl Injector<'_> {
+    /// Injects each fault at its time after `start_time`, and returns a description of what each one did.
+    pub async fn inject_faults(&self, faults: &[Fault], start_time: Instant) -> anyhow::Result<Vec<String>> {
+        try_join_all(faults.iter().map(async |fault| {
+            sleep_until(start_time + fault.time).await;
+            let detail = self.inject_fault(&fault.action).await.with_context(|| format!("--fault {fault} failed"))?;
+            Ok(detail.map_or_else(|| fault.to_string(), |detail| format!("{fault} ({detail})")))
+        }))
+        .await
+    }
+
+    async fn inject_fault(&self, action: &FaultAction) -> anyhow::Result<Option<String>> {
+        let count_positions = |duration: &Duration| (duration.as_secs_f64() * self.commit_rate) as u64;
+        let (path, body) = match action {
+            FaultAction::Rewind { distance } => {
+                let version = self.primary.fetch_status().await?.version;
+                let position = version.position.saturating_sub(count_positions(distance));
+                ("/v1/admin/rewind", json!({"timeline": version.timeline, "position": position}))
+            }
+            FaultAction::Failover { lag } => ("/v1/admin/failover", json!({"lag": count_positions(lag)})),
+            FaultAction::RollingRestart { role } => return self.restart_nodes(role.as_deref()).await.map(Some),
+            _ => return self.signal_node(action).await,
+        };
+        Ok(Some(format!("continued at {}", self.primary.post_request(path, body.to_string().into()).await?)))
+    }
+
+    async fn signal_node(&self, action: &FaultAction) -> anyhow::Result<Option<String>> {
+        let Some(selector) = action.get_node_selector() else { return Ok(None) };
+        let node = self.find_node(selector).await?;
+        match action {
+            FaultAction::Terminate { .. } => send_signal(&node, Signal::TERM)?,
+            FaultAction::Pause { duration, .. } => {
+                let _paused_node = pause_node(&node)?;
+                sleep(*duration).await;
+            }
+            FaultAction::Erase { .. } => {
+                // A running node could recreate files during the deletion.
+                send_signal(&node, Signal::STOP)?;
+                sleep(Duration::from_millis(50)).await;
+                let removal = node.data_dir.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_dir_all);
+                send_signal(&node, Signal::KILL)?;
+                removal?;
+            }
+            _ => send_signal(&node, Signal::KILL)?,
+        }
+        Ok(Some(node.name))
+    }
+
+    async fn find_node(&self, selector: &str) -> anyhow::Result<Node> {
+        for node in Manifest::read_file(self.manifest_path)?.nodes {
+            let is_match = match (selector, node.role.as_str()) {
+                (LOG_LEADER, "log") => {
+                    let metrics = fetch_metrics(self.http, &node).await.unwrap_or_default();
+                    find_metric(&metrics, "livejoin_log_is_leader") == Some(1.0)
+                }
+                ("primary", "primary") => {
+                    self.primary.fetch_status().await?;
+                    node.http_url == self.primary.get_active_url()
+                }
+                _ => node.is_selected_by(selector),
+            };
+            if is_match {
+                return Ok(node);
+            }
+        }
+        anyhow::bail!("no node is {selector:?} now")
+    }
+
+    async fn restart_nodes(&self, role: Option<&str>) -> anyhow::Result<String> {
+        let start_time = Instant::now();
+        let mut nodes = Manifest::read_file(self.manifest_path)?.nodes;
+        nodes.retain(|node| role.is_none_or(|role| node.is_selected_by(role)));
+        for node in &nodes {
+            let node = self.find_node(&node.name).await?;
+            send_signal(&node, Signal::TERM)?;
+            let deadline = Instant::now() + RESTART_TIMEOUT;
+            while self.find_node(&node.name).await?.pid == node.pid || !self.is_ready(&node).await {
+                ensure!(Instant::now() < deadline, "{} was not ready within {RESTART_TIMEOUT:?}", node.name);
+                sleep(RESTART_POLL_INTERVAL).await;
+            }
+        }
+        Ok(format!("{} nodes in {:.1} s", nodes.len(), start_time.elapsed().as_secs_f64()))
+    }
+
+    async fn is_ready(&self, node: &Node) -> bool {
+        let request = self.http.get(format!("{}/readyz", node.http_url)).timeout(Duration::from_secs(1));
+        request.send().await.is_ok_and(|response| response.status().is_success())
+    }
+}
+
+fn pause_node(node: &Node) -> anyhow::Result<PausedNode> {
+    send_signal(node, Signal::STOP).map(|()| PausedNode(node.clone()))
+}
+
+fn send_signal(node: &Node, signal: Signal) -> anyhow::Result<()> {
+    let pid = node.pid.filter(|pid| *pid > 1).and_then(Pid::from_raw);
+    let pid = pid.with_context(|| format!("{} has no process id", node.name))?;
+    kill_process(pid, signal).with_context(|| format!("cannot send {signal:?} to {}", node.name))
+}

@@ -1,0 +1,82 @@
+//! The contents of `cluster.json`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::Deserialize;
+
+use crate::session::Endpoints;
+
+pub const ADMIN_TOKEN_VARIABLE: &str = "LIVEJOIN_ADMIN_TOKEN";
+pub const JWT_SECRET_VARIABLE: &str = "LIVEJOIN_JWT_SECRET";
+
+#[derive(Deserialize)]
+pub struct Manifest {
+    pub primary_urls: Vec<String>,
+    pub gateway_urls: Vec<String>,
+    pub nodes: Vec<Node>,
+}
+
+/// A node. `pid` and `data_dir` are used only for a cluster that the benchmark started.
+#[derive(Clone, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub http_url: String,
+    pub pid: Option<i32>,
+    pub data_dir: Option<PathBuf>,
+}
+
+impl Node {
+    pub fn is_selected_by(&self, name_or_role: &str) -> bool {
+        self.name == name_or_role || self.role == name_or_role
+    }
+}
+
+impl Manifest {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_str(&text).with_context(|| format!("{} is not a cluster manifest", path.display()))
+    }
+}
+
+/// How to reach a running cluster.
+#[derive(Clone)]
+pub struct ClusterAccess {
+    pub manifest_path: PathBuf,
+    pub admin_token: String,
+    pub jwt_secret: String,
+}
+
+impl ClusterAccess {
+    pub fn from_environment(manifest_path: &Path) -> anyhow::Result<Self> {
+        let read_variable = |name| std::env::var(name).with_context(|| format!("--cluster needs the variable {name}"));
+        let (admin_token, jwt_secret) = (read_variable(ADMIN_TOKEN_VARIABLE)?, read_variable(JWT_SECRET_VARIABLE)?);
+        Ok(Self { manifest_path: manifest_path.to_owned(), admin_token, jwt_secret })
+    }
+
+    pub fn read_endpoints(&self) -> anyhow::Result<Endpoints> {
+        let Manifest { primary_urls, gateway_urls, .. } = Manifest::read_file(&self.manifest_path)?;
+        Ok(Endpoints {
+            primary_urls,
+            gateway_urls,
+            admin_token: self.admin_token.clone(),
+            jwt_secret: self.jwt_secret.clone(),
+        })
+    }
+
+    /// Returns a command that runs the current executable with this cluster's secrets.
+    pub fn create_command(&self) -> anyhow::Result<tokio::process::Command> {
+        let mut command = tokio::process::Command::new(std::env::current_exe()?);
+        command.env(ADMIN_TOKEN_VARIABLE, &self.admin_token).env(JWT_SECRET_VARIABLE, &self.jwt_secret);
+        command.stdin(std::process::Stdio::null());
+        #[cfg(target_os = "linux")]
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe {
+            command.pre_exec(|| {
+                Ok(rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?)
+            });
+        }
+        Ok(command)
+    }
+}

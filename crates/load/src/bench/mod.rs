@@ -1,0 +1,151 @@
+//! `livejoin bench`: one coordinator process, which owns the cluster, the faults and the report, and its workers.
+
+mod comparison;
+mod coordinator;
+mod fault;
+mod injector;
+mod link;
+mod local_cluster;
+mod manifest;
+mod options;
+mod report;
+mod resources;
+mod summary;
+mod worker;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::net::TcpListener;
+use tokio::process::Child;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
+
+use crate::session::{PrimaryClient, create_http_client};
+use crate::workload::specified;
+use coordinator::Workers;
+pub use fault::{Fault, FaultAction};
+use injector::Injector;
+use link::Progress;
+use local_cluster::LocalCluster;
+use manifest::{ClusterAccess, Manifest};
+pub use options::BenchOptions;
+use report::{Measurements, Report};
+use resources::ResourceSamples;
+
+/// Runs the benchmark, or one of its workers. Fails if a check fails or the rate is not met.
+///
+/// Must run inside a `LocalSet`, in an executable that has the `up` and `bench` subcommands.
+pub async fn run_bench(mut options: BenchOptions) -> anyhow::Result<()> {
+    options.validate()?;
+    if let Some(manifest_path) = &options.cluster {
+        let access = ClusterAccess::from_environment(manifest_path)?;
+        return match (&options.coordinator, options.worker_index) {
+            (Some(coordinator), Some(index)) => worker::run_worker(&options, index, coordinator, &access).await,
+            _ => run_coordinator(&options, &access).await,
+        };
+    }
+    let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut cluster = LocalCluster::start(&options)?;
+    let run_on_cluster = async {
+        cluster.wait_until_ready().await?;
+        run_coordinator(&options, &cluster.access).await
+    };
+    let result = tokio::select! {
+        result = run_on_cluster => result,
+        _ = interrupts.recv() => Err(anyhow!("interrupted")),
+        _ = terminations.recv() => Err(anyhow!("terminated")),
+    };
+    let stop_result = cluster.stop(result.is_ok()).await;
+    result.and(stop_result)
+}
+
+async fn run_coordinator(options: &BenchOptions, access: &ClusterAccess) -> anyhow::Result<()> {
+    // Created first, so that an unwritable path does not cost a whole run.
+    let create_file = |path| std::fs::File::create(path).with_context(|| format!("cannot create --report {path:?}"));
+    let report_file = options.report.as_ref().map(create_file).transpose()?;
+    let report = Report::new(options, measure_cluster(options, access).await?);
+    if let Some(file) = report_file {
+        serde_json::to_writer_pretty(std::io::BufWriter::new(file), &report)?;
+    }
+    print!("{}", summary::Summary(&report));
+    ensure!(report.failures.is_empty(), "the benchmark failed: {}", report.failures.join("; "));
+    Ok(())
+}
+
+async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyhow::Result<Measurements> {
+    let manifest = Manifest::read_file(&access.manifest_path)?;
+    injector::validate_node_selectors(&options.faults, &manifest)?;
+    let (primary, http) = (PrimaryClient::new(access.read_endpoints()?)?, create_http_client()?);
+    let address = options.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 0)));
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let _worker_processes = start_local_workers(options, access, listener.local_addr()?)?;
+    let mut workers = Workers::accept(&listener, options).await?;
+
+    let team_count = options.workload.scale_count(specified::TEAM_COUNT);
+    let load_time = run_stage(&mut workers, "Loading teams", team_count, |progress| progress.loaded_team_count).await?;
+    let tab_count = options.get_connection_count();
+    let open_time = run_stage(&mut workers, "Opening tabs", tab_count, |progress| progress.open_tab_count).await?;
+
+    let start_time = Instant::now() + options.get_timing().warmup;
+    let bar = create_progress_bar("Measuring", options.duration as usize)?;
+    let show_progress = |progress: &[Progress]| {
+        let sum = |get_count: fn(&Progress) -> u64| progress.iter().map(get_count).sum::<u64>();
+        let (commit_count, delivery_count) = (sum(|entry| entry.commit_count), sum(|entry| entry.delivery_count));
+        bar.set_position(start_time.elapsed().as_secs().min(options.duration.into()));
+        bar.set_message(format!(
+            "{commit_count} commits, {delivery_count} deliveries, {} wrong",
+            sum(|entry| entry.wrong_result_count)
+        ));
+    };
+    let commit_rate = options.workload.get_commit_rate();
+    let injector = Injector { manifest_path: &access.manifest_path, primary: &primary, http: &http, commit_rate };
+    let (statistics, fault_descriptions, resources) = tokio::try_join!(
+        workers.collect_statistics(show_progress),
+        injector.inject_faults(&options.faults, start_time),
+        async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, options.duration).await) },
+    )?;
+    bar.finish_and_clear();
+    Ok(Measurements { statistics, resources, fault_descriptions, load_time, open_time })
+}
+
+/// Starts the workers with this process's own arguments, unless the user starts them.
+fn start_local_workers(
+    options: &BenchOptions,
+    access: &ClusterAccess,
+    address: SocketAddr,
+) -> anyhow::Result<Vec<Child>> {
+    let start_worker = |index| {
+        let mut command = access.create_command()?;
+        command.args(std::env::args_os().skip(1)).arg("--cluster").arg(&access.manifest_path);
+        command.arg(format!("--partition-count={}", options.get_partition_count()));
+        command.arg(format!("--coordinator={address}")).arg(format!("--worker-index={index}"));
+        command.kill_on_drop(true).spawn().context("cannot start a worker")
+    };
+    if options.listen.is_some() {
+        eprintln!("Waiting for {} workers on {address}", options.get_worker_count());
+        return Ok(Vec::new());
+    }
+    (0..options.get_worker_count()).map(start_worker).collect()
+}
+
+/// Shows the workers' progress up to the next barrier, and returns the time that they took.
+async fn run_stage(
+    workers: &mut Workers,
+    title: &'static str,
+    total: usize,
+    get_count: fn(&Progress) -> u64,
+) -> anyhow::Result<Duration> {
+    let bar = create_progress_bar(title, total)?;
+    workers.pass_barrier(|progress| bar.set_position(progress.iter().map(get_count).sum())).await?;
+    bar.finish_and_clear();
+    eprintln!("{title}: {total} in {:.1} s", bar.elapsed().as_secs_f64());
+    Ok(bar.elapsed())
+}
+
+fn create_progress_bar(title: &'static str, total: usize) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{prefix:>14} [{bar:30}] {pos}/{len} {msg}")?.progress_chars("=> ");
+    Ok(ProgressBar::new(total as u64).with_style(style).with_prefix(title))
+}

@@ -1,0 +1,148 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use super::fault::{Fault, FaultAction};
+use crate::session::Timing;
+use crate::workload::{WorkloadOptions, specified};
+
+/// Keeps a worker's thread mostly idle, so that its queueing adds little to the measured latencies.
+const DEFAULT_CONNECTIONS_PER_WORKER: usize = 10_000;
+/// A process may have 20,000 descriptors.
+const CONNECTIONS_PER_PROCESS_MAX: usize = 16_000;
+const ENGINES_AT_SCALE_1: f64 = 16.0;
+
+/// The options of `livejoin bench`.
+#[derive(Clone, Debug, clap::Args)]
+#[command(args_override_self = true)]
+pub struct BenchOptions {
+    /// The length of the measured window
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    pub duration: u32,
+    /// The length of the unmeasured load before the window
+    #[arg(long, value_name = "SECONDS", default_value_t = 3)]
+    pub warmup: u32,
+    /// Write the JSON report to this file
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Inject a fault, such as 20s:kill:engine. Repeatable
+    #[arg(long = "fault", value_name = "TIME:ACTION", long_help = super::fault::SYNTAX_HELP)]
+    pub faults: Vec<Fault>,
+    /// How long the last deliveries may take before they count as missing [default: 10, or 90 with --fault]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain_timeout: Option<u32>,
+
+    #[command(flatten)]
+    pub workload: WorkloadOptions,
+
+    /// Use the running, empty cluster that this cluster.json describes, instead of starting one.
+    /// Needs LIVEJOIN_ADMIN_TOKEN and LIVEJOIN_JWT_SECRET
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub cluster: Option<PathBuf>,
+    /// Keep the local cluster's data and log in this new directory [default: a temporary directory]
+    #[arg(long = "data-dir", value_name = "DIR", help_heading = "Cluster")]
+    pub data_directory: Option<PathBuf>,
+    /// Log servers of the local cluster
+    #[arg(long, value_name = "N", default_value_t = 3, help_heading = "Cluster")]
+    pub log_servers: usize,
+    /// Engines of the local cluster [default: 16 x scale, at least 3]
+    #[arg(long, value_name = "N", help_heading = "Cluster")]
+    pub engines: Option<usize>,
+    /// Gateways of the local cluster [default: one per 16,000 connections, plus one]
+    #[arg(long, value_name = "N", help_heading = "Cluster")]
+    pub gateways: Option<usize>,
+
+    /// The number of load processes [default: one per 10,000 connections]
+    #[arg(long, value_name = "N", help_heading = "Workers")]
+    pub worker_count: Option<usize>,
+    /// Start no workers, and wait on this address for workers that you start
+    #[arg(long, value_name = "ADDRESS", requires = "cluster", help_heading = "Workers")]
+    pub listen: Option<SocketAddr>,
+    /// Run as a worker of the coordinator at this address. Pass the coordinator's other options too
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["cluster", "worker_index"], help_heading = "Workers")]
+    pub coordinator: Option<String>,
+    /// The zero-based index of this worker
+    #[arg(long, value_name = "N", requires = "coordinator", help_heading = "Workers")]
+    pub worker_index: Option<usize>,
+}
+
+impl BenchOptions {
+    /// Sorts the faults, and rejects options that contradict each other.
+    pub(super) fn validate(&mut self) -> anyhow::Result<()> {
+        self.faults.sort_by_key(|fault| fault.time);
+        let (worker_count, connection_count) = (self.get_worker_count(), self.get_connection_count());
+        let worker_count_min = connection_count.div_ceil(CONNECTIONS_PER_PROCESS_MAX);
+        ensure!(
+            worker_count >= worker_count_min,
+            "{connection_count} connections need --worker-count {worker_count_min} or more"
+        );
+        ensure!(
+            self.worker_index.is_none_or(|index| index < worker_count),
+            "--worker-index must be below {worker_count}"
+        );
+        for fault in &self.faults {
+            ensure!(
+                fault.get_end_time() < self.get_timing().duration,
+                "--fault {fault} does not end within --duration {}",
+                self.duration
+            );
+            ensure!(
+                !fault.action.is_process_fault() || self.cluster.is_none() || self.coordinator.is_some(),
+                "--fault {fault} signals local processes, so it cannot be used with --cluster; use TIME:external"
+            );
+            ensure!(
+                !matches!(fault.action, FaultAction::Rewind { .. } | FaultAction::Failover { .. })
+                    || self.workload.hot_view_tabs == 0,
+                "--fault {fault} cannot be used with --hot-view-tabs, whose workers could disagree on the surviving commits"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_timing(&self) -> Timing<'_> {
+        let [warmup, duration] = [self.warmup, self.duration].map(|seconds| Duration::from_secs(seconds.into()));
+        Timing { warmup, duration, faults: &self.faults }
+    }
+
+    pub(super) fn get_drain_timeout(&self) -> Duration {
+        Duration::from_secs(self.drain_timeout.unwrap_or(if self.faults.is_empty() { 10 } else { 90 }).into())
+    }
+
+    pub(super) fn get_connection_count(&self) -> usize {
+        self.workload.scale_count(specified::CONNECTION_COUNT) + self.workload.hot_view_tabs as usize
+    }
+
+    pub(super) fn get_worker_count(&self) -> usize {
+        self.worker_count.unwrap_or(self.get_connection_count().div_ceil(DEFAULT_CONNECTIONS_PER_WORKER))
+    }
+
+    pub(super) fn get_engine_count(&self) -> usize {
+        self.engines.unwrap_or(self.workload.scale_count(ENGINES_AT_SCALE_1).max(3))
+    }
+
+    pub(super) fn get_gateway_count(&self) -> usize {
+        self.gateways.unwrap_or(self.get_connection_count().div_ceil(CONNECTIONS_PER_PROCESS_MAX) + 1)
+    }
+
+    pub(super) fn get_partition_count(&self) -> u32 {
+        let scaled_count = self.workload.scale_count(specified::PARTITION_COUNT.into()) as u32;
+        self.workload.partition_count.unwrap_or(if self.cluster.is_some() {
+            specified::PARTITION_COUNT
+        } else {
+            scaled_count
+        })
+    }
+
+    /// Describes the options on which the coordinator and all workers must agree.
+    pub(super) fn describe_shared_options(&self) -> String {
+        let workload = WorkloadOptions { partition_count: Some(self.get_partition_count()), ..self.workload.clone() };
+        let (faults, worker_count) =
+            (self.faults.iter().map(Fault::to_string).collect::<Vec<_>>(), self.get_worker_count());
+        format!(
+            "{workload:?}, warmup: {}, duration: {}, faults: {faults:?}, worker_count: {worker_count}",
+            self.warmup, self.duration
+        )
+    }
+}

@@ -1,0 +1,262 @@
+//! The JSON report, and the conditions under which a run fails.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::comparison::{Comparison, compare_workload, divide_counts};
+use super::manifest::Node;
+use super::options::BenchOptions;
+use super::resources::{ResourceSamples, Usage};
+use crate::statistics::{CheckCounts, DISRUPTION_THRESHOLD_US, Percentiles, SecondStatistics, Statistics};
+
+const FORMAT_VERSION: u32 = 1;
+/// The promised bound on a delivery while the cluster is healthy.
+const HEALTHY_LATENCY_MS_MAX: f64 = 2_000.0;
+/// The share of the scheduled commits that must be acknowledged in time.
+const ACKNOWLEDGED_SHARE_MIN: f64 = 0.99;
+
+pub struct Measurements {
+    pub statistics: Statistics,
+    pub resources: ResourceSamples,
+    /// In the order of `BenchOptions::faults`.
+    pub fault_descriptions: Vec<String>,
+    pub load_time: Duration,
+    pub open_time: Duration,
+}
+
+/// `docs/bench.md` describes each field.
+#[derive(Serialize)]
+pub struct Report {
+    pub format_version: u32,
+    pub failures: Vec<String>,
+    pub scale: f64,
+    pub history_scale: f64,
+    pub seed: u64,
+    pub duration_s: u32,
+    pub hot_team_share: f64,
+    pub hot_view_tabs: u32,
+    pub subscription_count: u64,
+    pub connection_count: u64,
+    pub commits_per_s: f64,
+    pub deliveries_per_s: f64,
+    pub messages_per_s: f64,
+    pub message_bytes_per_s: f64,
+    #[serde(flatten)]
+    pub checks: CheckCounts,
+    pub service_cores: f64,
+    pub service_memory_bytes: u64,
+    pub latency_ms: Percentiles,
+    pub idle_stream_latency_ms: Percentiles,
+    pub ack_latency_ms: Percentiles,
+    pub first_result_ms: Percentiles,
+    pub end_to_end_latency_ms: Percentiles,
+    pub generator_lag_ms: Percentiles,
+    pub early_delivery_share: f64,
+    pub reverted_delivery_share: f64,
+    pub load_s: f64,
+    pub open_tabs_s: f64,
+    pub roles: BTreeMap<String, RoleReport>,
+    pub nodes: BTreeMap<String, Usage>,
+    pub failed_scrape_counts: BTreeMap<String, u32>,
+    pub workload: Vec<Comparison>,
+    pub faults: Vec<FaultReport>,
+    pub incidents: Vec<Incident>,
+    pub error_messages: Vec<String>,
+    pub series: Vec<SecondReport>,
+}
+
+#[derive(Serialize)]
+pub struct RoleReport {
+    pub process_count: usize,
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+/// The period from the faults of one time to the next fault or the end of the run.
+#[derive(Serialize)]
+pub struct FaultReport {
+    pub time_s: f64,
+    pub description: String,
+    /// One sample per affected subscription.
+    pub recovery_ms: Percentiles,
+    pub latency_ms: Percentiles,
+    pub ack_latency_ms: Percentiles,
+    pub disconnect_count: u64,
+    pub reset_count: u64,
+}
+
+/// A maximal period with disconnects, resets, or slow deliveries or acknowledgements, whatever its cause.
+#[derive(Default, Serialize)]
+pub struct Incident {
+    pub start_s: usize,
+    pub end_s: usize,
+    pub latency_max_ms: f64,
+    pub ack_latency_max_ms: f64,
+    pub disconnect_count: u64,
+    pub reset_count: u64,
+}
+
+#[derive(Serialize)]
+pub struct SecondReport {
+    pub time_s: usize,
+    pub latency_ms: Percentiles,
+    pub ack_latency_ms: Percentiles,
+    pub disconnect_count: u64,
+    pub reset_count: u64,
+    pub service_cores: f64,
+    pub service_memory_bytes: u64,
+}
+
+fn is_service_node(node: &Node) -> bool {
+    node.role != "primary"
+}
+
+impl Report {
+    pub fn new(options: &BenchOptions, measurements: Measurements) -> Self {
+        let Measurements { statistics, resources, fault_descriptions, load_time, open_time } = measurements;
+        let (counts, service_usage) = (&statistics.workload, resources.summarize_usage(is_service_node));
+        let per_second = |count: u64| count as f64 / f64::from(options.duration);
+        let summarize_node =
+            |node: &Node| (node.name.clone(), resources.summarize_usage(|other| other.name == node.name));
+        Self {
+            format_version: FORMAT_VERSION,
+            failures: list_failures(&statistics),
+            scale: options.workload.scale,
+            history_scale: options.workload.history_scale,
+            seed: options.workload.seed,
+            duration_s: options.duration,
+            hot_team_share: options.workload.hot_team_share,
+            hot_view_tabs: options.workload.hot_view_tabs,
+            subscription_count: statistics.final_counts.subscription_counts.iter().sum(),
+            connection_count: statistics.final_counts.connection_count,
+            commits_per_s: per_second(counts.commit_count),
+            deliveries_per_s: per_second(counts.delivery_count),
+            messages_per_s: per_second(counts.message_count),
+            message_bytes_per_s: per_second(counts.message_bytes),
+            service_cores: service_usage.cores,
+            service_memory_bytes: service_usage.memory_bytes,
+            latency_ms: statistics.latency.compute_percentiles(),
+            idle_stream_latency_ms: statistics.idle_stream_latency.compute_percentiles(),
+            ack_latency_ms: statistics.ack_latency.compute_percentiles(),
+            first_result_ms: statistics.first_result_latency.compute_percentiles(),
+            end_to_end_latency_ms: statistics.end_to_end_latency.compute_percentiles(),
+            generator_lag_ms: statistics.generator_lag.compute_percentiles(),
+            early_delivery_share: divide_counts(counts.early_delivery_count, counts.delivery_count),
+            reverted_delivery_share: divide_counts(counts.reverted_delivery_count, counts.delivery_count),
+            load_s: load_time.as_secs_f64(),
+            open_tabs_s: open_time.as_secs_f64(),
+            roles: summarize_roles(options, &statistics, &resources),
+            nodes: resources.nodes.iter().map(summarize_node).collect(),
+            workload: compare_workload(options, &statistics),
+            faults: summarize_faults(options, &statistics, &fault_descriptions),
+            incidents: find_incidents(&statistics.seconds),
+            series: create_series(&statistics.seconds, &resources),
+            failed_scrape_counts: resources.failed_scrape_counts,
+            checks: statistics.checks,
+            error_messages: statistics.error_messages.0,
+        }
+    }
+}
+
+fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Vec<String> {
+    let counts = [
+        (checks.wrong_result_count, "wrong results"),
+        (checks.missing_delivery_count, "missing deliveries"),
+        (checks.lost_commit_count, "lost commits"),
+        (checks.unnecessary_reset_count, "unnecessary resets"),
+        (checks.subscription_error_count, "subscription errors"),
+        (checks.aborted_worker_count, "aborted workers"),
+    ];
+    let mut failures: Vec<_> =
+        counts.iter().filter(|entry| entry.0 > 0).map(|(count, name)| format!("{count} {name}")).collect();
+    let (commit_count, scheduled_count) = (workload.commit_count, workload.scheduled_commit_count);
+    if (commit_count as f64) < scheduled_count as f64 * ACKNOWLEDGED_SHARE_MIN {
+        failures.push(format!("only {commit_count} of {scheduled_count} commits were acknowledged in time"));
+    }
+    let healthy_latency_ms = phases.first().and_then(|phase| phase.latency.compute_percentiles().max);
+    if let Some(latency_ms) = healthy_latency_ms.filter(|latency_ms| *latency_ms > HEALTHY_LATENCY_MS_MAX) {
+        failures.push(format!("a delivery took {latency_ms:.0} ms before any scheduled fault"));
+    }
+    failures
+}
+
+fn summarize_roles(
+    options: &BenchOptions,
+    statistics: &Statistics,
+    resources: &ResourceSamples,
+) -> BTreeMap<String, RoleReport> {
+    let usage = Usage {
+        cores: statistics.final_counts.generator_cpu_us as f64 / 1e6 / f64::from(options.duration),
+        memory_bytes: statistics.final_counts.generator_memory_bytes,
+    };
+    let mut roles =
+        BTreeMap::from([("generator".to_owned(), RoleReport { process_count: options.get_worker_count(), usage })]);
+    for Node { role, .. } in &resources.nodes {
+        let create_report =
+            || RoleReport { process_count: 0, usage: resources.summarize_usage(|node| node.role == *role) };
+        roles.entry(role.clone()).or_insert_with(create_report).process_count += 1;
+    }
+    roles
+}
+
+fn summarize_faults(options: &BenchOptions, statistics: &Statistics, descriptions: &[String]) -> Vec<FaultReport> {
+    let faults: Vec<_> = options.faults.iter().map(|fault| fault.time).zip(descriptions).collect();
+    let simultaneous_faults = faults.chunk_by(|left, right| left.0 == right.0).enumerate();
+    let reports = simultaneous_faults.map(|(index, faults)| {
+        let phase = statistics.phases.get(index + 1).cloned().unwrap_or_default();
+        FaultReport {
+            time_s: faults[0].0.as_secs_f64(),
+            description: faults.iter().map(|fault| fault.1.as_str()).collect::<Vec<_>>().join(", "),
+            recovery_ms: phase.recovery_time.compute_percentiles(),
+            latency_ms: phase.latency.compute_percentiles(),
+            ack_latency_ms: phase.ack_latency.compute_percentiles(),
+            disconnect_count: phase.disconnect_count,
+            reset_count: phase.reset_count,
+        }
+    });
+    reports.collect()
+}
+
+fn find_incidents(seconds: &[SecondStatistics]) -> Vec<Incident> {
+    let mut incidents: Vec<Incident> = Vec::new();
+    for (time_s, second) in seconds.iter().enumerate() {
+        let [latency_max_ms, ack_latency_max_ms] =
+            [&second.latency, &second.ack_latency].map(|histogram| histogram.compute_percentiles().max.unwrap_or(0.0));
+        let (delay_ms, &SecondStatistics { disconnect_count, reset_count, .. }) =
+            (latency_max_ms.max(ack_latency_max_ms), second);
+        if delay_ms * 1e3 <= DISRUPTION_THRESHOLD_US as f64 && disconnect_count + reset_count == 0 {
+            continue;
+        }
+        let start_s = time_s.saturating_sub((delay_ms / 1e3) as usize);
+        let mut incident =
+            Incident { start_s, end_s: time_s + 1, latency_max_ms, ack_latency_max_ms, disconnect_count, reset_count };
+        while let Some(previous) = incidents.pop_if(|previous| previous.end_s >= incident.start_s) {
+            incident.start_s = incident.start_s.min(previous.start_s);
+            incident.latency_max_ms = incident.latency_max_ms.max(previous.latency_max_ms);
+            incident.ack_latency_max_ms = incident.ack_latency_max_ms.max(previous.ack_latency_max_ms);
+            incident.disconnect_count += previous.disconnect_count;
+            incident.reset_count += previous.reset_count;
+        }
+        incidents.push(incident);
+    }
+    incidents
+}
+
+fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> Vec<SecondReport> {
+    let usages = resources.sum_by_second(is_service_node).into_iter().enumerate();
+    let reports = usages.map(|(time_s, usage)| {
+        let second = seconds.get(time_s).cloned().unwrap_or_default();
+        SecondReport {
+            time_s,
+            latency_ms: second.latency.compute_percentiles(),
+            ack_latency_ms: second.ack_latency.compute_percentiles(),
+            disconnect_count: second.disconnect_count,
+            reset_count: second.reset_count,
+            service_cores: usage.cores,
+            service_memory_bytes: usage.memory_bytes,
+        }
+    });
+    reports.collect()
+}

@@ -1,0 +1,94 @@
+//! CPU time and memory of the nodes, sampled once per second from their `/metrics`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+
+use super::manifest::Node;
+
+const SCRAPE_TIMEOUT: Duration = Duration::from_millis(900);
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Usage {
+    pub cores: f64,
+    pub memory_bytes: u64,
+}
+
+impl Usage {
+    pub fn add_usage(self, other: Self) -> Self {
+        Self { cores: self.cores + other.cores, memory_bytes: self.memory_bytes + other.memory_bytes }
+    }
+}
+
+/// The usage of each node in each second of the window.
+pub struct ResourceSamples {
+    pub nodes: Vec<Node>,
+    /// Indexed by second, then by node.
+    seconds: Vec<Vec<Usage>>,
+    /// The number of failed scrapes, by node name. The CPU time of a missed second is attributed to a later one.
+    pub failed_scrape_counts: BTreeMap<String, u32>,
+}
+
+impl ResourceSamples {
+    /// Samples `nodes` from `start_time` for `second_count` seconds.
+    pub async fn collect(http: &reqwest::Client, nodes: Vec<Node>, start_time: Instant, second_count: u32) -> Self {
+        let (mut seconds, mut failed_scrape_counts) = (Vec::new(), BTreeMap::new());
+        let mut previous_cpu_times: Vec<Option<f64>> = vec![None; nodes.len()];
+        for second in 0..=second_count {
+            sleep_until(start_time + Duration::from_secs(second.into())).await;
+            let samples = join_all(nodes.iter().map(|node| fetch_sample(http, node))).await;
+            let usages =
+                samples.into_iter().zip(&nodes).zip(&mut previous_cpu_times).map(|((sample, node), previous)| {
+                    let Some((cpu_time, memory_bytes)) = sample else {
+                        *failed_scrape_counts.entry(node.name.clone()).or_default() += 1;
+                        return Usage::default();
+                    };
+                    // A lower counter means that the node has restarted.
+                    let previous_cpu_time = previous.replace(cpu_time).unwrap_or(cpu_time);
+                    let cores = if cpu_time < previous_cpu_time { cpu_time } else { cpu_time - previous_cpu_time };
+                    Usage { cores, memory_bytes }
+                });
+            seconds.push(usages.collect());
+        }
+        seconds.remove(0);
+        Self { nodes, seconds, failed_scrape_counts }
+    }
+
+    /// Returns the total usage of the selected nodes in each second.
+    pub fn sum_by_second(&self, is_selected: impl Fn(&Node) -> bool) -> Vec<Usage> {
+        let sum_usages = |usages: &Vec<Usage>| {
+            let selected_usages = usages.iter().zip(&self.nodes).filter(|(_, node)| is_selected(node));
+            selected_usages.fold(Usage::default(), |sum, (usage, _)| sum.add_usage(*usage))
+        };
+        self.seconds.iter().map(sum_usages).collect()
+    }
+
+    /// Returns the mean cores and the peak memory of the selected nodes together.
+    pub fn summarize_usage(&self, is_selected: impl Fn(&Node) -> bool) -> Usage {
+        let seconds = self.sum_by_second(is_selected);
+        Usage {
+            cores: seconds.iter().map(|usage| usage.cores).sum::<f64>() / seconds.len() as f64,
+            memory_bytes: seconds.iter().map(|usage| usage.memory_bytes).max().unwrap_or(0),
+        }
+    }
+}
+
+pub async fn fetch_metrics(http: &reqwest::Client, node: &Node) -> reqwest::Result<String> {
+    http.get(format!("{}/metrics", node.http_url)).timeout(SCRAPE_TIMEOUT).send().await?.text().await
+}
+
+async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(f64, u64)> {
+    let metrics = fetch_metrics(http, node).await.ok()?;
+    let memory_bytes = find_metric(&metrics, "process_resident_memory_bytes")? as u64;
+    Some((find_metric(&metrics, "process_cpu_seconds_total")?, memory_bytes))
+}
+
+/// Returns the first sample of metric `name` in the Prometheus text format.
+pub fn find_metric(metrics: &str, name: &str) -> Option<f64> {
+    let sample =
+        metrics.lines().filter_map(|line| line.strip_prefix(name)).find(|rest| rest.starts_with([' ', '{']))?;
+    sample.rsplit(' ').next()?.parse().ok()
+}

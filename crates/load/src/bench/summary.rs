@@ -1,0 +1,119 @@
+//! The report as text for a terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::{BinaryBytes, HumanCount};
+
+use super::report::{FaultReport, Incident, Report};
+use crate::statistics::Percentiles;
+
+pub struct Summary<'a>(pub &'a Report);
+
+impl Display for Summary<'_> {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let report = self.0;
+        let Report { scale, history_scale, seed, duration_s, checks, .. } = report;
+        writeln!(output, "\nScale {scale}, history scale {history_scale}, seed {seed}, {duration_s} s")?;
+        let [subscription_count, connection_count] =
+            [report.subscription_count, report.connection_count].map(HumanCount);
+        writeln!(output, "{subscription_count} subscriptions on {connection_count} connections")?;
+        write_workload(output, report)?;
+        write_latencies(output, report)?;
+        write_resources(output, report)?;
+        report.faults.iter().try_for_each(|fault| write_fault(output, fault))?;
+        writeln!(output)?;
+        report.incidents.iter().try_for_each(|incident| write_incident(output, incident))?;
+        report.error_messages.iter().take(10).try_for_each(|message| writeln!(output, "Error: {message}"))?;
+        writeln!(
+            output,
+            "{}: {} results verified, {} wrong, {} unverifiable, {} missing deliveries, {} lost commits, {} resets",
+            if report.failures.is_empty() { "Passed" } else { "FAILED" },
+            HumanCount(checks.verified_result_count),
+            checks.wrong_result_count,
+            checks.unverifiable_result_count,
+            checks.missing_delivery_count,
+            checks.lost_commit_count,
+            checks.reset_count,
+        )
+    }
+}
+
+/// Formats `value` with about three significant digits, or as a whole number.
+fn format_number(value: Option<f64>) -> String {
+    match value {
+        None => "-".to_owned(),
+        Some(value @ 100.0..) => HumanCount(value.round() as u64).to_string(),
+        Some(value @ 10.0..) => format!("{value:.1}"),
+        Some(value) => format!("{value:.2}"),
+    }
+}
+
+fn write_workload(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
+    writeln!(output, "\n{:<30}{:>16}{:>16}", "Workload", "specified", "achieved")?;
+    for row in &report.workload {
+        writeln!(
+            output,
+            "  {:<28}{:>16}{:>16}",
+            row.name,
+            format_number(row.specified),
+            format_number(Some(row.achieved))
+        )?;
+    }
+    Ok(())
+}
+
+fn write_percentile_table(output: &mut Formatter<'_>, title: &str, rows: &[(&str, &Percentiles)]) -> fmt::Result {
+    writeln!(output, "{title:<30}{:>9}{:>9}{:>9}{:>9}{:>14}", "p50", "p99", "p99.9", "max", "samples")?;
+    for (name, row) in rows {
+        let [p50, p99, p999, max] = [row.p50, row.p99, row.p999, row.max].map(format_number);
+        writeln!(output, "  {name:<28}{p50:>9}{p99:>9}{p999:>9}{max:>9}{:>14}", HumanCount(row.count).to_string())?;
+    }
+    Ok(())
+}
+
+fn write_latencies(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
+    let rows = [
+        ("delivery", &report.latency_ms),
+        ("delivery on idle streams", &report.idle_stream_latency_ms),
+        ("acknowledgement", &report.ack_latency_ms),
+        ("first result", &report.first_result_ms),
+        ("arrival to delivery", &report.end_to_end_latency_ms),
+        ("generator lag", &report.generator_lag_ms),
+    ];
+    writeln!(output)?;
+    write_percentile_table(output, "Latency (ms)", &rows)?;
+    writeln!(output, "  {:.1}% of deliveries preceded their acknowledgement", report.early_delivery_share * 100.0)
+}
+
+fn write_resources(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
+    writeln!(output, "\n{:<30}{:>9}{:>14}", "Resources", "cores", "peak memory")?;
+    let mut write_row = |name: &str, cores: f64, memory_bytes| {
+        writeln!(output, "  {name:<28}{cores:>9.2}{:>14}", BinaryBytes(memory_bytes).to_string())
+    };
+    write_row("log + engine + gateway", report.service_cores, report.service_memory_bytes)?;
+    for (name, role) in &report.roles {
+        write_row(&format!("{name} x {}", role.process_count), role.usage.cores, role.usage.memory_bytes)?;
+    }
+    if !report.failed_scrape_counts.is_empty() {
+        writeln!(output, "  failed scrapes of /metrics: {:?}", report.failed_scrape_counts)?;
+    }
+    Ok(())
+}
+
+fn write_fault(output: &mut Formatter<'_>, fault: &FaultReport) -> fmt::Result {
+    let FaultReport { description, disconnect_count, reset_count, recovery_ms, .. } = fault;
+    let counts =
+        format!("{} affected subscriptions, {disconnect_count} disconnects, {reset_count} resets", recovery_ms.count);
+    writeln!(output, "\nFault {description}: {counts}")?;
+    let rows = [("recovery", recovery_ms), ("delivery", &fault.latency_ms), ("acknowledgement", &fault.ack_latency_ms)];
+    write_percentile_table(output, "", &rows)
+}
+
+fn write_incident(output: &mut Formatter<'_>, incident: &Incident) -> fmt::Result {
+    let Incident { start_s, end_s, latency_max_ms, ack_latency_max_ms, disconnect_count, reset_count } = incident;
+    writeln!(
+        output,
+        "Incident from {start_s} s to {end_s} s: deliveries up to {latency_max_ms:.0} ms, acknowledgements up to \
+         {ack_latency_max_ms:.0} ms, {disconnect_count} disconnects, {reset_count} resets"
+    )
+}

@@ -1,0 +1,199 @@
+//! One load process: loads, opens, drives and checks its shard, in step with the other workers.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures_util::future::{join_all, select_all, try_join_all};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{Mutex, Notify};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::link::{Progress, WorkerMessage};
+use super::manifest::ClusterAccess;
+use super::options::BenchOptions;
+use crate::session::{PrimaryClient, SessionHandle, load_shard};
+use crate::statistics::{Merge, Statistics};
+use crate::workload::{Plan, Shard};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+struct Worker<'a> {
+    options: &'a BenchOptions,
+    index: usize,
+    writer: Mutex<OwnedWriteHalf>,
+    barrier_release: Notify,
+    loaded_team_count: Cell<u64>,
+    open_tab_count: Cell<u64>,
+    sessions: RefCell<Vec<SessionHandle>>,
+    has_reported: Cell<bool>,
+}
+
+/// Runs until the coordinator closes the connection, so a worker never outlives its coordinator.
+pub async fn run_worker(
+    options: &BenchOptions,
+    index: usize,
+    coordinator: &str,
+    access: &ClusterAccess,
+) -> anyhow::Result<()> {
+    let primary = Rc::new(PrimaryClient::new(access.read_endpoints()?)?);
+    let (reader, writer) = connect_coordinator(coordinator).await?.into_split();
+    let worker = Worker {
+        options,
+        index,
+        writer: writer.into(),
+        barrier_release: Notify::new(),
+        loaded_team_count: Cell::new(0),
+        open_tab_count: Cell::new(0),
+        sessions: RefCell::default(),
+        has_reported: Cell::new(false),
+    };
+    worker
+        .send_message(&WorkerMessage::Hello { worker_index: index, shared_options: options.describe_shared_options() })
+        .await?;
+    // The tabs stay open until all workers have finished, so that their disconnects disturb no other worker.
+    let mut tab_tasks = JoinSet::new();
+    let run_and_report = async {
+        match worker.run_phases(primary, &mut tab_tasks).await {
+            Ok(statistics) => worker.send_message(&WorkerMessage::Report(statistics.into())).await?,
+            Err(error) => worker.send_message(&WorkerMessage::Failed(format!("{error:#}"))).await?,
+        }
+        worker.has_reported.set(true);
+        std::future::pending().await
+    };
+    let result: std::io::Result<()> = tokio::select! {
+        result = run_and_report => result,
+        result = worker.send_progress() => result,
+        result = worker.receive_releases(reader) => result,
+    };
+    ensure!(worker.has_reported.get(), "worker {index} lost its coordinator: {:?}", result.err());
+    Ok(())
+}
+
+async fn connect_coordinator(address: &str) -> anyhow::Result<TcpStream> {
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    loop {
+        match TcpStream::connect(address).await {
+            Err(_) if Instant::now() < deadline => sleep(PROGRESS_INTERVAL).await,
+            result => return result.with_context(|| format!("cannot connect to --coordinator {address}")),
+        }
+    }
+}
+
+impl Worker<'_> {
+    async fn send_message(&self, message: &WorkerMessage) -> std::io::Result<()> {
+        let mut line = serde_json::to_vec(message)?;
+        line.push(b'\n');
+        self.writer.lock().await.write_all(&line).await
+    }
+
+    async fn send_progress(&self) -> std::io::Result<()> {
+        loop {
+            let (loaded_team_count, open_tab_count) = (self.loaded_team_count.get(), self.open_tab_count.get());
+            let mut progress = Progress { loaded_team_count, open_tab_count, ..Progress::default() };
+            for session in self.sessions.borrow().iter() {
+                session.read_statistics(|statistics| {
+                    progress.commit_count += statistics.workload.commit_count;
+                    progress.delivery_count += statistics.workload.delivery_count;
+                    progress.wrong_result_count += statistics.checks.wrong_result_count;
+                });
+            }
+            self.send_message(&WorkerMessage::Progress(progress)).await?;
+            sleep(PROGRESS_INTERVAL).await;
+        }
+    }
+
+    async fn receive_releases(&self, mut reader: OwnedReadHalf) -> std::io::Result<()> {
+        loop {
+            reader.read_u8().await?;
+            self.barrier_release.notify_one();
+        }
+    }
+
+    async fn pass_barrier(&self) -> std::io::Result<()> {
+        self.send_message(&WorkerMessage::BarrierReached).await?;
+        self.barrier_release.notified().await;
+        Ok(())
+    }
+
+    fn create_shards(&self) -> Vec<Shard> {
+        let plan = Plan::new(&self.options.workload, self.options.get_partition_count());
+        let (worker_count, hot_view_tabs) =
+            (self.options.get_worker_count(), self.options.workload.hot_view_tabs as usize);
+        let mut shards = vec![plan.create_shard(self.index, worker_count)];
+        if hot_view_tabs > 0 {
+            shards.push(plan.create_hot_view_shard(((hot_view_tabs + self.index) / worker_count) as u32));
+        }
+        shards
+    }
+
+    async fn run_phases(&self, primary: Rc<PrimaryClient>, tab_tasks: &mut JoinSet<()>) -> anyhow::Result<Statistics> {
+        let (shards, workload) = (self.create_shards(), &self.options.workload);
+        let is_owner = |shard: &Shard| !shard.is_replicated || self.index == 0;
+        let mut loaded_shards = Vec::new();
+        for shard in &shards {
+            let report_team = || self.loaded_team_count.update(|count| count + u64::from(!shard.is_replicated));
+            loaded_shards.push(load_shard(shard, workload, is_owner(shard).then_some(&*primary), report_team).await?);
+        }
+        self.pass_barrier().await?;
+        let mut sessions = Vec::new();
+        for (shard, loaded_shard) in shards.iter().zip(loaded_shards) {
+            let session = SessionHandle::new(shard, loaded_shard, workload, primary.clone()).await?;
+            session.open_tabs(tab_tasks, || self.open_tab_count.update(|count| count + 1)).await?;
+            sessions.push(session);
+        }
+        self.sessions.replace(sessions.clone());
+        self.pass_barrier().await?;
+
+        let mut statistics = Statistics::default();
+        let result = tokio::select! {
+            biased;
+            (error, ..) = select_all(sessions.iter().map(|session| Box::pin(session.run_writer()))) => Err(error),
+            result = self.measure_load(&sessions, &mut statistics) => result,
+        };
+        if let Err(error) = result {
+            statistics.checks.aborted_worker_count += 1;
+            statistics.error_messages.0.push(format!("worker {} stopped: {error:#}", self.index));
+        }
+        for (shard, session) in shards.iter().zip(&sessions) {
+            let mut session_statistics = session.take_statistics();
+            if !is_owner(shard) {
+                session_statistics.remove_commit_counts();
+            }
+            statistics.merge(&session_statistics);
+        }
+        Ok(statistics)
+    }
+
+    async fn measure_load(&self, sessions: &[SessionHandle], statistics: &mut Statistics) -> anyhow::Result<()> {
+        let timing = self.options.get_timing();
+        let measure_resources = async {
+            sleep(timing.warmup).await;
+            let start_cpu_us = read_cpu_time_us();
+            sleep(timing.duration).await;
+            statistics.final_counts.generator_cpu_us = read_cpu_time_us() - start_cpu_us;
+            statistics.final_counts.generator_memory_bytes = read_resident_bytes().unwrap_or(0);
+        };
+        tokio::join!(join_all(sessions.iter().map(|session| session.generate_load(&timing))), measure_resources);
+        try_join_all(sessions.iter().map(|session| session.check_final_results(self.options.get_drain_timeout())))
+            .await?;
+        Ok(())
+    }
+}
+
+fn read_cpu_time_us() -> u64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}
+
+/// Returns `None` on a system without procfs.
+fn read_resident_bytes() -> Option<u64> {
+    let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}

@@ -1,0 +1,260 @@
+//! Drives one shard of the workload against a cluster: its writer, its tabs and their checker, on one thread.
+//!
+//! Acknowledgements and deliveries are therefore timed on one clock.
+
+mod commits;
+mod connection;
+mod loader;
+mod primary;
+mod tab;
+mod viewers;
+mod writer;
+
+use std::cell::{RefCell, RefMut};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use livejoin_progress::Version;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use crate::bench::{Fault, FaultAction};
+use crate::check::Checker;
+use crate::model::{Digest, Model, View};
+use crate::statistics::{Schedule, Statistics};
+use crate::workload::{Shard, WorkloadOptions};
+use commits::CommitSource;
+pub use loader::{LoadedShard, load_shard};
+use primary::UNAVAILABILITY_TIMEOUT;
+pub use primary::{Endpoints, PrimaryClient, create_http_client};
+use viewers::Viewers;
+
+/// The resolution of arrival times. The lag that it causes is part of every latency that starts at an arrival.
+const TICK_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SILENCE_CHECK_INTERVAL_US: u64 = 1_000_000;
+/// The number of initial tabs that may await their first results at once.
+const OPENING_TAB_COUNT_MAX: usize = 100;
+/// How long the initial tabs may make no progress. It covers engines that are still applying the bulk load.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The phases of the load. Fault times count from the end of the warm-up.
+pub struct Timing<'a> {
+    pub warmup: Duration,
+    pub duration: Duration,
+    /// Sorted by time.
+    pub faults: &'a [Fault],
+}
+
+#[derive(Clone, Copy)]
+struct Clock(Instant);
+
+impl Clock {
+    fn get_time_us(self) -> u64 {
+        self.0.elapsed().as_micros() as u64
+    }
+
+    fn get_instant(self, time_us: u64) -> Instant {
+        self.0 + Duration::from_micros(time_us)
+    }
+}
+
+struct Session {
+    checker: Checker,
+    commits: CommitSource,
+    viewers: Viewers,
+    has_commits: bool,
+    last_connect_error: Option<anyhow::Error>,
+}
+
+/// Shared by the tasks of one session. No borrow of the session is held across an await.
+#[derive(Clone)]
+pub struct SessionHandle {
+    session: Rc<RefCell<Session>>,
+    primary: Rc<PrimaryClient>,
+    writer_wakeup: Rc<Notify>,
+    clock: Clock,
+}
+
+impl SessionHandle {
+    /// Creates the session of a shard whose bulk load is committed.
+    pub async fn new(
+        shard: &Shard,
+        loaded_shard: LoadedShard,
+        options: &WorkloadOptions,
+        primary: Rc<PrimaryClient>,
+    ) -> anyhow::Result<Self> {
+        let mut checker = Checker::new(shard, Model::new(loaded_shard.teams), primary.fetch_status().await?.version);
+        checker.recorder.statistics.workload.loaded_row_count = loaded_shard.row_count;
+        checker.recorder.statistics.workload.loaded_bytes = loaded_shard.request_bytes;
+        let (commits, viewers) = (CommitSource::new(shard, options), Viewers::new(shard, options));
+        let session = Session { checker, commits, viewers, has_commits: !options.no_commits, last_connect_error: None };
+        Ok(Self {
+            session: Rc::new(session.into()),
+            primary,
+            writer_wakeup: Rc::default(),
+            clock: Clock(Instant::now()),
+        })
+    }
+
+    fn borrow_session(&self) -> RefMut<'_, Session> {
+        self.session.borrow_mut()
+    }
+
+    pub fn read_statistics<T>(&self, read: impl FnOnce(&Statistics) -> T) -> T {
+        read(&self.borrow_session().checker.recorder.statistics)
+    }
+
+    /// Starts each tab's task in `tasks`, and waits until all show the loaded data. Calls `report_tab` for each.
+    pub async fn open_tabs(&self, tasks: &mut JoinSet<()>, mut report_tab: impl FnMut()) -> anyhow::Result<()> {
+        let load_version = self.borrow_session().checker.get_acknowledged_version();
+        let mut unopened_indexes = 0..self.borrow_session().viewers.tabs.len();
+        let (mut opening_indexes, mut last_progress_time) = (Vec::new(), Instant::now());
+        while !(unopened_indexes.is_empty() && opening_indexes.is_empty()) {
+            tokio::time::sleep(TICK_INTERVAL).await;
+            let Session { checker, viewers, last_connect_error, .. } = &mut *self.borrow_session();
+            for _ in opening_indexes.extract_if(.., |index: &mut usize| viewers.tabs[*index].has_reached(load_version))
+            {
+                report_tab();
+                last_progress_time = Instant::now();
+            }
+            for index in unopened_indexes.by_ref().take(OPENING_TAB_COUNT_MAX - opening_indexes.len()) {
+                let tab = &mut viewers.tabs[index];
+                tab.replace_subscriptions(View::QUERY_NAMES.len(), checker, &mut viewers.random, 0);
+                tab.pending_sync = Some(load_version);
+                tasks.spawn_local(self.clone().run_tab(index));
+                opening_indexes.push(index);
+            }
+            if let Some(message) = checker.recorder.statistics.error_messages.0.first() {
+                return Err(anyhow!("a check failed while the tabs were opening: {message}"));
+            }
+            if last_progress_time.elapsed() > OPEN_TIMEOUT {
+                let cause = last_connect_error.take().unwrap_or_else(|| anyhow!("the gateways accept connections"));
+                return Err(cause.context(format!("no tab reached {load_version} within {OPEN_TIMEOUT:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Generates commits, churn and the faults of tabs from now until the end of the measured window.
+    pub async fn generate_load(&self, timing: &Timing<'_>) {
+        let origin_us = self.clock.get_time_us();
+        let start_us = origin_us + timing.warmup.as_micros() as u64;
+        let end_us = start_us + timing.duration.as_micros() as u64;
+        let mut faults: VecDeque<_> =
+            timing.faults.iter().map(|fault| (start_us + fault.time.as_micros() as u64, &fault.action)).collect();
+        let mut fault_times_us: Vec<_> = faults.iter().map(|fault| fault.0).collect();
+        fault_times_us.dedup();
+        self.borrow_session().checker.recorder.schedule = Schedule { start_us, end_us, fault_times_us };
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut next_silence_check_us = origin_us;
+        loop {
+            ticks.tick().await;
+            let Session { checker, commits, viewers, has_commits, .. } = &mut *self.borrow_session();
+            let now_us = self.clock.get_time_us();
+            let limit_us = now_us.min(end_us) - origin_us;
+            let is_caught_up = commits.generate_transactions(checker, origin_us, limit_us, now_us);
+            self.writer_wakeup.notify_one();
+            viewers.generate_churn(checker, origin_us, limit_us);
+            while let Some((time_us, action)) = faults.pop_front_if(|fault| fault.0 <= now_us) {
+                match action {
+                    FaultAction::Reconnect => viewers.reconnect_all_tabs(),
+                    FaultAction::StopReading { share, duration } => {
+                        viewers.stall_tabs(*share, time_us + duration.as_micros() as u64)
+                    }
+                    _ => {}
+                }
+            }
+            if *has_commits && now_us >= next_silence_check_us {
+                next_silence_check_us = now_us + SILENCE_CHECK_INTERVAL_US;
+                viewers.reconnect_silent_tabs(origin_us, now_us);
+            }
+            if is_caught_up && now_us >= end_us {
+                return;
+            }
+        }
+    }
+
+    /// Waits for the last deliveries, then compares every final result. The writer must keep running meanwhile.
+    ///
+    /// No `sync` is sent before `drain_timeout`, because it could trigger a delivery that was otherwise missing.
+    pub async fn check_final_results(&self, drain_timeout: Duration) -> anyhow::Result<()> {
+        let is_acknowledged = |session: &mut Session| session.commits.list_unacknowledged().is_empty();
+        ensure!(self.wait_until(UNAVAILABILITY_TIMEOUT, is_acknowledged).await, "commits remain unacknowledged");
+        self.borrow_session().checker.finish_commits();
+        let is_drained = self.wait_until(drain_timeout, |session| session.is_drained()).await;
+        if !is_drained {
+            self.borrow_session().record_missing_deliveries();
+        }
+        let final_version = self.primary.fetch_status().await?.version;
+        let sync_timeout = if is_drained { drain_timeout } else { Duration::ZERO };
+        let is_synced = self.wait_until(sync_timeout, |session| session.sync_tabs(final_version)).await;
+        self.borrow_session().compare_final_results(final_version);
+        ensure!(
+            is_synced || !is_drained,
+            "some tabs did not answer `sync` for {final_version} within {sync_timeout:?}"
+        );
+        Ok(())
+    }
+
+    async fn wait_until(&self, timeout: Duration, is_done: impl Fn(&mut Session) -> bool) -> bool {
+        let deadline = Instant::now() + timeout;
+        while !is_done(&mut self.borrow_session()) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        true
+    }
+
+    pub fn take_statistics(&self) -> Statistics {
+        self.borrow_session().checker.take_statistics()
+    }
+}
+
+impl Session {
+    fn is_drained(&self) -> bool {
+        let mut subscriptions = self.viewers.tabs.iter().flat_map(|tab| tab.client.list_subscriptions());
+        !self.checker.has_pending_events() && subscriptions.all(|entry| self.checker.is_current(entry.tag.key))
+    }
+
+    fn record_missing_deliveries(&mut self) {
+        for subscription in self.viewers.tabs.iter().flat_map(|tab| tab.client.list_subscriptions()) {
+            if !self.checker.is_current(subscription.tag.key) {
+                self.checker.record_missing_delivery(subscription.tag.key);
+            }
+        }
+    }
+
+    /// Asks every tab below `version` to sync, and returns whether all have reached it and are checked.
+    fn sync_tabs(&mut self, version: Version) -> bool {
+        let mut is_synced = !self.checker.has_pending_events();
+        for tab in self.viewers.tabs.iter_mut().filter(|tab| !tab.has_reached(version)) {
+            tab.pending_sync = Some(version);
+            tab.wakeup.notify_one();
+            is_synced = false;
+        }
+        is_synced
+    }
+
+    fn compare_final_results(&mut self, final_version: Version) {
+        let acknowledged_version = self.checker.get_acknowledged_version();
+        if final_version < acknowledged_version {
+            let recorder = &mut self.checker.recorder;
+            recorder.statistics.checks.lost_commit_count += 1;
+            recorder
+                .record_error(|| format!("the log ends at {final_version}, below the commit {acknowledged_version}"));
+        }
+        for tab in self.viewers.tabs.iter().filter(|tab| tab.has_reached(acknowledged_version)) {
+            self.checker.recorder.statistics.final_counts.connection_count += 1;
+            for subscription in tab.client.list_subscriptions() {
+                self.checker.check_final_result(subscription.tag.key, Digest::from_result(&subscription.result));
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! HTTP requests to the active primary, retried across all primaries.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use livejoin_progress::Version;
+use reqwest::{RequestBuilder, StatusCode};
+use serde::Deserialize;
+
+/// How long the cluster may refuse writes before the run is aborted.
+pub const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(120);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const GET_TIMEOUT: Duration = Duration::from_secs(2);
+const POST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The public addresses and the secrets of a cluster.
+#[derive(Clone)]
+pub struct Endpoints {
+    pub primary_urls: Vec<String>,
+    pub gateway_urls: Vec<String>,
+    pub admin_token: String,
+    pub jwt_secret: String,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub version: Version,
+    /// The first version of each timeline after the initial one. Only `/v1/status` lists them.
+    #[serde(default)]
+    pub forks: Vec<Version>,
+}
+
+pub struct PrimaryClient {
+    pub endpoints: Endpoints,
+    http: reqwest::Client,
+    url_index: Cell<usize>,
+}
+
+impl PrimaryClient {
+    pub fn new(endpoints: Endpoints) -> anyhow::Result<Self> {
+        ensure!(!endpoints.primary_urls.is_empty(), "`primary_urls` is empty");
+        ensure!(!endpoints.gateway_urls.is_empty(), "`gateway_urls` is empty");
+        Ok(Self { endpoints, http: create_http_client()?, url_index: Cell::new(0) })
+    }
+
+    /// Returns the primary that answered the last successful request.
+    pub fn get_active_url(&self) -> &str {
+        &self.endpoints.primary_urls[self.url_index.get()]
+    }
+
+    pub async fn fetch_status(&self) -> anyhow::Result<Status> {
+        self.send_request("/v1/status", |url| self.http.get(url).timeout(GET_TIMEOUT)).await
+    }
+
+    /// Posts `body` with a new idempotency key, and returns the resulting version.
+    pub async fn post_request(&self, path: &str, body: Vec<u8>) -> anyhow::Result<Version> {
+        let (key, body) = (format!("{:032x}", rand::random::<u128>()), bytes::Bytes::from(body));
+        let build_request =
+            |url| self.http.post(url).timeout(POST_TIMEOUT).header("idempotency-key", &key).body(body.clone());
+        Ok(self.send_request(path, build_request).await?.version)
+    }
+
+    async fn send_request(
+        &self,
+        path: &str,
+        build_request: impl Fn(String) -> RequestBuilder,
+    ) -> anyhow::Result<Status> {
+        let deadline = Instant::now() + UNAVAILABILITY_TIMEOUT;
+        loop {
+            let url_index = self.url_index.get();
+            let url = format!("{}{path}", self.get_active_url().trim_end_matches('/'));
+            let request = build_request(url.clone()).bearer_auth(&self.endpoints.admin_token);
+            let read_response = async {
+                let response = request.send().await?;
+                reqwest::Result::Ok((response.status(), response.text().await?))
+            };
+            let cause = match read_response.await {
+                Ok((StatusCode::OK, body)) => {
+                    return serde_json::from_str(&body).with_context(|| format!("{url}: {body}"));
+                }
+                Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => body,
+                Ok((status, body)) => bail!("{url} answered {status}: {body}"),
+                Err(error) => error.to_string(),
+            };
+            ensure!(Instant::now() < deadline, "no primary served {path} within {UNAVAILABILITY_TIMEOUT:?}: {cause}");
+            self.url_index.set((url_index + 1) % self.endpoints.primary_urls.len());
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns a client that connects directly, whatever proxy the environment names.
+pub fn create_http_client() -> anyhow::Result<reqwest::Client> {
+    Ok(reqwest::Client::builder().no_proxy().connect_timeout(GET_TIMEOUT).build()?)
+}

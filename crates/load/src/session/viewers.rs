@@ -1,0 +1,108 @@
+//! The tabs of a shard, and their churn.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::tab::{Disconnect, Tab};
+use crate::check::Checker;
+use crate::model::View;
+use crate::workload::{PoissonProcess, Shard, WorkloadOptions, specified};
+
+/// The share of navigations in which two tabs of a team exchange projects, which keeps the viewers per project
+/// constant. Each replaces 3 subscriptions. The other navigations open another issue.
+const PROJECT_EXCHANGE_SHARE: f64 = 0.1;
+const PROJECT_QUERY_COUNT: usize = 3;
+/// A quiet connection gets an update about every 20 s while the log moves, so a longer silence is a dead gateway.
+const SILENCE_TIMEOUT_US: u64 = 30_000_000;
+
+pub struct Viewers {
+    /// Grouped by team.
+    pub tabs: Vec<Tab>,
+    pub random: SmallRng,
+    /// Indexed by team.
+    tab_ranges: Vec<Range<usize>>,
+    navigations: PoissonProcess,
+    replacements: PoissonProcess,
+}
+
+impl Viewers {
+    pub fn new(shard: &Shard, options: &WorkloadOptions) -> Self {
+        let (mut tabs, mut tab_ranges) = (Vec::new(), Vec::new());
+        for (team, plan) in shard.teams.iter().enumerate() {
+            let projects = (0..).zip(&plan.projects).flat_map(|(index, plan)| (0..plan.tab_count).map(move |_| index));
+            let users = (0..plan.count_online_users() as u16).cycle();
+            let first_index = tabs.len();
+            tabs.extend(projects.zip(users).map(|(project, user)| Tab::new(team, user, project)));
+            tab_ranges.push(first_index..tabs.len());
+        }
+        let scale = if options.no_commits { 0.0 } else { options.scale * shard.activity_share };
+        let replacement_rate = specified::NEW_CONNECTIONS_PER_S * scale;
+        let subscription_rate =
+            specified::NEW_SUBSCRIPTIONS_PER_S * scale - replacement_rate * View::QUERY_NAMES.len() as f64;
+        let subscriptions_per_navigation = 1.0 + PROJECT_EXCHANGE_SHARE * (2 * PROJECT_QUERY_COUNT - 1) as f64;
+        let create_process = |rate, purpose| PoissonProcess::new(rate, options.create_random(purpose, shard.index));
+        Self {
+            tabs,
+            random: options.create_random("viewers", shard.index),
+            tab_ranges,
+            navigations: create_process(subscription_rate / subscriptions_per_navigation, "navigation times"),
+            replacements: create_process(replacement_rate, "replacement times"),
+        }
+    }
+
+    /// Applies the churn that arrives up to `limit_us` after `origin_us`.
+    pub fn generate_churn(&mut self, checker: &mut Checker, origin_us: u64, limit_us: u64) {
+        while let Some(offset_us) = self.navigations.take_arrival(limit_us) {
+            self.navigate_tab(checker, origin_us + offset_us);
+        }
+        while let Some(offset_us) = self.replacements.take_arrival(limit_us) {
+            let time_us = origin_us + offset_us;
+            let Some(index) = self.choose_reading_tab(0..self.tabs.len(), time_us) else { continue };
+            self.tabs[index].replace_subscriptions(View::QUERY_NAMES.len(), checker, &mut self.random, time_us);
+            self.tabs[index].request_disconnect(Disconnect::Replaced);
+            checker.recorder.statistics.workload.new_connection_count +=
+                u64::from(checker.recorder.schedule.is_measured(time_us));
+        }
+    }
+
+    fn navigate_tab(&mut self, checker: &mut Checker, time_us: u64) {
+        let Some(index) = self.choose_reading_tab(0..self.tabs.len(), time_us) else { return };
+        if !self.random.random_bool(PROJECT_EXCHANGE_SHARE) {
+            return self.tabs[index].replace_subscriptions(1, checker, &mut self.random, time_us);
+        }
+        let team_tabs = self.tab_ranges[self.tabs[index].team].clone();
+        let other_index = self.choose_reading_tab(team_tabs, time_us).unwrap_or(index);
+        for (index, project) in [(index, self.tabs[other_index].project), (other_index, self.tabs[index].project)] {
+            self.tabs[index].project = project;
+            self.tabs[index].replace_subscriptions(PROJECT_QUERY_COUNT, checker, &mut self.random, time_us);
+        }
+    }
+
+    fn choose_reading_tab(&mut self, indexes: Range<usize>, time_us: u64) -> Option<usize> {
+        let index = (!indexes.is_empty()).then(|| self.random.random_range(indexes))?;
+        (self.tabs[index].stall_end_us <= time_us).then_some(index)
+    }
+
+    pub fn reconnect_all_tabs(&mut self) {
+        self.tabs.iter_mut().for_each(|tab| tab.request_disconnect(Disconnect::Scheduled));
+    }
+
+    /// Makes a random `share` of the tabs stop reading until `end_us`.
+    pub fn stall_tabs(&mut self, share: f64, end_us: u64) {
+        for tab in self.tabs.iter_mut().filter(|_| self.random.random_bool(share)) {
+            tab.stall_end_us = end_us;
+            tab.wakeup.notify_one();
+        }
+    }
+
+    /// Reconnects the tabs that have received nothing for too long, although the log has moved since `origin_us`.
+    pub fn reconnect_silent_tabs(&mut self, origin_us: u64, time_us: u64) {
+        for tab in &mut self.tabs {
+            if origin_us.max(tab.last_activity_time_us).max(tab.stall_end_us) + SILENCE_TIMEOUT_US < time_us {
+                tab.request_disconnect(Disconnect::Failed);
+            }
+        }
+    }
+}
