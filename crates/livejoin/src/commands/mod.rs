@@ -15,6 +15,8 @@ pub enum Command {
     Up(ClusterOptions),
     /// Show a query's result and keep it current
     Subscribe(subscribe::SubscribeOptions),
+    /// Run the peak workload at any scale, and check every result
+    Bench(livejoin_load::BenchOptions),
     /// Print a JWT for development
     Token(token::TokenOptions),
     /// Print a shell completion script
@@ -26,6 +28,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
     match command {
         Command::Up(options) => up::run_up(&options, logging).await,
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
+        Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Completions(options) => completions::print_completions(&options),
     }

@@ -1,1 +1,225 @@
+use futures_util::FutureExt;
+use livejoin_progress::Version;
 
+use super::{Checker, Observation, SubscriptionKey};
+use crate::client::{Outcome, ResetReason};
+use crate::model::{Change, Digest, Issue, Model, ValueHash, View};
+use crate::session::load_shard;
+use crate::statistics::{Schedule, Statistics};
+use crate::workload::{CommitArrivals, Plan, Shard, TransactionGenerator, WorkloadOptions};
+
+const BOARD: View = View::Board { project: 0 };
+const REWIND_RESET: Outcome = Outcome::Reset(ResetReason::Rewind);
+
+/// A checker with one subscription to `BOARD` of team 0, which has its first result at [1, 10].
+struct Fixture {
+    options: WorkloadOptions,
+    shard: Shard,
+    checker: Checker,
+    key: SubscriptionKey,
+    initial_digest: Digest,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let options = WorkloadOptions { history_scale: 0.0, ..WorkloadOptions::new(0.002, 3) };
+        let shard = Plan::new(&options, 10_000).create_shard(0, 1);
+        let loaded_shard = load_shard(&shard, &options, None, || {}).now_or_never().unwrap().unwrap();
+        let mut checker = Checker::new(&shard, Model::new(loaded_shard.teams), Version::new(1, 10));
+        checker.recorder.schedule = Schedule { start_us: 0, end_us: 1 << 40, fault_times_us: Vec::new() };
+        let (key, initial_digest) =
+            (checker.open_subscription(0, BOARD), checker.model.get_team(0).evaluate_view(BOARD));
+        let mut fixture = Self { options, shard, checker, key, initial_digest };
+        fixture.observe_result((1, 10), Some(initial_digest), Outcome::FirstResult, 0);
+        fixture
+    }
+
+    /// Generates a transaction that sets the title of an issue on `BOARD` of `team`, and returns the board's digest.
+    fn write_title(&mut self, team: usize, title: &str) -> Digest {
+        let number = self.checker.model.get_team(team).list_open_issues(0)[0];
+        let issue = Issue {
+            title: ValueHash::from_text(title),
+            ..*self.checker.model.get_team(team).get_issue(number).unwrap()
+        };
+        self.checker.model.apply_change(team, Change::Issue { number, issue: Some(issue) });
+        self.checker.finish_transaction(0);
+        self.checker.model.get_team(team).evaluate_view(BOARD)
+    }
+
+    fn commit_title(&mut self, team: usize, title: &str, version: (u32, u64), time_us: u64) -> Digest {
+        let digest = self.write_title(team, title);
+        self.checker.handle_acknowledgement(version.into(), time_us).unwrap();
+        digest
+    }
+
+    fn observe_result(&mut self, version: (u32, u64), digest: Option<Digest>, outcome: Outcome, time_us: u64) {
+        let observation = Observation { version: version.into(), digest, outcome, time_us, stall_end_us: 0 };
+        self.checker.observe_result(self.key, observation);
+    }
+
+    fn get_statistics(&self) -> &Statistics {
+        &self.checker.recorder.statistics
+    }
+
+    fn assert_errors(&self, expected_texts: &[&str]) {
+        let messages = &self.get_statistics().error_messages.0;
+        let is_match = messages.iter().zip(expected_texts).all(|(message, text)| message.contains(text));
+        assert!(is_match && messages.len() == expected_texts.len(), "expected {expected_texts:?}, got {messages:?}");
+    }
+}
+
+#[test]
+fn count_a_coalesced_update_from_each_commit() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(0, "a", (1, 11), 100);
+    let digest = fixture.commit_title(0, "b", (1, 15), 150);
+    fixture.observe_result((1, 20), Some(digest), Outcome::Changed, 200);
+    let latency = fixture.get_statistics().latency.compute_percentiles();
+    assert_eq!((latency.count, latency.p50, latency.max), (2, Some(0.05), Some(0.1)));
+    fixture.assert_errors(&[]);
+}
+
+#[test]
+fn defer_a_delivery_that_precedes_its_acknowledgement() {
+    let mut fixture = Fixture::new();
+    let digest = fixture.write_title(0, "a");
+    fixture.observe_result((1, 12), Some(digest), Outcome::Changed, 100);
+    assert!(fixture.checker.has_pending_events());
+    fixture.checker.handle_acknowledgement(Version::new(1, 12), 200).unwrap();
+    assert_eq!(fixture.get_statistics().workload.early_delivery_count, 1);
+    fixture.assert_errors(&[]);
+}
+
+#[test]
+fn reject_a_result_from_after_its_version() {
+    let mut fixture = Fixture::new();
+    let digest = fixture.commit_title(0, "a", (1, 12), 100);
+    fixture.observe_result((1, 11), Some(digest), Outcome::Changed, 200);
+    fixture.assert_errors(&["the result at [1, 11] (Changed) differs"]);
+}
+
+#[test]
+fn reject_an_update_that_omits_a_change() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(0, "a", (1, 12), 100);
+    assert!(!fixture.checker.is_current(fixture.key));
+    fixture.observe_result((1, 12), None, Outcome::Unchanged, 200);
+    fixture.assert_errors(&["the result at [1, 12] (Unchanged) differs"]);
+}
+
+#[test]
+fn accept_an_omitted_change_that_a_later_commit_reverts() {
+    let mut fixture = Fixture::new();
+    let digest = fixture.commit_title(0, "a", (1, 11), 100);
+    fixture.observe_result((1, 11), Some(digest), Outcome::Changed, 200);
+    fixture.commit_title(0, "b", (1, 12), 300);
+    fixture.commit_title(0, "a", (1, 13), 300);
+    assert!(fixture.checker.is_current(fixture.key));
+    fixture.observe_result((1, 90), None, Outcome::Unchanged, 20_000_000);
+    assert_eq!(fixture.get_statistics().workload.reverted_delivery_count, 2);
+    assert_eq!(fixture.get_statistics().latency.compute_percentiles().max, Some(0.1));
+    fixture.assert_errors(&[]);
+}
+
+#[test]
+fn record_an_overdue_delivery_of_a_closed_subscription() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(0, "a", (1, 11), 0);
+    fixture.checker.close_subscription(fixture.key, 5_000_000);
+    assert!(fixture.get_statistics().latency.compute_percentiles().max >= Some(5_000.0));
+}
+
+#[test]
+fn require_a_reset_after_a_discarded_change() {
+    for (outcome, expected_texts) in [(REWIND_RESET, &[][..]), (Outcome::Changed, &["without a reset"])] {
+        let mut fixture = Fixture::new();
+        let digest = fixture.commit_title(0, "a", (1, 12), 100);
+        fixture.observe_result((1, 12), Some(digest), Outcome::Changed, 200);
+        fixture.observe_result((2, 11), Some(fixture.initial_digest), outcome, 300);
+        assert!(fixture.checker.is_awaiting_fork());
+        assert!(!fixture.checker.handle_fork(Version::new(2, 11), 400).unwrap());
+        fixture.assert_errors(expected_texts);
+    }
+}
+
+#[test]
+fn reject_a_reset_of_a_partition_that_the_rewind_did_not_touch() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(1, "a", (1, 12), 100);
+    fixture.checker.handle_fork(Version::new(2, 11), 200).unwrap();
+    fixture.observe_result((2, 11), Some(fixture.initial_digest), REWIND_RESET, 300);
+    fixture.assert_errors(&["unnecessary reset"]);
+}
+
+#[test]
+fn follow_a_second_rewind_below_the_first() {
+    let mut fixture = Fixture::new();
+    let surviving_digest = fixture.commit_title(0, "a", (1, 11), 0);
+    fixture.commit_title(0, "b", (1, 12), 0);
+    fixture.commit_title(0, "c", (1, 13), 0);
+    fixture.checker.handle_fork(Version::new(2, 12), 0).unwrap();
+    fixture.commit_title(0, "d", (2, 13), 0);
+    fixture.write_title(0, "unacknowledged");
+    fixture.checker.handle_fork(Version::new(3, 11), 0).unwrap();
+    fixture.observe_result((3, 11), Some(surviving_digest), Outcome::Changed, 0);
+    assert!(fixture.checker.is_current(fixture.key));
+    fixture.assert_errors(&[]);
+}
+
+#[test]
+fn reject_an_acknowledgement_below_the_previous_one() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(0, "a", (1, 12), 0);
+    fixture.write_title(0, "b");
+    assert!(fixture.checker.handle_acknowledgement(Version::new(1, 12), 0).is_err());
+}
+
+/// Covers the list of affected views, the undo log, and the JSON and the proportions of the transaction mix.
+#[test]
+fn track_every_view_through_the_transaction_mix() {
+    const TRANSACTION_COUNT: u64 = 4_000;
+    let Fixture { options, shard, mut checker, .. } = Fixture::new();
+    let mut arrivals = CommitArrivals::new(&shard, &options);
+    let mut generator = TransactionGenerator::new(options.create_random("test", 0));
+    let target = arrivals.draw_target(0);
+    let (team, project) = (target.team, target.project);
+    let issue_number = checker.model.get_team(team).list_open_issues(project)[0];
+    let views = [
+        View::Board { project },
+        View::StatusCounts { project },
+        View::IssueDetail { issue_number },
+        View::MyIssues { user: 0 },
+        View::Inbox { user: 0 },
+    ];
+    let keys = views.map(|view| checker.open_subscription(team, view));
+    let mut observations = Vec::new();
+    for position in 11..11 + TRANSACTION_COUNT {
+        generator.write_transaction(&mut checker.model, || arrivals.draw_target(0));
+        serde_json::from_str::<serde_json::Value>(&generator.take_transaction(format_args!("key"))).unwrap();
+        checker.finish_transaction(0);
+        checker.handle_acknowledgement(Version::new(1, position), 0).unwrap();
+        observations.push((position, views.map(|view| checker.model.get_team(team).evaluate_view(view))));
+    }
+    let replay_observations = |checker: &mut Checker, keys: [SubscriptionKey; 5]| {
+        for (position, digests) in &observations {
+            for (key, digest) in keys.into_iter().zip(*digests) {
+                let (version, outcome) = (Version::new(1, *position), Outcome::Changed);
+                checker.observe_result(
+                    key,
+                    Observation { version, digest: Some(digest), outcome, time_us: 0, stall_end_us: 0 },
+                );
+            }
+        }
+        keys.into_iter().for_each(|key| checker.close_subscription(key, 0));
+    };
+    replay_observations(&mut checker, keys);
+    // These views are created after the commits, so their history comes from the undo log.
+    let late_keys = views.map(|view| checker.open_subscription(team, view));
+    replay_observations(&mut checker, late_keys);
+    let Statistics { checks, workload, error_messages, .. } = checker.take_statistics();
+    assert_eq!(error_messages.0, Vec::<String>::new());
+    assert_eq!(checks.verified_result_count, 1 + 2 * 5 * TRANSACTION_COUNT);
+    let per_transaction = |count| count as f64 / TRANSACTION_COUNT as f64;
+    assert!((2.7..3.3).contains(&per_transaction(workload.row_count)), "{} rows", workload.row_count);
+    assert!((0.46..0.54).contains(&per_transaction(workload.multi_stream_commit_count)));
+}
