@@ -1,10 +1,92 @@
 //! Messages between log servers.
+//!
+//! Every server opens a link to every other one. Raft messages and requests travel on the sender's link, and responses
+//! return on the link of their request, so bulk responses never delay Raft.
 
 use bytes::Bytes;
+use livejoin_data::StreamId;
 use serde::{Deserialize, Serialize};
+
+use crate::record::{LogId, Part, PartId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicationMessage {
-    /// An encoded message of the Raft library.
-    Raft(Bytes),
+    /// The first message of a link. `incarnation` is random and changes with every start of the sender.
+    Hello { server_index: usize, incarnation: u64 },
+    /// Answered by `Pong`.
+    Ping,
+    Pong,
+    /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
+    /// because it may rely on what an earlier incarnation had acknowledged.
+    Raft { recipient_incarnation: u64, payload: Bytes },
+    /// Sent after a start. Answered by `Report`, with a `CatchUp` if `after` is present.
+    RequestReport { after: Option<EntryId> },
+    Report { report: ServerReport, catch_up: Option<CatchUp> },
+    /// Answered by one or more `FetchedParts`, which omit the parts that the server lacks.
+    FetchParts { ids: Vec<PartId> },
+    FetchedParts { parts: Vec<Part>, expired: Vec<PartId>, is_last: bool },
+    /// Asks for the data that fills `gap`, for some of the shard's streams above `after_stream` in ascending order.
+    /// Answered by any number of `CopyFragment`, which concatenate to one data file, and one `CopyEnded`.
+    CopyShard { request_id: u64, gap: Gap, after_stream: Option<StreamId> },
+    CopyFragment { request_id: u64, bytes: Bytes },
+    CopyEnded { request_id: u64, outcome: CopyOutcome },
+}
+
+/// Identifies a Raft entry. Of two logs, the one whose last entry has the greater id is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub term: u64,
+    /// Empty in the first entry of a term.
+    pub command: Bytes,
+}
+
+/// The settings that decide which shards a server stores. They never change for a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerLayout {
+    pub server_index: usize,
+    pub server_count: usize,
+    pub shard_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerReport {
+    pub layout: ServerLayout,
+    /// `None` until the server has applied the log's creation.
+    pub log_id: Option<LogId>,
+    pub term: u64,
+    pub last_entry: EntryId,
+    pub is_leader: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CatchUp {
+    /// Some of the entries that follow `after`.
+    Entries { after: EntryId, entries: Vec<LogEntry> },
+    /// The encoded applied state, because the entries that follow `after` are no longer retained.
+    Snapshot(Bytes),
+    /// The server's log does not contain `after`.
+    Mismatch { after: EntryId },
+}
+
+/// The records `(after_index, through_index]`, of which a replica of `shard` does not know which parts it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub shard: u32,
+    pub after_index: u64,
+    pub through_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyOutcome {
+    /// The fragments cover the streams up to `last_stream`, and more follow.
+    Partial { last_stream: StreamId },
+    Complete,
+    /// The server lacks some of the gap's data too.
+    Unavailable,
 }

@@ -1,0 +1,275 @@
+//! Drives raft-rs with asynchronous persistence.
+//!
+//! A leader sends entries while it writes them. Every other message waits until the journal holds what preceded it.
+
+mod confirmations;
+mod peers;
+mod raft_storage;
+mod record_log;
+mod recovery;
+mod state;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+pub use confirmations::{Confirmations, Waiter};
+use livejoin_cluster::Environment;
+use livejoin_protocol::replication::{LogEntry, ReplicationMessage};
+pub use peers::Peers;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfState, Message, MessageType};
+use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
+use raft_storage::RaftStorage;
+pub use record_log::{RecordLog, StateSnapshot, Vote};
+pub use recovery::{Recovery, answer_report_request};
+pub use state::{Command, ReplicatedState};
+
+use crate::storage::{Event, Sequence, Storage, encode_value};
+use crate::{LogConfig, LogError};
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const HEARTBEAT_TICK_COUNT: usize = 2;
+/// A leader without a quorum for this long steps down, and a follower ignores candidates for this long after contact.
+const LEASE_TICK_COUNT: usize = 10;
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// At this bound the leader refuses proposals.
+const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
+
+pub struct Consensus {
+    node: RawNode<RaftStorage>,
+    /// False until the restart rule is satisfied. The node gets neither ticks nor messages before that.
+    is_started: bool,
+    unpersisted: VecDeque<UnpersistedReady>,
+    /// The newest journal event that Raft caused.
+    sequence: Sequence,
+    /// When the leader last sent a message; on the leader, when another voter did.
+    contacted_at: Option<Instant>,
+    voter_count: usize,
+}
+
+struct UnpersistedReady {
+    sequence: Sequence,
+    number: u64,
+    messages: Vec<(usize, ReplicationMessage)>,
+}
+
+/// What one round of Raft has decided.
+#[derive(Default)]
+pub struct Decisions {
+    /// The entries up to this index are committed, and must be applied before the next round.
+    pub committed_index: u64,
+    pub is_snapshot_installed: bool,
+    pub read_states: Vec<ReadState>,
+}
+
+/// Raft reserves the id 0.
+fn get_node_id(server_index: usize) -> u64 {
+    server_index as u64 + 1
+}
+
+fn get_server_index(node_id: u64) -> Option<usize> {
+    (node_id as usize).checked_sub(1)
+}
+
+/// Returns a voter's fixed election timeout. raft-rs draws from an unseeded generator, so it gets a range of one
+/// value; different values per voter prevent repeated split votes.
+fn get_election_tick_count(server_index: usize) -> usize {
+    LEASE_TICK_COUNT + 2 + 3 * server_index
+}
+
+fn create_node(log: RecordLog, config: &LogConfig) -> RawNode<RaftStorage> {
+    let (voter_count, server_count) = (config.get_voter_count(), config.topology.servers.len());
+    let members = ConfState::from(((0..voter_count).map(get_node_id), (voter_count..server_count).map(get_node_id)));
+    let raft_config = raft::Config {
+        id: get_node_id(config.server_index),
+        applied: log.get_applied_id().index,
+        heartbeat_tick: HEARTBEAT_TICK_COUNT,
+        election_tick: LEASE_TICK_COUNT,
+        min_election_tick: get_election_tick_count(config.server_index),
+        max_election_tick: get_election_tick_count(config.server_index) + 1,
+        check_quorum: true,
+        pre_vote: true,
+        max_size_per_msg: MESSAGE_BYTES_MAX as u64,
+        max_committed_size_per_ready: MESSAGE_BYTES_MAX as u64 / 4,
+        max_uncommitted_size: UNCOMMITTED_BYTES_MAX,
+        max_inflight_msgs: 64,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&raft_config, RaftStorage { log, members }, &logger).expect("the Raft configuration is valid")
+}
+
+impl Consensus {
+    pub fn new(log: RecordLog, config: &LogConfig) -> Self {
+        let (node, voter_count) = (create_node(log, config), config.get_voter_count());
+        Self { node, is_started: false, unpersisted: VecDeque::new(), sequence: 0, contacted_at: None, voter_count }
+    }
+
+    /// Joins the Raft group with the log as recovery left it, which must be durable.
+    pub fn start(&mut self, config: &LogConfig) {
+        self.node = create_node(std::mem::take(self.get_log_mut()), config);
+        self.is_started = true;
+        // Campaign early. If a leader exists, pre-vote makes this harmless.
+        self.node.raft.election_elapsed = get_election_tick_count(config.server_index) - 1 - 2 * config.server_index;
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started
+    }
+
+    pub fn get_log(&self) -> &RecordLog {
+        &self.node.store().log
+    }
+
+    pub fn get_log_mut(&mut self) -> &mut RecordLog {
+        &mut self.node.mut_store().log
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.node.raft.term.max(self.get_log().vote.term)
+    }
+
+    pub fn get_leader_index(&self) -> Option<usize> {
+        get_server_index(self.node.raft.leader_id)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// Returns whether this server leads and has applied every entry of earlier terms.
+    pub fn is_established_leader(&self) -> bool {
+        self.is_leader() && self.get_log().get_applied_id().term == self.node.raft.term
+    }
+
+    pub fn is_in_contact(&self, now: Instant) -> bool {
+        let is_contact_recent = self.contacted_at.is_some_and(|time| now < time + CONTACT_TIMEOUT);
+        self.get_leader_index().is_some() && (self.voter_count == 1 || is_contact_recent)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.is_started && self.node.has_ready()
+    }
+
+    pub fn handle_tick(&mut self) {
+        // raft-rs panics if it campaigns while an installed snapshot is not yet durable.
+        if self.is_started && self.node.raft.raft_log.applied >= self.get_log().get_base_id().index {
+            self.node.tick();
+        }
+    }
+
+    pub fn handle_message(&mut self, sender_index: usize, payload: &bytes::Bytes, now: Instant) {
+        let Ok(message) = Message::parse_from_carllerche_bytes(payload) else { return };
+        let term = message.term;
+        if !self.is_started || message.from != get_node_id(sender_index) || self.node.step(message).is_err() {
+            return;
+        }
+        let is_from_quorum = self.is_leader() && sender_index < self.voter_count;
+        if term == self.node.raft.term && (is_from_quorum || self.get_leader_index() == Some(sender_index)) {
+            self.contacted_at = Some(now);
+        }
+    }
+
+    /// Forgets what a restarted peer had acknowledged: its disk may be old, and raft-rs never lowers a match index.
+    pub fn handle_peer_restart(&mut self, server_index: usize) {
+        let (node_id, last_index) = (get_node_id(server_index), self.node.raft.raft_log.last_index());
+        self.node.raft.msgs.retain(|message| message.to != node_id);
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(node_id) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, last_index + 1);
+        }
+    }
+
+    /// Returns whether the command was appended. A leader refuses during a handover and at its uncommitted bound.
+    pub fn propose_command(&mut self, command: &Command) -> bool {
+        self.is_leader() && self.node.propose(Vec::new(), encode_value(command)).is_ok()
+    }
+
+    /// Asks the leader for a quorum-confirmed commit index. The request may be lost.
+    pub fn request_read_index(&mut self, context: Vec<u8>) {
+        self.node.read_index(context);
+    }
+
+    /// Hands leadership to the most advanced active voter. Returns false if there is none.
+    pub fn transfer_leadership(&mut self) -> bool {
+        let raft = &self.node.raft;
+        let voters = (0..self.voter_count).map(get_node_id).filter(|id| *id != raft.id);
+        let successor = voters.max_by_key(|id| raft.prs().get(*id).map(|peer| (peer.matched, peer.recent_active)));
+        successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
+    }
+
+    /// Releases the messages whose writes are durable, then journals and sends what Raft has produced.
+    pub fn run_round(
+        &mut self,
+        environment: &mut dyn Environment,
+        storage: &mut Storage,
+        peers: &Peers,
+    ) -> Result<Decisions, LogError> {
+        self.release_persisted(environment, storage, peers);
+        if !self.has_work() {
+            return Ok(Decisions::default());
+        }
+        let mut ready = self.node.ready();
+        let mut snapshot_recipients = Vec::new();
+        for message in ready.take_messages() {
+            snapshot_recipients.extend((message.get_msg_type() == MessageType::MsgSnapshot).then_some(message.to));
+            if let Some((server_index, message)) = address_message(&message, peers) {
+                peers.send_message(environment, server_index, message);
+            }
+        }
+        let decisions = Decisions {
+            committed_index: ready.committed_entries().last().map_or(0, |entry| entry.index),
+            is_snapshot_installed: !ready.snapshot().is_empty(),
+            read_states: ready.take_read_states(),
+        };
+        for event in self.list_events(&ready)? {
+            storage.record_event(self.get_log_mut(), event);
+            self.sequence = storage.journal.queued_sequence;
+        }
+        let messages = ready.persisted_messages().iter().filter_map(|message| address_message(message, peers)).collect();
+        self.unpersisted.push_back(UnpersistedReady { sequence: self.sequence, number: ready.number(), messages });
+        self.node.advance_append_async(ready);
+        // If a snapshot is lost, the recipient rejects the next entries and gets another.
+        snapshot_recipients.into_iter().for_each(|id| self.node.report_snapshot(id, SnapshotStatus::Finish));
+        self.release_persisted(environment, storage, peers);
+        Ok(decisions)
+    }
+
+    fn list_events(&self, ready: &raft::Ready) -> Result<Vec<Event>, LogError> {
+        let vote = ready.hs().map(|hard_state| Vote { term: hard_state.term, candidate_id: hard_state.vote });
+        let mut events = Vec::from_iter(vote.filter(|vote| *vote != self.get_log().vote).map(Event::Vote));
+        if !ready.snapshot().is_empty() {
+            let error = LogError::MalformedEntry { entry_index: ready.snapshot().get_metadata().index };
+            events.push(Event::Snapshot(postcard::from_bytes(&ready.snapshot().data).map_err(|_| error)?));
+        }
+        if let Some(first_entry) = ready.entries().first() {
+            let entries = ready.entries().iter().map(|entry| LogEntry { term: entry.term, command: entry.data.clone() });
+            events.push(Event::Entries { first_index: first_entry.index, entries: entries.collect() });
+        }
+        Ok(events)
+    }
+
+    fn release_persisted(&mut self, environment: &mut dyn Environment, storage: &Storage, peers: &Peers) {
+        let durable_sequence = storage.journal.durable_sequence;
+        while let Some(ready) = self.unpersisted.pop_front_if(|ready| ready.sequence <= durable_sequence) {
+            self.node.on_persist_ready(ready.number);
+            for (server_index, message) in ready.messages {
+                peers.send_message(environment, server_index, message);
+            }
+        }
+        let raft_log = &self.node.raft.raft_log;
+        let applied_index = self.get_log().get_applied_id().index;
+        if self.is_started && raft_log.applied < applied_index && applied_index <= raft_log.persisted {
+            self.node.advance_apply_to(applied_index);
+        }
+    }
+}
+
+/// Binds `message` to the recipient's present incarnation, or drops it if none is known.
+fn address_message(message: &Message, peers: &Peers) -> Option<(usize, ReplicationMessage)> {
+    let server_index = get_server_index(message.to)?;
+    let recipient_incarnation = peers.get_incarnation(server_index)?;
+    let payload = message.write_to_bytes().expect("encoding into memory cannot fail").into();
+    Some((server_index, ReplicationMessage::Raft { recipient_incarnation, payload }))
+}

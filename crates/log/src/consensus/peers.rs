@@ -1,0 +1,116 @@
+//! The links between this server and the other log servers.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_protocol::replication::ReplicationMessage;
+
+use crate::LogConfig;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// A link is replaced after this many unanswered pings. Counting pings, not time, tolerates a pause of this process.
+const UNANSWERED_PING_COUNT_MAX: u32 = 8;
+/// Raft messages are dropped while a link's queue is above this; Raft repeats them.
+const QUEUED_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Default)]
+struct Peer {
+    outbound_link: Option<LinkId>,
+    /// Whether anything has arrived on `outbound_link`.
+    has_answered: bool,
+    unanswered_ping_count: u32,
+    /// The time of the next ping or connection attempt.
+    due_at: Option<Instant>,
+    inbound_link: Option<LinkId>,
+    incarnation: Option<u64>,
+}
+
+pub struct Peers {
+    /// Indexed by server index. This server's own entry stays unused.
+    peers: Vec<Peer>,
+    pub own_incarnation: u64,
+}
+
+impl Peers {
+    pub fn new(config: &LogConfig, own_incarnation: u64) -> Self {
+        Self { peers: config.topology.servers.iter().map(|_| Peer::default()).collect(), own_incarnation }
+    }
+
+    pub fn maintain_links(&mut self, environment: &mut dyn Environment, config: &LogConfig) {
+        let now = environment.get_time();
+        for (server_index, peer) in self.peers.iter_mut().enumerate() {
+            if server_index == config.server_index || peer.due_at.is_some_and(|time| now < time) {
+                continue;
+            }
+            if let Some(link) = peer.outbound_link.take_if(|_| peer.unanswered_ping_count >= UNANSWERED_PING_COUNT_MAX) {
+                environment.close_link(link);
+            }
+            let link = *peer.outbound_link.get_or_insert_with(|| {
+                (peer.has_answered, peer.unanswered_ping_count) = (false, 0);
+                let link = environment.open_link(&config.topology.servers[server_index]);
+                let (server_index, incarnation) = (config.server_index, self.own_incarnation);
+                environment.send_message(link, ReplicationMessage::Hello { server_index, incarnation }.into());
+                link
+            });
+            environment.send_message(link, ReplicationMessage::Ping.into());
+            peer.unanswered_ping_count += 1;
+            peer.due_at = Some(now + PING_INTERVAL);
+        }
+    }
+
+    /// Makes `link` the only one on which the peer is heard. Returns its previous link, and whether it has restarted.
+    pub fn handle_hello(&mut self, link: LinkId, server_index: usize, incarnation: u64) -> (Option<LinkId>, bool) {
+        let peer = &mut self.peers[server_index];
+        if peer.outbound_link.is_none() {
+            peer.due_at = None;
+        }
+        (peer.inbound_link.replace(link), peer.incarnation.replace(incarnation) != Some(incarnation))
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+        for peer in &mut self.peers {
+            peer.inbound_link.take_if(|inbound_link| *inbound_link == link);
+            if peer.outbound_link.take_if(|outbound_link| *outbound_link == link).is_some() {
+                peer.due_at = Some(now + RECONNECT_INTERVAL);
+            }
+        }
+    }
+
+    /// Returns the peer that opened `link`.
+    pub fn find_requester(&self, link: LinkId) -> Option<usize> {
+        self.peers.iter().position(|peer| peer.inbound_link == Some(link))
+    }
+
+    /// Notes that a response arrived on `link`, and returns the peer to which this server opened it.
+    pub fn note_response(&mut self, link: LinkId) -> Option<usize> {
+        let server_index = self.peers.iter().position(|peer| peer.outbound_link == Some(link))?;
+        let peer = &mut self.peers[server_index];
+        (peer.has_answered, peer.unanswered_ping_count) = (true, 0);
+        Some(server_index)
+    }
+
+    /// Returns the link for requests to a peer, if that peer answers on it.
+    pub fn get_live_link(&self, server_index: usize) -> Option<LinkId> {
+        let peer = &self.peers[server_index];
+        peer.outbound_link.filter(|_| peer.has_answered && peer.unanswered_ping_count <= 2)
+    }
+
+    /// Returns whether a request sent on `link` can still be answered.
+    pub fn is_link_open(&self, link: LinkId) -> bool {
+        self.peers.iter().any(|peer| peer.outbound_link == Some(link))
+    }
+
+    pub fn get_incarnation(&self, server_index: usize) -> Option<u64> {
+        self.peers.get(server_index)?.incarnation
+    }
+
+    /// Sends a message that may be lost.
+    pub fn send_message(&self, environment: &mut dyn Environment, server_index: usize, message: ReplicationMessage) {
+        if let Some(link) = self.peers[server_index].outbound_link
+            && environment.get_queued_bytes(link) < QUEUED_BYTES_MAX
+        {
+            environment.send_message(link, message.into());
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The restart rule: a server cannot know that its disk is old, so it joins Raft only after asking the others.
+//!
+//! Whatever a voter acknowledged or voted for before its restart is known to another voter: an entry to the leader
+//! that sent it or to the follower that completed its quorum, a vote to its candidate. So the voter
+//!
+//! 1. waits for a report from every other voter, which they give while recovering too;
+//! 2. copies entries from the one with the newest log until its own is as new. No leader is needed for that, so all
+//!    voters can restart at once. A newer log holds every committed entry of an older one, so none is overwritten;
+//! 3. moves to the highest reported term and votes for itself in it, so that it cannot vote twice.
+//!
+//! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
+
+use std::collections::BTreeMap;
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport};
+
+use super::{MESSAGE_BYTES_MAX, StateSnapshot, Vote, get_node_id};
+use crate::replica::Replica;
+use crate::storage::{Event, Sequence, encode_value};
+use crate::{LogConfig, LogError};
+
+#[derive(Default)]
+pub struct Recovery {
+    /// By server index. `last_entry` is the lowest one reported: each report is a valid target, since it is newer than
+    /// this start, and a peer may lose an unsynced entry that it reported.
+    reports: BTreeMap<usize, ServerReport>,
+    /// The entry after which to copy. `None` stands for this server's last entry.
+    cursor: Option<EntryId>,
+    /// The link of the unanswered request for entries.
+    copy_link: Option<LinkId>,
+    /// The newest journal event that recovery caused.
+    sequence: Sequence,
+    is_confirmed_by_leader: bool,
+    /// Why the server cannot proceed without an operator.
+    conflict: Option<String>,
+}
+
+pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> ReplicationMessage {
+    let log = replica.get_log();
+    let catch_up = after.map(|after| {
+        if after.index < log.get_base_id().index {
+            CatchUp::Snapshot(encode_value(&log.build_snapshot()).into())
+        } else if log.get_entry_id(after.index) == Some(after) {
+            CatchUp::Entries { after, entries: log.list_entries(after.index, MESSAGE_BYTES_MAX).cloned().collect() }
+        } else {
+            CatchUp::Mismatch { after }
+        }
+    });
+    let report = ServerReport {
+        layout: replica.config.get_layout(),
+        log_id: log.get_state().log_id,
+        term: replica.consensus.get_term(),
+        last_entry: log.get_last_id(),
+        is_leader: replica.consensus.is_leader(),
+    };
+    ReplicationMessage::Report { report, catch_up }
+}
+
+fn list_other_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
+    (0..config.get_voter_count()).filter(|index| *index != config.server_index)
+}
+
+impl Recovery {
+    pub fn request_reports(&self, environment: &mut dyn Environment, replica: &Replica) {
+        for server_index in list_other_voters(&replica.config) {
+            replica.peers.send_message(environment, server_index, ReplicationMessage::RequestReport { after: None });
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        replica: &mut Replica,
+        server_index: usize,
+        mut report: ServerReport,
+        catch_up: Option<CatchUp>,
+    ) {
+        let expected_layout = ServerLayout { server_index, ..replica.config.get_layout() };
+        if report.layout != expected_layout {
+            self.reports.remove(&server_index);
+            return self.report_conflict(format!("expected {expected_layout:?}, but reached {:?}", report.layout));
+        }
+        if let Some(catch_up) = catch_up {
+            self.copy_link = None;
+            let log_id = replica.get_state().log_id;
+            if log_id.zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id) {
+                self.apply_catch_up(replica, server_index, &report, catch_up);
+            }
+        }
+        if let Some(previous) = self.reports.get(&server_index) {
+            report.term = report.term.max(previous.term);
+            report.last_entry = report.last_entry.min(previous.last_entry);
+        }
+        self.reports.insert(server_index, report);
+    }
+
+    fn apply_catch_up(&mut self, replica: &mut Replica, server_index: usize, report: &ServerReport, catch_up: CatchUp) {
+        let (log, is_voter) = (replica.get_log(), replica.config.is_voter());
+        let applied_id = log.get_applied_id();
+        match catch_up {
+            CatchUp::Mismatch { after } if after == applied_id && (!is_voter || report.last_entry > log.get_last_id()) => {
+                self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}"));
+            }
+            CatchUp::Mismatch { .. } => self.cursor = Some(applied_id),
+            _ if !is_voter => self.is_confirmed_by_leader = report.is_leader,
+            _ if report.last_entry <= log.get_last_id() => {}
+            CatchUp::Entries { after, mut entries } => {
+                let ids = (after.index + 1..).zip(&entries).map(|(index, entry)| EntryId { term: entry.term, index });
+                self.cursor = ids.clone().last().or(self.cursor);
+                let held_count = ids.take_while(|id| log.get_entry_id(id.index) == Some(*id)).count();
+                if held_count < entries.len() {
+                    let first_index = after.index + 1 + held_count as u64;
+                    self.sequence = replica.record_event(Event::Entries { first_index, entries: entries.split_off(held_count) });
+                }
+            }
+            CatchUp::Snapshot(bytes) => {
+                if let Ok(snapshot) = postcard::from_bytes::<Box<StateSnapshot>>(&bytes) {
+                    self.cursor = Some(snapshot.applied_id);
+                    if log.get_entry_id(snapshot.applied_id.index) != self.cursor {
+                        self.sequence = replica.record_event(Event::Snapshot(snapshot));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the server may now join Raft.
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
+        if !self.check_log_ids(replica)? {
+            return Ok(false);
+        }
+        let log = replica.get_log();
+        if !replica.config.is_voter() {
+            let leaders = self.reports.iter().filter(|(_, report)| report.is_leader);
+            let leader_index = leaders.max_by_key(|(_, report)| report.term).map(|(index, _)| *index);
+            if let Some(server_index) = leader_index.filter(|_| !self.is_confirmed_by_leader) {
+                self.reports.remove(&server_index);
+                self.request_entries(environment, replica, server_index, log.get_applied_id());
+            }
+            return Ok(self.is_confirmed_by_leader);
+        }
+        if self.list_awaited_voters(&replica.config).next().is_some() {
+            return Ok(false);
+        }
+        let newest = self.reports.iter().max_by_key(|(_, report)| report.last_entry);
+        if let Some((&server_index, _)) = newest.filter(|(_, report)| report.last_entry > log.get_last_id()) {
+            self.request_entries(environment, replica, server_index, self.cursor.unwrap_or(log.get_last_id()));
+            return Ok(false);
+        }
+        let term = self.reports.values().map(|report| report.term).fold(log.vote.term, u64::max);
+        if term > log.vote.term || (term > 0 && log.vote.candidate_id == 0) {
+            self.sequence = replica.record_event(Event::Vote(Vote { term, candidate_id: get_node_id(replica.config.server_index) }));
+        }
+        Ok(self.sequence <= replica.storage.journal.durable_sequence)
+    }
+
+    /// Returns whether all known log ids agree. Fails if the other voters agree on one that is not this server's.
+    fn check_log_ids(&mut self, replica: &Replica) -> Result<bool, LogError> {
+        let own_id = replica.get_state().log_id;
+        let peer_ids: Vec<_> = self.reports.values().filter_map(|report| report.log_id).collect();
+        let Some(&first_id) = peer_ids.first() else { return Ok(true) };
+        let do_peers_agree = peer_ids.iter().all(|id| *id == first_id);
+        if do_peers_agree && own_id.is_none_or(|id| id == first_id) {
+            return Ok(true);
+        }
+        if do_peers_agree && peer_ids.len() > 1 {
+            return Err(LogError::ForeignLog);
+        }
+        self.report_conflict("the data directories of the log servers belong to different logs".to_owned());
+        Ok(false)
+    }
+
+    fn request_entries(&mut self, environment: &mut dyn Environment, replica: &Replica, server_index: usize, after: EntryId) {
+        if self.copy_link.is_none_or(|link| !replica.peers.is_link_open(link)) && !replica.storage.is_full() {
+            self.copy_link = replica.peers.get_live_link(server_index).inspect(|link| {
+                environment.send_message(*link, ReplicationMessage::RequestReport { after: Some(after) }.into());
+            });
+        }
+    }
+
+    fn report_conflict(&mut self, conflict: String) {
+        if self.conflict.as_ref() != Some(&conflict) {
+            tracing::error!(conflict, "cannot join the other log servers");
+            self.conflict = Some(conflict);
+        }
+    }
+
+    fn list_awaited_voters(&self, config: &LogConfig) -> impl Iterator<Item = usize> {
+        list_other_voters(config).filter(|index| !self.reports.contains_key(index))
+    }
+
+    pub fn get_status(&self, config: &LogConfig) -> serde_json::Value {
+        let awaited_servers: Vec<_> = self.list_awaited_voters(config).collect();
+        serde_json::json!({"awaited_servers": awaited_servers, "conflict": self.conflict})
+    }
+}

@@ -1,0 +1,142 @@
+//! A real directory, served by worker threads.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+
+use super::{Disk, FileSystem, Job, Lane};
+
+const LOCK_FILE_NAME: &str = "lock";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// The name and thread count of each lane, in the order of `Lane`.
+const LANES: [(&str, usize); 4] = [("log-journal", 1), ("log-fetch", 2), ("log-load", 4), ("log-maintain", 3)];
+
+/// Holds an exclusive lock on its directory. Dropping it waits for the submitted jobs.
+pub struct DirectoryDisk {
+    directory: Arc<Directory>,
+    queues: Vec<mpsc::Sender<Job>>,
+    workers: Vec<thread::JoinHandle<()>>,
+}
+
+impl DirectoryDisk {
+    /// Creates `path` if it is absent. A worker calls `on_completion` after each job.
+    pub fn open(path: &Path, on_completion: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+        let directory = Arc::new(Directory::open(path)?);
+        let on_completion = Arc::new(on_completion);
+        let (mut queues, mut workers) = (Vec::new(), Vec::new());
+        for (name, thread_count) in LANES {
+            let (sender, receiver) = mpsc::channel::<Job>();
+            let receiver = Arc::new(Mutex::new(receiver));
+            for _ in 0..thread_count {
+                let (receiver, directory, on_completion) = (receiver.clone(), directory.clone(), on_completion.clone());
+                let receive_job = move || receiver.lock().expect("no job runs under the lock").recv();
+                workers.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+                    while let Ok(job) = receive_job() {
+                        job(&*directory);
+                        on_completion();
+                    }
+                })?);
+            }
+            queues.push(sender);
+        }
+        Ok(Self { directory, queues, workers })
+    }
+}
+
+impl Drop for DirectoryDisk {
+    fn drop(&mut self) {
+        self.queues.clear();
+        self.workers.drain(..).for_each(|worker| _ = worker.join());
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn get_file_system(&self) -> &dyn FileSystem {
+        &*self.directory
+    }
+
+    fn submit_job(&self, lane: Lane, job: Job) {
+        self.queues[lane as usize].send(job).expect("workers run until the disk is dropped");
+    }
+}
+
+struct Directory {
+    path: PathBuf,
+    handle: File,
+    /// The file of the latest append, kept open for the next one.
+    appended_file: Mutex<Option<(String, File)>>,
+    _lock: File,
+}
+
+impl Directory {
+    fn open(path: &Path) -> io::Result<Self> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let path = path.canonicalize()?;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        let lock = File::create(path.join(LOCK_FILE_NAME))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another log server uses this directory"),
+            TryLockError::Error(error) => error,
+        })?;
+        let directory = Self { handle: File::open(&path)?, path, appended_file: Mutex::default(), _lock: lock };
+        for name in directory.list_files()? {
+            if name.ends_with(TEMPORARY_SUFFIX) {
+                fs::remove_file(directory.path.join(name))?;
+            }
+        }
+        // A killed process may have left a rename that is visible but not durable.
+        directory.handle.sync_all()?;
+        Ok(directory)
+    }
+}
+
+impl FileSystem for Directory {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+        let file = File::open(self.path.join(name))?;
+        let mut bytes = vec![0; length.min(file.metadata()?.len().saturating_sub(offset)) as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        fs::rename(temporary_path, self.path.join(name))?;
+        self.handle.sync_all()
+    }
+
+    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut appended_file = self.appended_file.lock().expect("an append does not panic");
+        let (_, file) = match &mut *appended_file {
+            Some(open_file) if open_file.0 == name => open_file,
+            slot => {
+                let file = File::options().create(true).append(true).open(self.path.join(name))?;
+                self.handle.sync_all()?;
+                slot.insert((name.to_owned(), file))
+            }
+        };
+        file.write_all(bytes)?;
+        file.sync_data()
+    }
+
+    fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {
+        let file = File::options().write(true).open(self.path.join(name))?;
+        file.set_len(length)?;
+        file.sync_all()
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))?;
+        self.handle.sync_all()
+    }
+}

@@ -1,0 +1,69 @@
+//! The log server's access to storage: blocking file operations, run as jobs outside its event loop.
+
+mod directory;
+mod memory;
+
+use std::io;
+use std::sync::mpsc;
+
+pub use directory::DirectoryDisk;
+pub use memory::MemoryDisk;
+
+/// A flat directory. Every change is durable when its method returns.
+pub trait FileSystem {
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Reads `length` bytes at `offset`, or fewer if the file ends first.
+    fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
+
+    /// Creates or replaces a file. After a crash it has either its old or its new content.
+    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Creates the file if it is absent. A crash may leave any part of `bytes`.
+    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    fn truncate_file(&self, name: &str, length: u64) -> io::Result<()>;
+
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+}
+
+/// Jobs of different lanes never wait for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Appends that acknowledgements wait for.
+    Journal,
+    /// Fetches of single parts.
+    Fetch,
+    /// Stream loads and shard copies.
+    Load,
+    /// Flushes, compaction and deletions.
+    Maintenance,
+}
+
+pub type Job = Box<dyn FnOnce(&dyn FileSystem) + Send>;
+
+pub trait Disk: Send {
+    /// Gives blocking access, which the server uses only while it starts.
+    fn get_file_system(&self) -> &dyn FileSystem;
+
+    /// Runs `job` later. Jobs may complete in any order. The server must be polled after each one.
+    fn submit_job(&self, lane: Lane, job: Job);
+}
+
+/// The future result of a job.
+pub(crate) struct JobHandle<T>(mpsc::Receiver<T>);
+
+impl<T: Send + 'static> JobHandle<T> {
+    pub fn submit(disk: &dyn Disk, lane: Lane, job: impl FnOnce(&dyn FileSystem) -> T + Send + 'static) -> Self {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        disk.submit_job(lane, Box::new(move |file_system| _ = sender.send(job(file_system))));
+        Self(receiver)
+    }
+
+    /// Empties `slot` and returns the result if its job has completed.
+    pub fn take_result(slot: &mut Option<Self>) -> Option<T> {
+        let result = slot.as_ref()?.0.try_recv().ok()?;
+        *slot = None;
+        Some(result)
+    }
+}

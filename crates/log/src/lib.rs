@@ -1,0 +1,25 @@
+//! The log server: the only durable state of a cluster.
+//!
+//! Commit records, writer epochs and the retention horizon are replicated by Raft (`consensus`). Parts bypass Raft: a
+//! writer stores them on the replicas of their shard, and each replica compares what it holds with the committed
+//! records and fetches the rest from its peers (`storage`, `service::repair`). `service` answers writers and readers.
+//!
+//! [`LogServer`] is a deterministic state machine. It reaches storage only through a [`Disk`].
+
+mod config;
+mod consensus;
+mod disk;
+mod error;
+mod metrics;
+mod replica;
+mod server;
+mod service;
+mod shell;
+mod storage;
+
+pub use config::LogConfig;
+pub use disk::{DirectoryDisk, Disk, FileSystem, Job, Lane, MemoryDisk};
+pub use error::LogError;
+pub use metrics::LogMetrics;
+pub use server::LogServer;
+pub use shell::{LogOptions, run_log_server};

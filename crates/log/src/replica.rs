@@ -1,0 +1,51 @@
+//! The state that all services of a log server share.
+
+use livejoin_cluster::LinkId;
+
+use crate::consensus::{Confirmations, Consensus, Peers, RecordLog, ReplicatedState, Waiter};
+use crate::storage::{Event, JobError, Sequence, Storage};
+use crate::{LogConfig, LogError, LogMetrics};
+
+pub struct Replica {
+    pub config: LogConfig,
+    pub metrics: LogMetrics,
+    pub storage: Storage,
+    pub consensus: Consensus,
+    pub peers: Peers,
+    pub confirmations: Confirmations,
+    /// Links that the server closes before it handles further input.
+    pub rejected_links: Vec<LinkId>,
+}
+
+impl Replica {
+    pub fn get_log(&self) -> &RecordLog {
+        self.consensus.get_log()
+    }
+
+    /// Returns the state that the applied entries define.
+    pub fn get_state(&self) -> &ReplicatedState {
+        self.get_log().get_state()
+    }
+
+    /// Applies `event`, and returns the sequence at which it is durable.
+    pub fn record_event(&mut self, event: Event) -> Sequence {
+        self.storage.record_event(self.consensus.get_log_mut(), event);
+        self.storage.journal.queued_sequence
+    }
+
+    pub fn handle_job_error(&mut self, failure: JobError) -> Result<(), LogError> {
+        self.storage.handle_job_error(self.consensus.get_log_mut(), failure)
+    }
+
+    pub fn request_confirmation(&mut self, link: LinkId, waiter: Waiter) {
+        if !self.confirmations.add_waiter(link, waiter) {
+            self.reject_link(link, "too many requests wait for a quorum");
+        }
+    }
+
+    pub fn reject_link(&mut self, link: LinkId, cause: &str) {
+        tracing::warn!(link = link.0, cause, "closing a link");
+        self.metrics.rejected_links.inc();
+        self.rejected_links.push(link);
+    }
+}

@@ -1,0 +1,371 @@
+//! The log server's state machine: routes messages to the services and orders the work of a poll.
+
+use std::time::Instant;
+
+use livejoin_cluster::{Environment, LinkId, Node};
+use livejoin_progress::Version;
+use livejoin_protocol::Message;
+use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
+use livejoin_protocol::record::LogId;
+use livejoin_protocol::replication::ReplicationMessage;
+use livejoin_protocol::writer::WriterResponse;
+use rand::Rng;
+
+use crate::consensus::{Command, Confirmations, Consensus, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request};
+use crate::replica::Replica;
+use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, ReadTask, Reads, Repair, Retention, Writers};
+use crate::storage::open_storage;
+use crate::{Disk, LogConfig, LogError, LogMetrics};
+
+pub struct LogServer {
+    replica: Replica,
+    /// Present until the restart rule is satisfied.
+    recovery: Option<Recovery>,
+    writers: Writers,
+    feeds: Feeds,
+    reads: Reads,
+    repair: Repair,
+    retention: Retention,
+    /// The highest version of the `AdvanceLog` requests since the last poll.
+    requested_version: Option<Version>,
+    next_tick_at: Option<Instant>,
+    is_in_contact: bool,
+    /// The ticks for which a draining server still tries to hand over its leadership.
+    drain_tick_count: Option<u32>,
+    failure: Option<LogError>,
+}
+
+const DRAIN_TICK_COUNT: u32 = 20;
+
+impl LogServer {
+    /// Reads `disk`, blocking until that is done. `random` must differ between starts, and outside a simulation must
+    /// be cryptographically secure, because it yields the id of a new log.
+    pub fn open(
+        config: LogConfig,
+        disk: impl Disk + 'static,
+        metrics: LogMetrics,
+        random: &mut impl Rng,
+    ) -> Result<Self, LogError> {
+        config.validate()?;
+        let (storage, log) = open_storage(Box::new(disk), &config, &metrics)?;
+        let incarnation = random.random();
+        let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
+        let confirmations = Confirmations::new(incarnation);
+        Ok(Self {
+            replica: Replica { config, metrics, storage, consensus, peers, confirmations, rejected_links: Vec::new() },
+            recovery: Some(Recovery::default()),
+            writers: Writers::new(LogId(random.random())),
+            feeds: Feeds::default(),
+            reads: Reads::default(),
+            repair: Repair::default(),
+            retention: Retention::default(),
+            requested_version: None,
+            next_tick_at: None,
+            is_in_contact: false,
+            drain_tick_count: None,
+            failure: None,
+        })
+    }
+
+    /// Returns the error that has stopped the server, such as a full disk. It then ignores all input, and its process
+    /// should exit: after a failed write, only a restart can establish what is durable.
+    pub fn get_failure(&self) -> Option<&LogError> {
+        self.failure.as_ref()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.failure.is_none() && self.replica.consensus.is_leader()
+    }
+
+    fn handle_reader_request(&mut self, environment: &mut dyn Environment, link: LinkId, request: ReaderRequest) {
+        let Self { replica, feeds, reads, .. } = self;
+        let key = feeds.register_reader(link);
+        match request {
+            ReaderRequest::OpenFeed { resume, streams } => {
+                feeds.open_feed(replica, key, resume);
+                feeds.follow_streams(key, streams);
+            }
+            ReaderRequest::Follow { request_id, streams } => {
+                feeds.follow_streams(key, streams);
+                feeds.acknowledge_follow(environment, key, request_id);
+            }
+            ReaderRequest::Unfollow { streams } => feeds.remove_streams(key, streams),
+            ReaderRequest::PushParts { streams, after_index } => feeds.push_streams(key, streams, after_index),
+            ReaderRequest::FetchParts { ids } => reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, false))),
+            ReaderRequest::LoadStreams { request_id, streams, as_of, record_index } => {
+                reads.add_task(replica, link, ReadTask::Load(LoadTask::new(request_id, streams, as_of, record_index)));
+            }
+            ReaderRequest::ConfirmHead { request_id } => replica.request_confirmation(link, Waiter::Head { request_id }),
+            ReaderRequest::AdvanceLog { version } => self.requested_version = self.requested_version.max(Some(version)),
+        }
+        if feeds.is_over_limit(key) {
+            replica.reject_link(link, "it follows too many streams");
+        }
+    }
+
+    fn handle_hello(&mut self, environment: &mut dyn Environment, link: LinkId, server_index: usize, incarnation: u64) {
+        let replica = &mut self.replica;
+        if server_index >= replica.config.topology.servers.len() || server_index == replica.config.server_index {
+            return replica.reject_link(link, &format!("its server index {server_index} is not that of a peer"));
+        }
+        let (previous_link, has_restarted) = replica.peers.handle_hello(link, server_index, incarnation);
+        replica.rejected_links.extend(previous_link.filter(|previous_link| *previous_link != link));
+        if has_restarted {
+            replica.consensus.handle_peer_restart(server_index);
+        }
+        replica.peers.maintain_links(environment, &replica.config);
+    }
+
+    fn handle_peer_request(&mut self, environment: &mut dyn Environment, link: LinkId, sender: usize, request: ReplicationMessage) {
+        let Self { replica, reads, .. } = self;
+        match request {
+            ReplicationMessage::Ping => environment.send_message(link, ReplicationMessage::Pong.into()),
+            ReplicationMessage::Raft { recipient_incarnation, payload } => {
+                if recipient_incarnation == replica.peers.own_incarnation {
+                    replica.consensus.handle_message(sender, &payload, environment.get_time());
+                }
+            }
+            ReplicationMessage::RequestReport { after } => {
+                environment.send_message(link, answer_report_request(replica, after).into());
+            }
+            ReplicationMessage::FetchParts { ids } => reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, true))),
+            ReplicationMessage::CopyShard { request_id, gap, after_stream } => {
+                reads.add_task(replica, link, ReadTask::Copy(CopyTask { request_id, gap, after_stream }));
+            }
+            _ => replica.reject_link(link, "it sent a response where a request is expected"),
+        }
+    }
+
+    fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
+        let Self { replica, recovery, repair, .. } = self;
+        match response {
+            ReplicationMessage::Pong => {}
+            ReplicationMessage::Report { report, catch_up } => {
+                if let Some(recovery) = recovery {
+                    recovery.handle_report(replica, sender, report, catch_up);
+                }
+            }
+            ReplicationMessage::FetchedParts { parts, expired, is_last } => {
+                repair.handle_parts(replica, link, parts, expired, is_last);
+            }
+            ReplicationMessage::CopyFragment { request_id, bytes } => repair.handle_fragment(request_id, &bytes),
+            ReplicationMessage::CopyEnded { request_id, outcome } => repair.handle_copy_ended(replica, request_id, outcome),
+            _ => replica.reject_link(link, "it sent a request where a response is expected"),
+        }
+    }
+
+    fn close_rejected_links(&mut self, environment: &mut dyn Environment) {
+        for link in std::mem::take(&mut self.replica.rejected_links) {
+            environment.close_link(link);
+            self.handle_link_closed(environment, link);
+        }
+    }
+
+    /// Returns whether more work is possible at once.
+    fn run_poll(&mut self, environment: &mut dyn Environment, is_tick: bool) -> Result<bool, LogError> {
+        let (now, replica) = (environment.get_time(), &mut self.replica);
+        let has_compacted = replica.storage.finish_jobs(replica.consensus.get_log_mut(), now)?;
+        if is_tick {
+            self.handle_tick(environment);
+        }
+        if let Some(recovery) = &mut self.recovery
+            && recovery.poll(environment, &mut self.replica)?
+        {
+            tracing::info!(last_entry = ?self.replica.get_log().get_last_id(), "caught up with the other log servers");
+            self.replica.consensus.start(&self.replica.config);
+            self.recovery = None;
+        }
+        self.writers.acknowledge_parts(environment, &self.replica);
+        self.run_consensus(environment)?;
+
+        let Self { replica, feeds, reads, repair, .. } = self;
+        let has_work = feeds.send_batches(environment, replica, is_tick) | reads.poll(environment, replica)?;
+        if replica.consensus.is_started() {
+            repair.poll(environment, replica)?;
+            if is_tick || has_compacted {
+                replica.storage.start_maintenance(replica.consensus.get_log());
+            }
+        }
+        replica.storage.start_writes(replica.consensus.get_log(), now);
+        self.is_in_contact = replica.consensus.is_in_contact(now);
+        self.relay_reader_requests(environment);
+        self.close_rejected_links(environment);
+        Ok(has_work || self.replica.consensus.has_work())
+    }
+
+    fn handle_tick(&mut self, environment: &mut dyn Environment) {
+        let Self { replica, writers, .. } = self;
+        replica.peers.maintain_links(environment, &replica.config);
+        self.recovery.iter().for_each(|recovery| recovery.request_reports(environment, replica));
+        replica.consensus.handle_tick();
+        self.repair.handle_tick(replica);
+        writers.update_leadership(environment, replica);
+        let horizon = self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());
+        horizon.into_iter().for_each(|horizon| writers.advance_horizon(replica, horizon));
+        if let Some(tick_count) = &mut self.drain_tick_count {
+            let is_transferring = replica.consensus.is_leader() && replica.consensus.transfer_leadership();
+            *tick_count = if is_transferring { tick_count.saturating_sub(1) } else { 0 };
+        }
+        self.update_gauges();
+    }
+
+    fn run_consensus(&mut self, environment: &mut dyn Environment) -> Result<(), LogError> {
+        let Self { replica, writers, feeds, .. } = self;
+        replica.confirmations.start_round(&mut replica.consensus, environment.get_time());
+        // Before entries of another leader are applied: they may grant the epoch number that a writer here awaits.
+        writers.update_leadership(environment, replica);
+        let decisions = replica.consensus.run_round(environment, &mut replica.storage, &replica.peers)?;
+        if decisions.is_snapshot_installed {
+            feeds.handle_snapshot_installed();
+        }
+        self.apply_entries(environment, decisions.committed_index)?;
+
+        let Self { replica, writers, feeds, .. } = self;
+        writers.announce_records(environment);
+        writers.update_leadership(environment, replica);
+        let (head, current_epoch) = (replica.get_state().head, replica.get_state().writer_epoch);
+        for (link, waiter) in replica.confirmations.take_confirmed(decisions.read_states, replica.consensus.get_log()) {
+            match waiter {
+                Waiter::Feed => feeds.handle_confirmation(link),
+                Waiter::Head { request_id } => {
+                    environment.send_message(link, ReaderResponse::HeadConfirmed { request_id, head }.into());
+                }
+                Waiter::Epoch { epoch, .. } if epoch != current_epoch => {
+                    environment.send_message(link, WriterResponse::Fenced { epoch: current_epoch }.into());
+                }
+                Waiter::Epoch { request_id: Some(request_id), .. } => {
+                    environment.send_message(link, WriterResponse::EpochConfirmed { request_id }.into());
+                }
+                Waiter::Epoch { request_id: None, .. } => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_entries(&mut self, environment: &mut dyn Environment, committed_index: u64) -> Result<(), LogError> {
+        let Self { replica, writers, feeds, .. } = self;
+        let applied_index = replica.get_log().get_applied_id().index;
+        for _ in applied_index..committed_index {
+            let entry = replica.consensus.get_log_mut().apply_next_entry(&mut replica.storage.parts, &replica.config)?;
+            let Some(command) = entry.command else { continue };
+            writers.handle_applied_command(environment, replica, &command);
+            if let Command::Append(record) = &command {
+                replica.metrics.applied_records.inc();
+                replica.metrics.orphan_parts.inc_by(entry.orphan_count as u64);
+                feeds.add_record(environment, replica, record);
+            }
+        }
+        if committed_index > applied_index {
+            replica.storage.journal.note_applied_index(committed_index);
+        }
+        Ok(())
+    }
+
+    fn relay_reader_requests(&mut self, environment: &mut dyn Environment) {
+        let version = self.requested_version.take().filter(|version| self.replica.get_state().head.version <= *version);
+        let advance_request = version.map(|version| WriterResponse::AdvanceRequested { version });
+        let fork_request = self.feeds.lost_timeline.take().map(|timeline| WriterResponse::ForkRequested { timeline });
+        for request in advance_request.iter().chain(&fork_request) {
+            self.writers.notify_active_writer(environment, &self.replica, request);
+        }
+    }
+
+    fn update_gauges(&self) {
+        let Replica { metrics, storage, consensus, .. } = &self.replica;
+        let state = self.replica.get_state();
+        metrics.is_leader.set(consensus.is_leader().into());
+        metrics.term.set(consensus.get_term() as i64);
+        metrics.writer_epoch.set(state.writer_epoch as i64);
+        metrics.head_index.set(state.head.index as i64);
+        metrics.horizon_index.set(state.horizon.index as i64);
+        metrics.readers.set(self.feeds.get_reader_count() as i64);
+        metrics.missing_parts.set(storage.parts.get_missing_count() as i64);
+        metrics.shard_gaps.set(storage.parts.get_gaps().len() as i64);
+        metrics.buffered_bytes.set(storage.get_buffered_bytes() as i64);
+    }
+}
+
+impl Node for LogServer {
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        match message {
+            _ if self.failure.is_some() => environment.close_link(link),
+            Message::WriterRequest(request) => self.writers.handle_request(environment, &mut self.replica, link, request),
+            Message::ReaderRequest(request) => self.handle_reader_request(environment, link, request),
+            Message::Replication(ReplicationMessage::Hello { server_index, incarnation }) => {
+                self.handle_hello(environment, link, server_index, incarnation);
+            }
+            Message::Replication(message) => {
+                if let Some(sender) = self.replica.peers.find_requester(link) {
+                    self.handle_peer_request(environment, link, sender, message);
+                } else if let Some(sender) = self.replica.peers.note_response(link) {
+                    self.handle_peer_response(link, sender, message);
+                } else {
+                    self.replica.reject_link(link, "it did not start with Hello");
+                }
+            }
+            _ => self.replica.reject_link(link, "it sent a message for another role"),
+        }
+        self.close_rejected_links(environment);
+    }
+
+    fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        self.replica.peers.handle_link_closed(link, environment.get_time());
+        self.replica.confirmations.handle_link_closed(link);
+        self.writers.handle_link_closed(link);
+        self.feeds.handle_link_closed(link);
+        self.reads.handle_link_closed(link);
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        let now = environment.get_time();
+        // One tick at most, so that a pause of this process does not look like silence of the others.
+        let is_tick = self.next_tick_at.is_none_or(|time| time <= now);
+        self.next_tick_at.take_if(|_| is_tick);
+        let next_tick_at = *self.next_tick_at.get_or_insert(now + TICK_INTERVAL);
+        if self.failure.is_some() {
+            return next_tick_at;
+        }
+        match self.run_poll(environment, is_tick) {
+            Ok(true) => return now,
+            Ok(false) => {}
+            Err(error) => self.failure = Some(error),
+        }
+        next_tick_at
+    }
+
+    fn is_ready(&self) -> bool {
+        self.failure.is_none() && self.is_in_contact && self.repair.is_complete(&self.replica)
+    }
+
+    fn start_draining(&mut self, _environment: &mut dyn Environment) {
+        self.drain_tick_count = Some(DRAIN_TICK_COUNT);
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.is_leader() || self.drain_tick_count == Some(0)
+    }
+
+    fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
+        let Replica { config, metrics, storage, consensus, .. } = &self.replica;
+        let state = self.replica.get_state();
+        serde_json::json!({
+            "server_index": config.server_index,
+            "is_voter": config.is_voter(),
+            "is_leader": self.is_leader(),
+            "leader_index": consensus.get_leader_index(),
+            "term": consensus.get_term(),
+            "is_in_contact": self.is_in_contact,
+            "recovery": self.recovery.as_ref().map(|recovery| recovery.get_status(config)),
+            "failure": self.failure.as_ref().map(LogError::to_string),
+            "writer_epoch": state.writer_epoch,
+            "writer_name": state.writer_name,
+            "head_index": state.head.index,
+            "version": state.head.version,
+            "oldest_retained_version": state.horizon.version,
+            "reader_count": self.feeds.get_reader_count(),
+            "missing_part_count": storage.parts.get_missing_count(),
+            "shard_gap_count": storage.parts.get_gaps().len(),
+            "data_file_bytes": metrics.data_file_bytes.get(),
+        })
+    }
+}

@@ -1,0 +1,280 @@
+//! Sends applied records and their parts to readers.
+//!
+//! A live feed is filled through the subscription index, so a record costs one lookup per stream that it names and one
+//! message per reader. A feed that resumes from an older point, or whose link is congested, holds only its position and
+//! reads the retained records at the link's pace. Its link is closed if they are trimmed first.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::StreamId;
+use livejoin_protocol::reader::{Batch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange};
+use livejoin_protocol::record::{LogId, Part, PartEntry, PartId, Record, RecordBody, RecordPoint};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::subscriptions::{ReaderKey, ReaderStreams, SubscriptionIndex};
+use crate::consensus::{TICK_INTERVAL, Waiter};
+use crate::replica::Replica;
+
+/// Parts are skipped while a link's queue and batch together exceed this.
+const PUSH_QUEUE_BYTES_MAX: usize = 16 << 20;
+/// A feed stops being live while its link's queue exceeds this.
+const FEED_QUEUE_BYTES_MAX: usize = 48 << 20;
+/// The records that all feeds together read from the log in one poll.
+const CATCH_UP_RECORD_COUNT_MAX: usize = 256;
+const STREAM_COUNT_MAX: usize = 4_000_000;
+/// Heartbeats are sent on ticks, so they are due early.
+const IDLE_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_sub(TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
+
+#[derive(Default)]
+enum Feed {
+    #[default]
+    Absent,
+    Opening {
+        resume: Option<(LogId, RecordPoint)>,
+        /// Whether this server has applied all that was committed when the request arrived.
+        is_confirmed: bool,
+        follow_request_ids: Vec<u64>,
+    },
+    Open {
+        sent: RecordPoint,
+        /// Whether `sent` was the head before the current round, whose records are then in `Reader::records`.
+        is_live: bool,
+    },
+}
+
+struct Reader {
+    link: LinkId,
+    feed: Feed,
+    streams: ReaderStreams,
+    records: Vec<FilteredRecord>,
+    parts: Vec<Part>,
+    /// The link's queue at the first part of the round plus the bytes of `parts`, or `None` if no part was due.
+    push_bytes: Option<usize>,
+    sent_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Feeds {
+    readers: Slab<Reader>,
+    keys: FxHashMap<LinkId, ReaderKey>,
+    index: SubscriptionIndex,
+    /// Whether `send_batches` has work besides heartbeats.
+    is_dirty: bool,
+    /// The highest timeline of a resume point that the log has lost without a fork.
+    pub lost_timeline: Option<u32>,
+}
+
+fn filter_record(record: &Record, body: RecordBody) -> FilteredRecord {
+    let (index, previous_version) = (record.previous.index + 1, record.previous.version);
+    FilteredRecord { index, previous_version, version: record.version, body }
+}
+
+impl Feeds {
+    pub fn get_reader_count(&self) -> usize {
+        self.readers.len()
+    }
+
+    /// Starts the heartbeats of `link`, unless they are running.
+    pub fn register_reader(&mut self, link: LinkId) -> ReaderKey {
+        *self.keys.entry(link).or_insert_with(|| {
+            self.is_dirty = true;
+            let (feed, streams, records, parts) = Default::default();
+            self.readers.insert(Reader { link, feed, streams, records, parts, push_bytes: None, sent_at: None })
+        })
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        if let Some(key) = self.keys.remove(&link) {
+            let mut streams = self.readers.remove(key).streams;
+            let all_streams = streams.list_streams();
+            self.index.remove_streams(key, &mut streams, all_streams);
+        }
+    }
+
+    pub fn open_feed(&mut self, replica: &mut Replica, key: ReaderKey, resume: Option<(LogId, RecordPoint)>) {
+        let reader = &mut self.readers[key];
+        reader.feed = Feed::Opening { resume, is_confirmed: false, follow_request_ids: Vec::new() };
+        replica.request_confirmation(reader.link, Waiter::Feed);
+        self.is_dirty = true;
+    }
+
+    pub fn handle_confirmation(&mut self, link: LinkId) {
+        if let Some(Feed::Opening { is_confirmed, .. }) = self.keys.get(&link).map(|key| &mut self.readers[*key].feed) {
+            (*is_confirmed, self.is_dirty) = (true, true);
+        }
+    }
+
+    pub fn follow_streams(&mut self, key: ReaderKey, streams: Vec<StreamId>) {
+        self.index.follow_streams(key, &mut self.readers[key].streams, streams);
+    }
+
+    /// Batches are built and sent within one poll, so between messages no record is filtered but unsent.
+    pub fn acknowledge_follow(&mut self, environment: &mut dyn Environment, key: ReaderKey, request_id: u64) {
+        match &mut self.readers[key] {
+            Reader { feed: Feed::Opening { follow_request_ids, .. }, .. } => follow_request_ids.push(request_id),
+            Reader { link, .. } => environment.send_message(*link, ReaderResponse::Followed { request_id }.into()),
+        }
+    }
+
+    pub fn push_streams(&mut self, key: ReaderKey, streams: Vec<StreamId>, after_index: u64) {
+        self.index.push_streams(key, &mut self.readers[key].streams, streams, after_index);
+    }
+
+    pub fn remove_streams(&mut self, key: ReaderKey, streams: Vec<StreamId>) {
+        self.index.remove_streams(key, &mut self.readers[key].streams, streams);
+    }
+
+    pub fn is_over_limit(&self, key: ReaderKey) -> bool {
+        let Reader { feed, streams, .. } = &self.readers[key];
+        let follow_count = if let Feed::Opening { follow_request_ids, .. } = feed { follow_request_ids.len() } else { 0 };
+        streams.get_count() + follow_count > STREAM_COUNT_MAX
+    }
+
+    /// The head has moved without records, so no feed is at it.
+    pub fn handle_snapshot_installed(&mut self) {
+        for (_, reader) in &mut self.readers {
+            if let Feed::Open { is_live, .. } = &mut reader.feed {
+                *is_live = false;
+            }
+        }
+        self.is_dirty = true;
+    }
+
+    /// Adds a record that has just been applied to the batches of this round.
+    pub fn add_record(&mut self, environment: &dyn Environment, replica: &Replica, record: &Record) {
+        self.is_dirty = true;
+        let RecordBody::Commits(entries) = &record.body else {
+            for (_, reader) in self.readers.iter_mut().filter(|(_, reader)| reader.is_live()) {
+                reader.records.push(filter_record(record, record.body.clone()));
+            }
+            return;
+        };
+        let record_index = record.previous.index + 1;
+        for entry in entries {
+            let Some(subscribers) = self.index.get_subscribers(entry.stream) else { continue };
+            subscribers.followers.iter().for_each(|key| self.readers[*key].add_entry(record, *entry));
+            if subscribers.part_receivers.is_empty() {
+                continue;
+            }
+            let PartEntry { stream, checksum } = *entry;
+            let changes = replica.storage.parts.find_verified_part(PartId { record_index, stream, checksum });
+            for (key, _) in subscribers.part_receivers.iter().filter(|(_, after_index)| *after_index < record_index) {
+                let reader = &mut self.readers[*key];
+                let push_bytes = reader.push_bytes.get_or_insert_with(|| environment.get_queued_bytes(reader.link));
+                if let Some(changes) = changes.filter(|_| *push_bytes < PUSH_QUEUE_BYTES_MAX) {
+                    *push_bytes += changes.len();
+                    reader.parts.push(Part { record_index, stream, changes: changes.clone() });
+                } else {
+                    replica.metrics.skipped_parts.inc();
+                }
+            }
+        }
+    }
+
+    /// Ends the round. Returns whether a feed can make more progress at once.
+    pub fn send_batches(&mut self, environment: &mut dyn Environment, replica: &mut Replica, is_tick: bool) -> bool {
+        if !std::mem::take(&mut self.is_dirty) && !is_tick {
+            return false;
+        }
+        let mut record_budget = CATCH_UP_RECORD_COUNT_MAX;
+        for (_, reader) in &mut self.readers {
+            let lost_timeline = reader.try_open_feed(environment, replica).filter(|_| is_tick);
+            self.lost_timeline = self.lost_timeline.max(lost_timeline);
+            reader.send_batch(environment, replica, &mut record_budget);
+            self.is_dirty |= matches!(reader.feed, Feed::Open { is_live: false, .. });
+        }
+        record_budget == 0
+    }
+}
+
+impl Reader {
+    fn is_live(&self) -> bool {
+        matches!(self.feed, Feed::Open { is_live: true, .. })
+    }
+
+    fn add_entry(&mut self, record: &Record, entry: PartEntry) {
+        if !self.is_live() {
+            return;
+        }
+        match self.records.last_mut().filter(|last| last.index == record.previous.index + 1) {
+            Some(FilteredRecord { body: RecordBody::Commits(entries), .. }) => entries.push(entry),
+            _ => self.records.push(filter_record(record, RecordBody::Commits(vec![entry]))),
+        }
+    }
+
+    /// Answers a pending `OpenFeed` if possible. Returns the resume point's timeline if that needs a fork first.
+    fn try_open_feed(&mut self, environment: &mut dyn Environment, replica: &Replica) -> Option<u32> {
+        let Feed::Opening { resume, is_confirmed, follow_request_ids } = &mut self.feed else { return None };
+        let (log, applied) = (replica.get_log(), replica.get_state());
+        let resume = resume.filter(|(log_id, _)| applied.log_id == Some(*log_id)).map(|(_, point)| point);
+        let (start, sent) = match resume.filter(|point| log.get_point(point.index) == Some(*point)) {
+            Some(point) if replica.confirmations.is_caught_up() => (FeedStart::Resumed, point),
+            _ if !*is_confirmed => return None,
+            _ => {
+                let (state, oldest) = (applied.build_log_state(&replica.config.topology)?, log.get_oldest_point());
+                match resume.filter(|point| point.index >= oldest.index || point.version >= oldest.version) {
+                    None => (FeedStart::Restarted { state }, applied.head),
+                    Some(point) if point.version.timeline < applied.head.version.timeline => {
+                        (FeedStart::Diverged { state }, applied.head)
+                    }
+                    Some(point) => return Some(point.version.timeline),
+                }
+            }
+        };
+        environment.send_message(self.link, ReaderResponse::FeedOpened(start).into());
+        for request_id in follow_request_ids.drain(..) {
+            environment.send_message(self.link, ReaderResponse::Followed { request_id }.into());
+        }
+        (self.feed, self.sent_at) = (Feed::Open { sent, is_live: false }, None);
+        None
+    }
+
+    fn send_batch(&mut self, environment: &mut dyn Environment, replica: &mut Replica, record_budget: &mut usize) {
+        let records = self.take_record_range(environment, replica, record_budget);
+        let now = environment.get_time();
+        let has_progress = records.as_ref().is_some_and(|range| range.previous != range.through);
+        let is_heartbeat_due = self.sent_at.is_none_or(|time| time + IDLE_INTERVAL <= now);
+        if self.push_bytes.take().is_some() || has_progress || is_heartbeat_due {
+            replica.metrics.sent_batches.inc();
+            replica.metrics.pushed_parts.inc_by(self.parts.len() as u64);
+            let (parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
+            let is_in_contact = replica.consensus.is_in_contact(now) && replica.confirmations.is_caught_up();
+            let batch = Batch { records, parts, applied_index, is_in_contact };
+            environment.send_message(self.link, ReaderResponse::Batch(batch).into());
+            self.sent_at = Some(now);
+        }
+    }
+
+    fn take_record_range(
+        &mut self,
+        environment: &dyn Environment,
+        replica: &mut Replica,
+        record_budget: &mut usize,
+    ) -> Option<RecordRange> {
+        let Feed::Open { sent, is_live } = &mut self.feed else { return None };
+        let (previous, head) = (*sent, replica.get_state().head);
+        let is_congested = environment.get_queued_bytes(self.link) > FEED_QUEUE_BYTES_MAX;
+        if *is_live {
+            *sent = head;
+        }
+        while sent.index < head.index && !is_congested && *record_budget > 0 {
+            let Some(mut record) = replica.get_log().read_record_after(sent.index) else {
+                replica.reject_link(self.link, "its feed is behind the retained records");
+                break;
+            };
+            let mut body = std::mem::replace(&mut record.body, RecordBody::Fork);
+            if let RecordBody::Commits(entries) = &mut body {
+                entries.retain(|entry| self.streams.followed.contains(&entry.stream));
+            }
+            if !matches!(&body, RecordBody::Commits(entries) if entries.is_empty()) {
+                self.records.push(filter_record(&record, body));
+            }
+            *sent = replica.get_log().get_point(sent.index + 1).expect("a retained record has a point");
+            *record_budget -= 1;
+        }
+        *is_live = *sent == head && !is_congested;
+        Some(RecordRange { previous, records: std::mem::take(&mut self.records), through: *sent })
+    }
+}

@@ -1,0 +1,115 @@
+//! Schedules `ReadTask`s, and paces their results by each link's queue.
+//!
+//! A link has one queue per lane, so fetches never wait for loads. A queue runs one step at a time, starts it only
+//! after the previous result is sent, and rotates among its tasks, so a large load does not block a small one.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_protocol::Message;
+
+use super::read_tasks::{ReadTask, Step};
+use crate::disk::JobHandle;
+use crate::replica::Replica;
+use crate::storage::JobError;
+use crate::{Lane, LogError};
+
+/// Results wait while the link's queue exceeds this.
+const LINK_QUEUE_BYTES_TARGET: usize = 2 << 20;
+/// Bounds the streams and part ids of one queue. A link that exceeds it is closed.
+const QUEUED_ITEM_COUNT_MAX: usize = 4_000_000;
+/// The tasks that one queue examines in one poll.
+const STEP_COUNT_MAX: usize = 64;
+
+#[derive(Default)]
+struct ReadQueue {
+    tasks: VecDeque<ReadTask>,
+    item_count: usize,
+    job: Option<JobHandle<Result<Vec<Message>, JobError>>>,
+    /// The running job's failure message, and its task unless this is the last step.
+    running: Option<(Message, Option<ReadTask>)>,
+    results: VecDeque<Message>,
+}
+
+#[derive(Default)]
+pub struct Reads {
+    queues: BTreeMap<(LinkId, Lane), ReadQueue>,
+}
+
+impl Reads {
+    pub fn add_task(&mut self, replica: &mut Replica, link: LinkId, task: ReadTask) {
+        let queue = self.queues.entry((link, task.get_lane())).or_default();
+        queue.push_task(task);
+        if queue.item_count > QUEUED_ITEM_COUNT_MAX {
+            replica.reject_link(link, "too many of its reads are queued");
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.queues.retain(|(other, _), _| *other != link);
+    }
+
+    /// Returns whether a task can make more progress at once.
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
+        let mut has_work = false;
+        for (&(link, lane), queue) in &mut self.queues {
+            queue.finish_job(replica)?;
+            has_work |= queue.run_steps(environment, replica, link, lane);
+        }
+        self.queues.retain(|_, queue| queue.job.is_some() || !queue.tasks.is_empty() || !queue.results.is_empty());
+        Ok(has_work)
+    }
+}
+
+impl ReadQueue {
+    fn push_task(&mut self, task: ReadTask) {
+        self.item_count += task.get_item_count();
+        self.tasks.push_back(task);
+    }
+
+    fn finish_job(&mut self, replica: &mut Replica) -> Result<(), LogError> {
+        let Some(result) = JobHandle::take_result(&mut self.job) else { return Ok(()) };
+        let (failure_message, task) = self.running.take().expect("a job has a task");
+        match result {
+            Ok(messages) => {
+                self.results.extend(messages);
+                task.into_iter().for_each(|task| self.push_task(task));
+            }
+            Err(failure) => {
+                self.results.push_back(failure_message);
+                replica.handle_job_error(failure)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it stopped at `STEP_COUNT_MAX` while making progress.
+    fn run_steps(&mut self, environment: &mut dyn Environment, replica: &Replica, link: LinkId, lane: Lane) -> bool {
+        let (mut step_count, mut waiting_count) = (0, 0);
+        loop {
+            while !self.results.is_empty() && environment.get_queued_bytes(link) < LINK_QUEUE_BYTES_TARGET {
+                environment.send_message(link, self.results.pop_front().expect("results is not empty"));
+            }
+            if self.job.is_some() || !self.results.is_empty() || waiting_count >= self.tasks.len() {
+                return false;
+            }
+            if step_count == STEP_COUNT_MAX {
+                return waiting_count < step_count;
+            }
+            step_count += 1;
+            let mut task = self.tasks.pop_front().expect("a task has not been examined");
+            self.item_count -= task.get_item_count();
+            let (step, is_last) = task.plan_step(replica, environment.get_time());
+            let mut task = (!is_last).then_some(task);
+            match step {
+                Step::Wait => waiting_count += 1,
+                Step::Send(message) => self.results.push_back(message),
+                Step::Run { job, failure } => {
+                    self.job = Some(replica.storage.submit_job(lane, job));
+                    self.running = Some((failure, task.take()));
+                }
+            }
+            task.into_iter().for_each(|task| self.push_task(task));
+        }
+    }
+}

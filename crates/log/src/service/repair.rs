@@ -1,0 +1,204 @@
+//! Fetches from peers what this replica lacks: missing parts by id, and gaps as copies of a shard's blocks.
+//!
+//! Fetching by id needs no complete replica, so it works when every replica lacks a different part. A request is either
+//! answered or its link is replaced, so requests have no timeouts of their own.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::StreamId;
+use livejoin_protocol::record::{Part, PartId};
+use livejoin_protocol::replication::{CopyOutcome, Gap, ReplicationMessage};
+
+use crate::disk::JobHandle;
+use crate::replica::Replica;
+use crate::storage::{DataFile, Event, Sequence, get_first_id_after, is_image_intact};
+use crate::{Lane, LogError};
+
+const FETCHED_ID_COUNT_MAX: usize = 4096;
+const CONCURRENT_COPY_COUNT_MAX: usize = 2;
+/// A part that has been missing for this many ticks makes the server unready.
+const OVERDUE_TICK_COUNT: usize = 20;
+
+#[derive(Default)]
+pub struct Repair {
+    /// The head's index at the latest ticks, the newest first.
+    recent_head_indexes: VecDeque<u64>,
+    /// Where the current pass over the missing parts continues.
+    next_id: Option<PartId>,
+    /// Selects the peer to ask, so that passes and retries alternate between replicas.
+    pass_count: usize,
+    fetch_links: Vec<LinkId>,
+    /// By shard.
+    copies: BTreeMap<u32, ShardCopy>,
+    request_count: u64,
+    /// The journal's end when nothing was first found lacking after the start.
+    repaired_sequence: Option<Sequence>,
+}
+
+struct ShardCopy {
+    gap: Gap,
+    after_stream: Option<StreamId>,
+    refusal_count: usize,
+    phase: CopyPhase,
+}
+
+enum CopyPhase {
+    Ready,
+    /// Waits for the next tick, and leaves its turn to other shards.
+    Refused,
+    Receiving { link: LinkId, request_id: u64, image: Vec<u8> },
+    /// The job yields `None` if the image is not intact.
+    Writing { job: Option<JobHandle<Result<Option<DataFile>, LogError>>>, outcome: CopyOutcome },
+}
+
+fn choose_peer_link(replica: &Replica, shard: u32, rotation: usize) -> Option<LinkId> {
+    let mut links = replica.config.topology.get_replicas(shard).filter_map(|index| replica.peers.get_live_link(index));
+    links.nth((rotation + shard as usize).checked_rem(links.clone().count())?)
+}
+
+impl Repair {
+    /// Returns whether all data committed before the start is durable here, and nothing has been lacking for long.
+    pub fn is_complete(&self, replica: &Replica) -> bool {
+        let overdue_index = self.recent_head_indexes.back().copied().unwrap_or(0);
+        self.repaired_sequence.is_some_and(|sequence| sequence <= replica.storage.journal.durable_sequence)
+            && replica.storage.parts.get_gaps().is_empty()
+            && replica.storage.parts.is_complete_through(overdue_index)
+    }
+
+    pub fn handle_tick(&mut self, replica: &Replica) {
+        self.recent_head_indexes.push_front(replica.get_state().head.index);
+        self.recent_head_indexes.truncate(OVERDUE_TICK_COUNT);
+        if self.next_id.is_none() && self.fetch_links.is_empty() {
+            (self.next_id, self.pass_count) = (Some(get_first_id_after(0)), self.pass_count + 1);
+        }
+        for copy in self.copies.values_mut().filter(|copy| matches!(copy.phase, CopyPhase::Refused)) {
+            copy.phase = CopyPhase::Ready;
+        }
+    }
+
+    pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<(), LogError> {
+        self.fetch_missing_parts(environment, replica);
+        self.finish_copies(replica)?;
+        self.start_copies(environment, replica);
+        if self.repaired_sequence.is_none()
+            && let Some(head_index) = replica.confirmations.get_first_confirmed_head_index()
+            && replica.storage.parts.is_complete_through(head_index)
+        {
+            self.repaired_sequence = Some(replica.storage.journal.queued_sequence);
+        }
+        Ok(())
+    }
+
+    fn fetch_missing_parts(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        self.fetch_links.retain(|link| replica.peers.is_link_open(*link));
+        if !self.fetch_links.is_empty() || replica.storage.is_flush_behind() {
+            return;
+        }
+        let Some(first_id) = self.next_id.take() else { return };
+        // The writer's own copy of a part is usually just behind its record, so it gets one tick.
+        let due_index = self.recent_head_indexes.get(1).copied().unwrap_or(0);
+        let mut ids = replica.storage.parts.list_missing_parts(first_id).take_while(|id| id.record_index <= due_index);
+        let mut requests: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
+        for id in ids.by_ref().take(FETCHED_ID_COUNT_MAX) {
+            if let Some(link) = choose_peer_link(replica, replica.config.topology.get_shard(id.stream), self.pass_count) {
+                requests.entry(link).or_default().push(id);
+            }
+        }
+        self.next_id = ids.next();
+        for (link, ids) in requests {
+            environment.send_message(link, ReplicationMessage::FetchParts { ids }.into());
+            self.fetch_links.push(link);
+        }
+    }
+
+    pub fn handle_parts(&mut self, replica: &mut Replica, link: LinkId, parts: Vec<Part>, expired: Vec<PartId>, is_last: bool) {
+        self.fetch_links.retain(|other| *other != link || !is_last);
+        let parts = parts.into_iter().map(|part| (part.compute_id(), part.changes));
+        let parts: Vec<_> = parts.filter(|(id, _)| replica.storage.parts.is_part_missing(*id)).collect();
+        if !parts.is_empty() && !replica.storage.is_full() {
+            replica.metrics.repaired_parts.inc_by(parts.len() as u64);
+            replica.record_event(Event::Parts(parts));
+        }
+        // The peer has merged these parts into snapshots, which only a copy can bring.
+        for id in expired {
+            let (parts, shard) = (&replica.storage.parts, replica.config.topology.get_shard(id.stream));
+            if parts.is_part_missing(id) && parts.get_gaps().iter().all(|gap| gap.shard != shard) {
+                let through_index = replica.get_state().horizon.index.max(id.record_index);
+                replica.record_event(Event::GapOpened(Gap { shard, after_index: id.record_index - 1, through_index }));
+            }
+        }
+    }
+
+    fn start_copies(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        let is_active = |copy: &&ShardCopy| matches!(copy.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. });
+        let mut active_count = self.copies.values().filter(is_active).count();
+        for &gap in replica.storage.parts.get_gaps() {
+            let new_copy = ShardCopy { gap, after_stream: None, refusal_count: 0, phase: CopyPhase::Ready };
+            let copy = self.copies.entry(gap.shard).or_insert(new_copy);
+            if active_count < CONCURRENT_COPY_COUNT_MAX
+                && matches!(copy.phase, CopyPhase::Ready)
+                && let Some(link) = choose_peer_link(replica, gap.shard, copy.refusal_count)
+            {
+                (self.request_count, active_count) = (self.request_count + 1, active_count + 1);
+                let (request_id, gap, after_stream) = (self.request_count, copy.gap, copy.after_stream);
+                environment.send_message(link, ReplicationMessage::CopyShard { request_id, gap, after_stream }.into());
+                copy.phase = CopyPhase::Receiving { link, request_id, image: Vec::new() };
+            }
+        }
+    }
+
+    fn find_receiving_copy(&mut self, id: u64) -> Option<&mut ShardCopy> {
+        self.copies.values_mut().find(|copy| matches!(copy.phase, CopyPhase::Receiving { request_id, .. } if request_id == id))
+    }
+
+    pub fn handle_fragment(&mut self, request_id: u64, bytes: &[u8]) {
+        if let Some(ShardCopy { phase: CopyPhase::Receiving { image, .. }, .. }) = self.find_receiving_copy(request_id) {
+            image.extend_from_slice(bytes);
+        }
+    }
+
+    pub fn handle_copy_ended(&mut self, replica: &mut Replica, request_id: u64, outcome: CopyOutcome) {
+        let Some(copy) = self.find_receiving_copy(request_id) else { return };
+        let CopyPhase::Receiving { image, .. } = std::mem::replace(&mut copy.phase, CopyPhase::Ready) else { return };
+        if image.is_empty() {
+            return copy.advance_cursor(replica, outcome);
+        }
+        replica.metrics.copied_bytes.inc_by(image.len() as u64);
+        let number = replica.storage.allocate_file_number();
+        let job = replica.storage.submit_job(Lane::Maintenance, move |file_system| {
+            is_image_intact(&image).then(|| DataFile::write(file_system, number, &image)).transpose()
+        });
+        copy.phase = CopyPhase::Writing { job: Some(job), outcome };
+    }
+
+    fn finish_copies(&mut self, replica: &mut Replica) -> Result<(), LogError> {
+        // The lost block may belong to a stream that the copy has passed, so the copy starts again.
+        replica.storage.damaged_shards.drain(..).for_each(|shard| _ = self.copies.remove(&shard));
+        for copy in self.copies.values_mut() {
+            match &mut copy.phase {
+                CopyPhase::Receiving { link, .. } if !replica.peers.is_link_open(*link) => copy.phase = CopyPhase::Ready,
+                CopyPhase::Writing { job, outcome } => {
+                    let Some(file) = JobHandle::take_result(job).transpose()? else { continue };
+                    let outcome = file.as_ref().map_or(CopyOutcome::Unavailable, |_| *outcome);
+                    file.iter().for_each(|file| replica.storage.add_data_file(file));
+                    copy.advance_cursor(replica, outcome);
+                }
+                _ => {}
+            }
+        }
+        self.copies.retain(|_, copy| replica.storage.parts.get_gaps().contains(&copy.gap));
+        Ok(())
+    }
+}
+
+impl ShardCopy {
+    fn advance_cursor(&mut self, replica: &mut Replica, outcome: CopyOutcome) {
+        self.phase = CopyPhase::Ready;
+        match outcome {
+            CopyOutcome::Partial { last_stream } => self.after_stream = Some(last_stream),
+            CopyOutcome::Complete => _ = replica.record_event(Event::GapClosed(self.gap)),
+            CopyOutcome::Unavailable => (self.phase, self.refusal_count) = (CopyPhase::Refused, self.refusal_count + 1),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The checkpoint file, and the flush that replaces it so that old journal files can be deleted.
+
+use std::sync::Arc;
+
+use livejoin_protocol::replication::ServerLayout;
+use serde::{Deserialize, Serialize};
+
+use super::data_file::{DataFile, DataFileBuilder};
+use super::frame::{decode_frame, encode_frame};
+use super::journal::JOURNAL_FILE_PREFIX;
+use super::parts::{Inventory, Memtable};
+use crate::consensus::RecordLog;
+use crate::{FileSystem, LogError};
+
+pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+
+/// The durable state at the start of journal file `journal_number`.
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub layout: ServerLayout,
+    pub journal_number: u64,
+    pub log: RecordLog,
+    pub inventory: Inventory,
+    pub data_file_numbers: Vec<u64>,
+}
+
+impl Checkpoint {
+    pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
+        let bytes = file_system.read_file(CHECKPOINT_FILE_NAME, 0, u64::MAX);
+        Ok(decode_frame(CHECKPOINT_FILE_NAME, &bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?, 0)?.0)
+    }
+
+    pub fn write(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
+        let result = file_system.write_file(CHECKPOINT_FILE_NAME, &encode_frame(self));
+        result.map_err(LogError::wrap_io("write", CHECKPOINT_FILE_NAME))
+    }
+}
+
+pub struct Flush {
+    /// Lists `data_file_number`.
+    pub checkpoint: Checkpoint,
+    pub data_file_number: u64,
+    pub memtable: Arc<Memtable>,
+    /// Freed by the job, since it holds many allocations.
+    pub evicted_memtable: Arc<Memtable>,
+}
+
+impl Flush {
+    /// The checkpoint's replacement is the commit point: before it, a restart deletes the unlisted data file.
+    pub fn run(self, file_system: &dyn FileSystem) -> Result<DataFile, LogError> {
+        drop(self.evicted_memtable);
+        let mut streams: Vec<_> = self.memtable.iter().collect();
+        streams.sort_unstable_by_key(|(stream, _)| **stream);
+        let mut builder = DataFileBuilder::default();
+        streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
+        let file = DataFile::write(file_system, self.data_file_number, &builder.finish())?;
+        self.checkpoint.write(file_system)?;
+        remove_files(file_system, JOURNAL_FILE_PREFIX, |number| number < self.checkpoint.journal_number)?;
+        Ok(file)
+    }
+}
+
+/// Returns the number and name of each file with `prefix`, in ascending order.
+pub fn list_numbered_files(file_system: &dyn FileSystem, prefix: &str) -> Result<Vec<(u64, String)>, LogError> {
+    let names = file_system.list_files().map_err(LogError::wrap_io("list", "the data directory"))?;
+    let parse_name = |name: String| Some((name.strip_prefix(prefix)?.parse().ok()?, name));
+    let mut files: Vec<_> = names.into_iter().filter_map(parse_name).collect();
+    files.sort_unstable();
+    Ok(files)
+}
+
+/// Removes the files with `prefix` whose number matches `predicate`, the newest first.
+pub fn remove_files(
+    file_system: &dyn FileSystem,
+    prefix: &str,
+    predicate: impl Fn(u64) -> bool,
+) -> Result<(), LogError> {
+    for (_, name) in list_numbered_files(file_system, prefix)?.iter().rev().filter(|(number, _)| predicate(*number)) {
+        file_system.remove_file(name).map_err(LogError::wrap_io("remove", name))?;
+    }
+    Ok(())
+}

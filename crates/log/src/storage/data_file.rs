@@ -1,0 +1,188 @@
+//! Immutable data files: a frame that lists the blocks, then the blocks, each of one stream and compressed by LZ4.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use livejoin_data::StreamId;
+use livejoin_progress::Version;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::frame::{HEADER_BYTES, decode_frame, encode_frame, encode_value, parse_header};
+use crate::{FileSystem, LogError};
+
+pub const DATA_FILE_PREFIX: &str = "data-";
+
+/// A part that a committed record names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredPart {
+    pub record_index: u64,
+    /// The index of the part's entry in its record.
+    pub ordinal: u32,
+    pub timeline: u32,
+    pub checksum: u64,
+    pub changes: Bytes,
+}
+
+impl StoredPart {
+    pub fn get_sort_key(&self) -> (u64, u32) {
+        (self.record_index, self.ordinal)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum BlockContent {
+    /// A sorted list of `StoredPart`. Blocks of one stream may overlap and repeat parts.
+    Parts { first_index: u64, last_index: u64 },
+    /// The stream's rows as puts, at the end of record `record_index`. It supersedes all parts up to that record.
+    Snapshot { record_index: u64, version: Version, last_change_position: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub stream: StreamId,
+    pub content: BlockContent,
+    pub stored_bytes: u64,
+    checksum: u64,
+}
+
+impl BlockHeader {
+    /// Returns `(after, through]`: the records whose changes the block may contain.
+    pub fn get_record_range(&self) -> (u64, u64) {
+        match self.content {
+            BlockContent::Parts { first_index, last_index } => (first_index - 1, last_index),
+            BlockContent::Snapshot { record_index, .. } => (0, record_index),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Block {
+    /// The number of its file, which is deleted only once no job holds a clone.
+    pub file_number: Arc<u64>,
+    pub offset: u64,
+    pub header: BlockHeader,
+}
+
+/// The failure of a job, with the block that it could not read.
+pub struct JobError {
+    pub error: LogError,
+    pub block: Option<Box<Block>>,
+}
+
+impl From<LogError> for JobError {
+    fn from(error: LogError) -> Self {
+        Self { error, block: None }
+    }
+}
+
+impl Block {
+    /// Returns the verified, still compressed bytes.
+    fn read_stored_bytes(&self, file_system: &dyn FileSystem) -> Result<Vec<u8>, JobError> {
+        let file_name = format_data_file_name(*self.file_number);
+        match file_system.read_file(&file_name, self.offset, self.header.stored_bytes) {
+            Ok(bytes) if xxh3_64(&bytes) == self.header.checksum => Ok(bytes),
+            Ok(_) => Err(self.build_corruption_error()),
+            Err(cause) => Err(self.attach_error(LogError::wrap_io("read", &file_name)(cause))),
+        }
+    }
+
+    pub fn read_content(&self, file_system: &dyn FileSystem) -> Result<Vec<u8>, JobError> {
+        let stored_bytes = self.read_stored_bytes(file_system)?;
+        lz4_flex::block::decompress_size_prepended(&stored_bytes).map_err(|_| self.build_corruption_error())
+    }
+
+    pub fn read_parts(&self, file_system: &dyn FileSystem) -> Result<Vec<StoredPart>, JobError> {
+        postcard::from_bytes(&self.read_content(file_system)?).map_err(|_| self.build_corruption_error())
+    }
+
+    fn build_corruption_error(&self) -> JobError {
+        let file_name = format_data_file_name(*self.file_number);
+        self.attach_error(LogError::Corrupt { file_name, offset: self.offset })
+    }
+
+    fn attach_error(&self, error: LogError) -> JobError {
+        JobError { error, block: Some(Box::new(self.clone())) }
+    }
+}
+
+pub fn format_data_file_name(number: u64) -> String {
+    format!("{DATA_FILE_PREFIX}{number:010}")
+}
+
+/// The list of blocks of a file on disk.
+pub struct DataFile {
+    pub number: u64,
+    pub first_block_offset: u64,
+    pub headers: Vec<BlockHeader>,
+}
+
+impl DataFile {
+    pub fn read(file_system: &dyn FileSystem, number: u64) -> Result<Self, LogError> {
+        let name = format_data_file_name(number);
+        let read_prefix =
+            |length: usize| file_system.read_file(&name, 0, length as u64).map_err(LogError::wrap_io("read", &name));
+        let frame_bytes = parse_header(&read_prefix(HEADER_BYTES)?).map_or(0, |header| header.frame_bytes);
+        Self::parse(number, &read_prefix(frame_bytes)?)
+    }
+
+    /// Writes an `image` from [`DataFileBuilder::finish`].
+    pub fn write(file_system: &dyn FileSystem, number: u64, image: &[u8]) -> Result<Self, LogError> {
+        let (file, name) = (Self::parse(number, image)?, format_data_file_name(number));
+        file_system.write_file(&name, image).map_err(LogError::wrap_io("write", &name))?;
+        Ok(file)
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.first_block_offset + self.headers.iter().map(|header| header.stored_bytes).sum::<u64>()
+    }
+
+    fn parse(number: u64, bytes: &[u8]) -> Result<Self, LogError> {
+        let (headers, end_offset) = decode_frame(&format_data_file_name(number), bytes, 0)?;
+        Ok(Self { number, first_block_offset: end_offset as u64, headers })
+    }
+}
+
+/// Returns whether `image` is a whole data file whose checksums all match.
+pub fn is_image_intact(image: &[u8]) -> bool {
+    let Ok(file) = DataFile::parse(0, image) else { return false };
+    let mut blocks = &image[file.first_block_offset as usize..];
+    let is_intact = |header: &BlockHeader| {
+        blocks.split_off(..header.stored_bytes as usize).is_some_and(|bytes| xxh3_64(bytes) == header.checksum)
+    };
+    file.headers.iter().all(is_intact)
+}
+
+#[derive(Default)]
+pub struct DataFileBuilder {
+    headers: Vec<BlockHeader>,
+    blocks: Vec<u8>,
+}
+
+impl DataFileBuilder {
+    pub fn add_block(&mut self, stream: StreamId, content: BlockContent, bytes: &[u8]) {
+        let stored = lz4_flex::block::compress_prepend_size(bytes);
+        self.headers.push(BlockHeader { stream, content, stored_bytes: stored.len() as u64, checksum: xxh3_64(&stored) });
+        self.blocks.extend_from_slice(&stored);
+    }
+
+    /// Adds a block with the sorted `parts`, unless there are none.
+    pub fn add_parts(&mut self, stream: StreamId, parts: &[StoredPart]) {
+        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
+            let content = BlockContent::Parts { first_index: first.record_index, last_index: last.record_index };
+            self.add_block(stream, content, &encode_value(&parts));
+        }
+    }
+
+    pub fn copy_block(&mut self, file_system: &dyn FileSystem, block: &Block) -> Result<(), JobError> {
+        self.blocks.extend_from_slice(&block.read_stored_bytes(file_system)?);
+        self.headers.push(block.header);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        let mut image = encode_frame(&self.headers);
+        image.extend_from_slice(&self.blocks);
+        image
+    }
+}

@@ -1,0 +1,83 @@
+//! Computes a stream's rows at a version from its snapshot and parts. Runs inside disk jobs.
+
+use hashbrown::HashSet;
+use livejoin_data::{Change, ChangeReader, StreamId};
+use livejoin_progress::{TimelineHistory, Version};
+
+use super::data_file::{Block, BlockContent, DataFileBuilder, JobError, StoredPart};
+use crate::FileSystem;
+
+/// The stored history of one stream over some range of records. It keeps its files from being deleted.
+pub struct StreamHistory {
+    pub stream: StreamId,
+    pub snapshot: Option<Block>,
+    pub part_blocks: Vec<Block>,
+    /// Sorted.
+    pub memory_parts: Vec<StoredPart>,
+}
+
+impl StreamHistory {
+    pub fn is_empty(&self) -> bool {
+        self.snapshot.is_none() && self.part_blocks.is_empty() && self.memory_parts.is_empty()
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        let block_bytes: u64 = self.snapshot.iter().chain(&self.part_blocks).map(|block| block.header.stored_bytes).sum();
+        block_bytes + self.memory_parts.iter().map(|part| part.changes.len() as u64).sum::<u64>()
+    }
+
+    /// Returns the parts in commit order, each once.
+    pub fn read_parts(&self, file_system: &dyn FileSystem) -> Result<Vec<StoredPart>, JobError> {
+        let mut parts = Vec::new();
+        for block in &self.part_blocks {
+            parts.append(&mut block.read_parts(file_system)?);
+        }
+        parts.extend_from_slice(&self.memory_parts);
+        parts.sort_by_key(StoredPart::get_sort_key);
+        parts.dedup_by_key(|part| part.get_sort_key());
+        Ok(parts)
+    }
+
+    /// Calls `visit_row` with a put for each row at `as_of`, and returns the position of the newest visible change.
+    /// The snapshot's version must be visible at `as_of`.
+    pub fn visit_rows(
+        &self,
+        file_system: &dyn FileSystem,
+        timelines: &TimelineHistory,
+        as_of: Version,
+        mut visit_row: impl FnMut(Change<'_>),
+    ) -> Result<u64, JobError> {
+        let (snapshot_index, mut last_position) = match self.snapshot.as_ref().map(|block| block.header.content) {
+            Some(BlockContent::Snapshot { record_index, last_change_position, .. }) => {
+                (record_index, last_change_position)
+            }
+            _ => (0, 0),
+        };
+        let parts = self.read_parts(file_system)?;
+        let mut changes = Vec::new();
+        for part in parts.iter().filter(|part| part.record_index > snapshot_index && part.timeline <= as_of.timeline) {
+            // A fork or `as_of` may fall inside the part.
+            let bound = timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline);
+            changes.extend(ChangeReader::new(&part.changes).take_while(|change| change.position <= bound));
+        }
+        last_position = changes.iter().map(|change| change.position).fold(last_position, u64::max);
+
+        let mut changed_keys = HashSet::with_capacity(changes.len());
+        changes.reverse();
+        changes.retain(|change| changed_keys.insert(change.key) && change.row.is_some());
+        if let Some(block) = &self.snapshot {
+            let rows = block.read_content(file_system)?;
+            ChangeReader::new(&rows).filter(|row| !changed_keys.contains(row.key)).for_each(&mut visit_row);
+        }
+        changes.into_iter().rev().for_each(|change| visit_row(Change { position: 0, ..change }));
+        Ok(last_position)
+    }
+
+    pub fn copy_blocks(&self, file_system: &dyn FileSystem, builder: &mut DataFileBuilder) -> Result<(), JobError> {
+        for block in self.snapshot.iter().chain(&self.part_blocks) {
+            builder.copy_block(file_system, block)?;
+        }
+        builder.add_parts(self.stream, &self.memory_parts);
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! A replica's durable state: a journal for recent events, and data files that group parts and snapshots by stream.
+//!
+//! Every change is an `Event` that takes effect in memory at once and is durable later; whoever acknowledges it waits
+//! for its sequence. The cost of a commit is proportional to its parts. No event loop iteration touches the disk.
+
+mod block_index;
+mod checkpoint;
+mod compaction;
+mod data_file;
+mod frame;
+mod history;
+mod journal;
+mod parts;
+mod replay;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use block_index::BlockIndex;
+use checkpoint::{Checkpoint, Flush};
+use compaction::{CompactedFile, MergeCandidates};
+use data_file::format_data_file_name;
+pub use data_file::{BlockContent, DataFile, DataFileBuilder, JobError, is_image_intact};
+pub use frame::encode_value;
+pub use history::StreamHistory;
+use journal::Journal;
+pub use journal::{Event, Sequence};
+use livejoin_data::StreamId;
+use livejoin_protocol::replication::Gap;
+pub use parts::{PartStore, find_part, get_first_id_after};
+pub use replay::open_storage;
+
+use crate::consensus::RecordLog;
+use crate::disk::JobHandle;
+use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
+
+/// Bounds the parts in memory that are not yet in a data file. At the bound, writers' links are closed and repair waits.
+const BUFFERED_BYTES_MAX: usize = 1 << 30;
+
+pub struct Storage {
+    disk: Box<dyn Disk>,
+    config: LogConfig,
+    metrics: LogMetrics,
+    pub journal: Journal,
+    pub parts: PartStore,
+    blocks: BlockIndex,
+    next_file_number: u64,
+    /// A flush that waits for the last write to the journal files that it deletes.
+    prepared_flush: Option<(Sequence, Flush)>,
+    flush: Option<JobHandle<Result<DataFile, LogError>>>,
+    compaction: Option<JobHandle<Result<CompactedFile, JobError>>>,
+    merge_candidates: MergeCandidates,
+    /// Files to delete once their removal is durable and no job reads them.
+    dead_files: Vec<(Sequence, Arc<u64>)>,
+    /// The shards that have lost a block since repair last asked.
+    pub damaged_shards: Vec<u32>,
+}
+
+/// Applies the events that are the same for a running server and for a replay.
+fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, event: Event) {
+    let head_index = log.get_state().head.index;
+    match event {
+        Event::Vote(vote) => log.vote = vote,
+        Event::Entries { first_index, entries } => log.replace_entries(first_index, entries),
+        Event::Snapshot(snapshot) => {
+            parts.skip_records(head_index, snapshot.state.head.index, config);
+            log.install_snapshot(*snapshot);
+        }
+        Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
+        Event::GapOpened(gap) => parts.open_gap(gap),
+        Event::GapClosed(gap) => parts.close_gap(gap, config),
+        Event::Applied(_) | Event::FilesChanged { .. } => {}
+    }
+}
+
+/// Returns `error`, unless it reports lost data that peers can replace.
+fn tolerate_data_loss(error: LogError, config: &LogConfig, metrics: &LogMetrics) -> Result<(), LogError> {
+    if !error.is_data_loss() || !config.has_peers() {
+        return Err(error);
+    }
+    tracing::error!(%error, "repairing lost data from the other log servers");
+    metrics.corruptions.inc();
+    Ok(())
+}
+
+impl Storage {
+    fn new(
+        disk: Box<dyn Disk>,
+        config: &LogConfig,
+        metrics: &LogMetrics,
+        journal: Journal,
+        parts: PartStore,
+        blocks: BlockIndex,
+        next_file_number: u64,
+    ) -> Self {
+        Self {
+            disk,
+            config: config.clone(),
+            metrics: metrics.clone(),
+            journal,
+            parts,
+            blocks,
+            next_file_number,
+            prepared_flush: None,
+            flush: None,
+            compaction: None,
+            merge_candidates: MergeCandidates::new(),
+            dead_files: Vec::new(),
+            damaged_shards: Vec::new(),
+        }
+    }
+
+    /// Applies `event` and queues it for the journal.
+    pub fn record_event(&mut self, log: &mut RecordLog, event: Event) {
+        self.journal.append_event(event.clone());
+        apply_event(log, &mut self.parts, &self.config, event);
+    }
+
+    pub fn submit_job<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        job: impl FnOnce(&dyn FileSystem) -> T + Send + 'static,
+    ) -> JobHandle<T> {
+        JobHandle::submit(&*self.disk, lane, job)
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.parts.get_pending_bytes() + self.parts.get_memtable_bytes() + self.journal.queued_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.get_buffered_bytes() >= BUFFERED_BYTES_MAX
+    }
+
+    /// Returns whether parts arrive faster than they are flushed, so that acknowledgements should wait.
+    pub fn is_flush_behind(&self) -> bool {
+        self.flush.is_some() && self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes
+    }
+
+    /// Returns what is stored of the records `(after_index, through_index]` of `stream`, and possibly of others.
+    pub fn get_history(&self, stream: StreamId, after_index: u64, through_index: u64) -> StreamHistory {
+        let mut history = StreamHistory { stream, snapshot: None, part_blocks: Vec::new(), memory_parts: Vec::new() };
+        if let Some(blocks) = self.blocks.streams.get(&stream) {
+            history.snapshot = blocks.snapshot.clone().filter(|_| blocks.get_snapshot_index() > after_index);
+            let overlapping_blocks = blocks.part_blocks.iter().filter(|block| {
+                let (block_after_index, block_through_index) = block.header.get_record_range();
+                block_after_index < through_index && after_index < block_through_index
+            });
+            history.part_blocks.extend(overlapping_blocks.cloned());
+        }
+        let parts = self.parts.list_unflushed_tables().filter_map(|table| table.get(&stream)).flatten();
+        let parts = parts.filter(|part| after_index < part.record_index && part.record_index <= through_index);
+        history.memory_parts.extend(parts.cloned());
+        history.memory_parts.sort_by_key(|part| part.get_sort_key());
+        history
+    }
+
+    /// Returns the streams of `shard` that have data, in ascending order.
+    pub fn list_streams(&self, shard: u32) -> Vec<StreamId> {
+        let streams = self.blocks.streams.keys().chain(self.parts.list_unflushed_tables().flat_map(|table| table.keys()));
+        let mut streams: Vec<_> = streams.copied().filter(|stream| self.config.topology.get_shard(*stream) == shard).collect();
+        streams.sort_unstable();
+        streams.dedup();
+        streams
+    }
+
+    pub fn allocate_file_number(&mut self) -> u64 {
+        self.next_file_number += 1;
+        self.next_file_number - 1
+    }
+
+    pub fn add_data_file(&mut self, file: &DataFile) {
+        self.blocks.add_file(file);
+        self.update_file_list(Some(file.number));
+    }
+
+    fn update_file_list(&mut self, added: Option<u64>) {
+        let dead_files = self.blocks.take_dead_files();
+        if added.is_some() || !dead_files.is_empty() {
+            let removed = dead_files.iter().map(|number| **number).collect();
+            self.journal.append_event(Event::FilesChanged { added, removed });
+            self.dead_files.extend(dead_files.into_iter().map(|number| (self.journal.queued_sequence, number)));
+        }
+        let size_bytes = self.blocks.get_size_bytes();
+        self.metrics.data_file_bytes.set(size_bytes as i64);
+        self.metrics.live_bytes.set((size_bytes - self.blocks.get_dead_bytes()) as i64);
+    }
+
+    /// Discards the corrupt block that failed a job, and opens a gap in its place. Returns any other error.
+    pub fn handle_job_error(&mut self, log: &mut RecordLog, failure: JobError) -> Result<(), LogError> {
+        let Some(block) = failure.block else { return Err(failure.error) };
+        tolerate_data_loss(failure.error, &self.config, &self.metrics)?;
+        let (stream, location) = (block.header.stream, (*block.file_number, block.offset));
+        if self.blocks.remove_blocks(stream, |other| (*other.file_number, other.offset) == location) {
+            let (after_index, through_index) = block.header.get_record_range();
+            let shard = self.config.topology.get_shard(stream);
+            self.record_event(log, Event::GapOpened(Gap { shard, after_index, through_index }));
+            self.damaged_shards.push(shard);
+            self.blocks.files.entry(location.0).and_modify(|usage| usage.is_damaged = true);
+            self.update_file_list(None);
+        }
+        Ok(())
+    }
+
+    /// Takes the results of completed jobs. Returns whether a compaction was among them.
+    pub fn finish_jobs(&mut self, log: &mut RecordLog, now: Instant) -> Result<bool, LogError> {
+        self.journal.finish_write(now, &self.metrics)?;
+        if let Some(file) = JobHandle::take_result(&mut self.flush).transpose()? {
+            self.metrics.flushed_bytes.inc_by(file.get_size_bytes());
+            self.parts.mark_frozen_flushed();
+            self.blocks.add_file(&file);
+            self.update_file_list(None);
+        }
+        match JobHandle::take_result(&mut self.compaction) {
+            Some(Ok(CompactedFile { file, replaced_numbers })) => {
+                self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
+                replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
+                self.add_data_file(&file);
+            }
+            Some(Err(failure)) => self.handle_job_error(log, failure)?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Starts the journal write and the flush that are due.
+    pub fn start_writes(&mut self, log: &RecordLog, now: Instant) {
+        let durable_sequence = self.journal.durable_sequence;
+        if let Some((_, flush)) = self.prepared_flush.take_if(|(sequence, _)| *sequence <= durable_sequence) {
+            self.flush = Some(self.submit_job(Lane::Maintenance, |file_system| flush.run(file_system)));
+        }
+        // A checkpoint repeats the pending parts, so they do not count toward the next one.
+        let is_flush_due = self.journal.written_bytes >= self.config.flush_bytes + self.parts.get_pending_bytes();
+        let can_flush = self.prepared_flush.is_none() && self.flush.is_none();
+        if self.journal.start_write(&*self.disk, now) && is_flush_due && can_flush {
+            self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log)));
+        }
+    }
+
+    fn prepare_flush(&mut self, log: &RecordLog) -> Flush {
+        let data_file_number = self.allocate_file_number();
+        let checkpoint = Checkpoint {
+            layout: self.config.get_layout(),
+            journal_number: self.journal.rotate_file(),
+            log: log.copy_tail(self.config.flush_bytes / 16),
+            inventory: self.parts.get_inventory().clone(),
+            data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),
+        };
+        let (memtable, evicted_memtable) = self.parts.freeze_memtable();
+        Flush { checkpoint, data_file_number, memtable, evicted_memtable }
+    }
+
+    /// Starts the deletions and the compaction that are due. Its cost is proportional to the number of files.
+    pub fn start_maintenance(&mut self, log: &RecordLog) {
+        let durable_sequence = self.journal.durable_sequence;
+        let is_unused = |(sequence, number): &mut (Sequence, Arc<u64>)| {
+            *sequence <= durable_sequence && Arc::strong_count(number) == 1
+        };
+        for (_, number) in self.dead_files.extract_if(.., is_unused) {
+            let file_name = format_data_file_name(*number);
+            JobHandle::submit(&*self.disk, Lane::Maintenance, move |file_system| {
+                if let Err(error) = file_system.remove_file(&file_name) {
+                    tracing::warn!(file_name, %error, "cannot remove a dead file; the next start tries again");
+                }
+            });
+        }
+        if self.compaction.is_none()
+            && let Some(compaction) = self.plan_compaction(log.get_state())
+        {
+            let file_number = self.allocate_file_number();
+            let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number);
+            self.compaction = Some(self.submit_job(Lane::Maintenance, job));
+        }
+    }
+}

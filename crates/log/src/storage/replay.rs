@@ -1,0 +1,169 @@
+//! Reads a data directory at start: the checkpoint, the journal after it, and the block lists of the data files.
+//!
+//! A torn last frame is truncated. With peers, a corrupt journal is truncated too, which leaves an old disk, and a lost
+//! data file opens gaps. Without peers both are refused, and a corrupt checkpoint is always refused.
+
+use std::collections::BTreeSet;
+
+use livejoin_protocol::replication::Gap;
+
+use super::block_index::BlockIndex;
+use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_numbered_files, remove_files};
+use super::data_file::{DATA_FILE_PREFIX, DataFile};
+use super::frame::{decode_frame, has_later_frame};
+use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, format_journal_file_name};
+use super::parts::{Inventory, PartStore};
+use super::{Storage, apply_event};
+use crate::consensus::RecordLog;
+use crate::{Disk, FileSystem, LogConfig, LogError, LogMetrics};
+
+struct Replay<'a> {
+    file_system: &'a dyn FileSystem,
+    config: &'a LogConfig,
+    metrics: &'a LogMetrics,
+    log: RecordLog,
+    parts: PartStore,
+    data_file_numbers: BTreeSet<u64>,
+    /// The highest number ever listed. Numbers are not reused, so that an old journal never names a newer file.
+    last_file_number: u64,
+}
+
+pub fn open_storage(
+    disk: Box<dyn Disk>,
+    config: &LogConfig,
+    metrics: &LogMetrics,
+) -> Result<(Storage, RecordLog), LogError> {
+    let file_system = disk.get_file_system();
+    let Checkpoint { layout, journal_number, log, inventory, data_file_numbers } =
+        read_or_create_checkpoint(file_system, config)?;
+    if layout != config.get_layout() {
+        return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
+    }
+    let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
+    let (parts, data_file_numbers) = (PartStore::new(inventory), data_file_numbers.into_iter().collect());
+    let mut replay = Replay { file_system, config, metrics, log, parts, data_file_numbers, last_file_number };
+    let journal = replay.replay_journal(journal_number)?;
+    let (blocks, lost_numbers) = replay.read_data_files()?;
+    let Replay { mut log, parts, data_file_numbers, last_file_number, .. } = replay;
+    remove_files(file_system, DATA_FILE_PREFIX, |number| {
+        !data_file_numbers.contains(&number) || lost_numbers.contains(&number)
+    })?;
+
+    let mut storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
+    let through_index = log.get_state().head.index;
+    if !lost_numbers.is_empty() {
+        for shard in config.list_stored_shards() {
+            storage.record_event(&mut log, Event::GapOpened(Gap { shard, after_index: 0, through_index }));
+        }
+        storage.record_event(&mut log, Event::FilesChanged { added: None, removed: lost_numbers });
+    }
+    storage.update_file_list(None);
+    Ok((storage, log))
+}
+
+fn read_or_create_checkpoint(file_system: &dyn FileSystem, config: &LogConfig) -> Result<Checkpoint, LogError> {
+    let has_files = |prefix| list_numbered_files(file_system, prefix).map(|files| !files.is_empty());
+    match Checkpoint::read(file_system) {
+        Err(LogError::MissingFile { .. }) if !has_files(JOURNAL_FILE_PREFIX)? && !has_files(DATA_FILE_PREFIX)? => {
+            tracing::info!("the data directory has no {CHECKPOINT_FILE_NAME}; starting empty");
+            let checkpoint = Checkpoint {
+                layout: config.get_layout(),
+                journal_number: 1,
+                log: RecordLog::default(),
+                inventory: Inventory::default(),
+                data_file_numbers: Vec::new(),
+            };
+            checkpoint.write(file_system)?;
+            Ok(checkpoint)
+        }
+        result => result,
+    }
+}
+
+impl Replay<'_> {
+    fn replay_journal(&mut self, first_number: u64) -> Result<Journal, LogError> {
+        let files = list_numbered_files(self.file_system, JOURNAL_FILE_PREFIX)?;
+        let last_number = files.last().map_or(0, |(number, _)| *number);
+        let (mut file_number, mut written_bytes) = (first_number, 0);
+        for number in first_number..=last_number {
+            file_number = number;
+            let (valid_bytes, is_intact) = self.replay_journal_file(number, number == last_number)?;
+            written_bytes += valid_bytes;
+            if !is_intact {
+                break;
+            }
+        }
+        Ok(Journal::new(file_number, written_bytes))
+    }
+
+    /// Returns the length of the valid frames, and whether they are the whole file.
+    fn replay_journal_file(&mut self, number: u64, is_last: bool) -> Result<(usize, bool), LogError> {
+        let name = format_journal_file_name(number);
+        let bytes = match self.file_system.read_file(&name, 0, u64::MAX).map_err(LogError::wrap_io("read", &name)) {
+            Ok(bytes) => bytes,
+            Err(error) => return self.discard_journal_after(number, error).map(|()| (0, false)),
+        };
+        let mut offset = 0;
+        while offset < bytes.len() {
+            match decode_frame::<Vec<Event>>(&name, &bytes, offset) {
+                Ok((events, end_offset)) => {
+                    events.into_iter().try_for_each(|event| self.replay_event(event))?;
+                    offset = end_offset;
+                }
+                Err(error) if error.is_data_loss() && is_last && !has_later_frame(&bytes[offset..]) => {
+                    tracing::info!(file_name = name, offset, "truncating a torn journal write");
+                    break;
+                }
+                Err(error) => {
+                    self.discard_journal_after(number, error)?;
+                    break;
+                }
+            }
+        }
+        // Also for an intact file: a killed process may have left its last frame unsynced.
+        self.file_system.truncate_file(&name, offset as u64).map_err(LogError::wrap_io("truncate", &name))?;
+        Ok((offset, offset == bytes.len()))
+    }
+
+    fn discard_journal_after(&self, last_number: u64, error: LogError) -> Result<(), LogError> {
+        self.tolerate_data_loss(error)?;
+        remove_files(self.file_system, JOURNAL_FILE_PREFIX, |number| number > last_number)
+    }
+
+    fn replay_event(&mut self, event: Event) -> Result<(), LogError> {
+        match event {
+            Event::Applied(entry_index) => {
+                while self.log.get_applied_id().index < entry_index {
+                    self.log.apply_next_entry(&mut self.parts, self.config)?;
+                }
+            }
+            Event::FilesChanged { added, removed } => {
+                self.last_file_number = self.last_file_number.max(added.unwrap_or(0));
+                self.data_file_numbers.extend(added);
+                removed.iter().for_each(|number| _ = self.data_file_numbers.remove(number));
+            }
+            event => apply_event(&mut self.log, &mut self.parts, self.config, event),
+        }
+        Ok(())
+    }
+
+    /// Returns the index, and the numbers of the files that are missing or corrupt.
+    fn read_data_files(&self) -> Result<(BlockIndex, Vec<u64>), LogError> {
+        let (mut blocks, mut lost_numbers) = (BlockIndex::default(), Vec::new());
+        // Newest first, so that superseded blocks never enter the index.
+        for &number in self.data_file_numbers.iter().rev() {
+            match DataFile::read(self.file_system, number) {
+                Ok(file) => blocks.add_file(&file),
+                Err(error) => {
+                    self.tolerate_data_loss(error)?;
+                    lost_numbers.push(number);
+                }
+            }
+        }
+        Ok((blocks, lost_numbers))
+    }
+
+    fn tolerate_data_loss(&self, error: LogError) -> Result<(), LogError> {
+        super::tolerate_data_loss(error, self.config, self.metrics)
+    }
+}
