@@ -11,7 +11,9 @@ use livejoin_protocol::replication::ReplicationMessage;
 use livejoin_protocol::writer::WriterResponse;
 use rand::Rng;
 
-use crate::consensus::{Command, Confirmations, Consensus, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request};
+use crate::consensus::{
+    Command, Confirmations, Consensus, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request,
+};
 use crate::replica::Replica;
 use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, ReadTask, Reads, Repair, Retention, Writers};
 use crate::storage::open_storage;
@@ -91,11 +93,15 @@ impl LogServer {
             }
             ReaderRequest::Unfollow { streams } => feeds.remove_streams(key, streams),
             ReaderRequest::PushParts { streams, after_index } => feeds.push_streams(key, streams, after_index),
-            ReaderRequest::FetchParts { ids } => reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, false))),
+            ReaderRequest::FetchParts { ids } => {
+                reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, false)))
+            }
             ReaderRequest::LoadStreams { request_id, streams, as_of, record_index } => {
                 reads.add_task(replica, link, ReadTask::Load(LoadTask::new(request_id, streams, as_of, record_index)));
             }
-            ReaderRequest::ConfirmHead { request_id } => replica.request_confirmation(link, Waiter::Head { request_id }),
+            ReaderRequest::ConfirmHead { request_id } => {
+                replica.request_confirmation(link, Waiter::Head { request_id })
+            }
             ReaderRequest::AdvanceLog { version } => self.requested_version = self.requested_version.max(Some(version)),
         }
         if feeds.is_over_limit(key) {
@@ -116,7 +122,13 @@ impl LogServer {
         replica.peers.maintain_links(environment, &replica.config);
     }
 
-    fn handle_peer_request(&mut self, environment: &mut dyn Environment, link: LinkId, sender: usize, request: ReplicationMessage) {
+    fn handle_peer_request(
+        &mut self,
+        environment: &mut dyn Environment,
+        link: LinkId,
+        sender: usize,
+        request: ReplicationMessage,
+    ) {
         let Self { replica, reads, .. } = self;
         match request {
             ReplicationMessage::Ping => environment.send_message(link, ReplicationMessage::Pong.into()),
@@ -128,7 +140,9 @@ impl LogServer {
             ReplicationMessage::RequestReport { after } => {
                 environment.send_message(link, answer_report_request(replica, after).into());
             }
-            ReplicationMessage::FetchParts { ids } => reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, true))),
+            ReplicationMessage::FetchParts { ids } => {
+                reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, true)))
+            }
             ReplicationMessage::CopyShard { request_id, gap, after_stream } => {
                 reads.add_task(replica, link, ReadTask::Copy(CopyTask { request_id, gap, after_stream }));
             }
@@ -149,7 +163,9 @@ impl LogServer {
                 repair.handle_parts(replica, link, parts, expired, is_last);
             }
             ReplicationMessage::CopyFragment { request_id, bytes } => repair.handle_fragment(request_id, &bytes),
-            ReplicationMessage::CopyEnded { request_id, outcome } => repair.handle_copy_ended(replica, request_id, outcome),
+            ReplicationMessage::CopyEnded { request_id, outcome } => {
+                repair.handle_copy_ended(replica, request_id, outcome)
+            }
             _ => replica.reject_link(link, "it sent a request where a response is expected"),
         }
     }
@@ -200,7 +216,8 @@ impl LogServer {
         replica.consensus.handle_tick();
         self.repair.handle_tick(replica);
         writers.update_leadership(environment, replica);
-        let horizon = self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());
+        let horizon =
+            self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());
         horizon.into_iter().for_each(|horizon| writers.advance_horizon(replica, horizon));
         if let Some(tick_count) = &mut self.drain_tick_count {
             let is_transferring = replica.consensus.is_leader() && replica.consensus.transfer_leadership();
@@ -246,7 +263,8 @@ impl LogServer {
         let Self { replica, writers, feeds, .. } = self;
         let applied_index = replica.get_log().get_applied_id().index;
         for _ in applied_index..committed_index {
-            let entry = replica.consensus.get_log_mut().apply_next_entry(&mut replica.storage.parts, &replica.config)?;
+            let entry =
+                replica.consensus.get_log_mut().apply_next_entry(&mut replica.storage.parts, &replica.config)?;
             let Some(command) = entry.command else { continue };
             writers.handle_applied_command(environment, replica, &command);
             if let Command::Append(record) = &command {
@@ -289,7 +307,9 @@ impl Node for LogServer {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
             _ if self.failure.is_some() => environment.close_link(link),
-            Message::WriterRequest(request) => self.writers.handle_request(environment, &mut self.replica, link, request),
+            Message::WriterRequest(request) => {
+                self.writers.handle_request(environment, &mut self.replica, link, request)
+            }
             Message::ReaderRequest(request) => self.handle_reader_request(environment, link, request),
             Message::Replication(ReplicationMessage::Hello { server_index, incarnation }) => {
                 self.handle_hello(environment, link, server_index, incarnation);

@@ -43,14 +43,19 @@ pub async fn run_log_server(options: LogOptions) -> anyhow::Result<()> {
     let describe_directory = || format!("cannot use the data directory {}", options.data_dir.display());
     let job_completed = Arc::new(Notify::new());
     let notifier = job_completed.clone();
-    let disk = DirectoryDisk::open(&options.data_dir, move || notifier.notify_one()).with_context(describe_directory)?;
+    let disk =
+        DirectoryDisk::open(&options.data_dir, move || notifier.notify_one()).with_context(describe_directory)?;
     let mut registry = Registry::default();
     let server = LogServer::open(config, disk, LogMetrics::register(&mut registry), &mut rand::rng());
     let mut runtime = NodeRuntime::new(&options.node, Role::Log, server.with_context(describe_directory)?, registry)?;
 
     let (failure_sender, mut failure_receiver) = tokio::sync::mpsc::channel(1);
     runtime.set_poll_hook(move |server: &mut LogServer, _| {
-        server.get_failure().map(LogError::to_string).into_iter().for_each(|failure| _ = failure_sender.try_send(failure));
+        server
+            .get_failure()
+            .map(LogError::to_string)
+            .into_iter()
+            .for_each(|failure| _ = failure_sender.try_send(failure));
     });
     let handle = runtime.get_local_handle();
     let poll_after_jobs = async {

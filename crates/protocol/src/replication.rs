@@ -12,24 +12,51 @@ use crate::record::{LogId, Part, PartId};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicationMessage {
     /// The first message of a link. `incarnation` is random and changes with every start of the sender.
-    Hello { server_index: usize, incarnation: u64 },
+    Hello {
+        server_index: usize,
+        incarnation: u64,
+    },
     /// Answered by `Pong`.
     Ping,
     Pong,
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.
-    Raft { recipient_incarnation: u64, payload: Bytes },
+    Raft {
+        recipient_incarnation: u64,
+        payload: Bytes,
+    },
     /// Sent after a start. Answered by `Report`, with a `CatchUp` if `after` is present.
-    RequestReport { after: Option<EntryId> },
-    Report { report: ServerReport, catch_up: Option<CatchUp> },
+    RequestReport {
+        after: Option<EntryId>,
+    },
+    Report {
+        report: ServerReport,
+        catch_up: Option<CatchUp>,
+    },
     /// Answered by one or more `FetchedParts`, which omit the parts that the server lacks.
-    FetchParts { ids: Vec<PartId> },
-    FetchedParts { parts: Vec<Part>, expired: Vec<PartId>, is_last: bool },
+    FetchParts {
+        ids: Vec<PartId>,
+    },
+    FetchedParts {
+        parts: Vec<Part>,
+        expired: Vec<PartId>,
+        is_last: bool,
+    },
     /// Asks for the data that fills `gap`, for some of the shard's streams above `after_stream` in ascending order.
     /// Answered by any number of `CopyFragment`, which concatenate to one data file, and one `CopyEnded`.
-    CopyShard { request_id: u64, gap: Gap, after_stream: Option<StreamId> },
-    CopyFragment { request_id: u64, bytes: Bytes },
-    CopyEnded { request_id: u64, outcome: CopyOutcome },
+    CopyShard {
+        request_id: u64,
+        gap: Gap,
+        after_stream: Option<StreamId>,
+    },
+    CopyFragment {
+        request_id: u64,
+        bytes: Bytes,
+    },
+    CopyEnded {
+        request_id: u64,
+        outcome: CopyOutcome,
+    },
 }
 
 /// Identifies a Raft entry. Of two logs, the one whose last entry has the greater id is the newer.
@@ -85,7 +112,9 @@ pub struct Gap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyOutcome {
     /// The fragments cover the streams up to `last_stream`, and more follow.
-    Partial { last_stream: StreamId },
+    Partial {
+        last_stream: StreamId,
+    },
     Complete,
     /// The server lacks some of the gap's data too.
     Unavailable,

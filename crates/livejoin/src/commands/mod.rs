@@ -19,6 +19,8 @@ pub enum Command {
     Bench(livejoin_load::BenchOptions),
     /// Print a JWT for development
     Token(token::TokenOptions),
+    /// Run one log server
+    Log(livejoin_log::LogOptions),
     /// Print a shell completion script
     Completions(completions::CompletionsOptions),
 }
@@ -30,6 +32,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Token(options) => token::print_token(options),
+        Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Completions(options) => completions::print_completions(&options),
     }
 }

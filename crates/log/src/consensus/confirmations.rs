@@ -15,10 +15,15 @@ const WAITER_COUNT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy)]
 pub enum Waiter {
-    Head { request_id: u64 },
+    Head {
+        request_id: u64,
+    },
     Feed,
     /// `request_id` is `None` for a writer whose epoch this server does not know.
-    Epoch { epoch: u64, request_id: Option<u64> },
+    Epoch {
+        epoch: u64,
+        request_id: Option<u64>,
+    },
 }
 
 pub struct Confirmations {
@@ -37,7 +42,15 @@ pub struct Confirmations {
 impl Confirmations {
     pub fn new(incarnation: u64) -> Self {
         let (waiters, answers) = Default::default();
-        Self { incarnation, waiters, started_round: 0, retry_at: None, answers, confirmed_round: 0, first_confirmed_head_index: None }
+        Self {
+            incarnation,
+            waiters,
+            started_round: 0,
+            retry_at: None,
+            answers,
+            confirmed_round: 0,
+            first_confirmed_head_index: None,
+        }
     }
 
     /// Returns whether this server has applied everything that was committed before it started.

@@ -227,7 +227,8 @@ impl Consensus {
             storage.record_event(self.get_log_mut(), event);
             self.sequence = storage.journal.queued_sequence;
         }
-        let messages = ready.persisted_messages().iter().filter_map(|message| address_message(message, peers)).collect();
+        let messages =
+            ready.persisted_messages().iter().filter_map(|message| address_message(message, peers)).collect();
         self.unpersisted.push_back(UnpersistedReady { sequence: self.sequence, number: ready.number(), messages });
         self.node.advance_append_async(ready);
         // If a snapshot is lost, the recipient rejects the next entries and gets another.
@@ -244,7 +245,8 @@ impl Consensus {
             events.push(Event::Snapshot(postcard::from_bytes(&ready.snapshot().data).map_err(|_| error)?));
         }
         if let Some(first_entry) = ready.entries().first() {
-            let entries = ready.entries().iter().map(|entry| LogEntry { term: entry.term, command: entry.data.clone() });
+            let entries =
+                ready.entries().iter().map(|entry| LogEntry { term: entry.term, command: entry.data.clone() });
             events.push(Event::Entries { first_index: first_entry.index, entries: entries.collect() });
         }
         Ok(events)

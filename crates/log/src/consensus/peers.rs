@@ -43,7 +43,8 @@ impl Peers {
             if server_index == config.server_index || peer.due_at.is_some_and(|time| now < time) {
                 continue;
             }
-            if let Some(link) = peer.outbound_link.take_if(|_| peer.unanswered_ping_count >= UNANSWERED_PING_COUNT_MAX) {
+            if let Some(link) = peer.outbound_link.take_if(|_| peer.unanswered_ping_count >= UNANSWERED_PING_COUNT_MAX)
+            {
                 environment.close_link(link);
             }
             let link = *peer.outbound_link.get_or_insert_with(|| {

@@ -103,7 +103,8 @@ impl RecordLog {
     }
 
     pub fn install_snapshot(&mut self, StateSnapshot { applied_id, state }: StateSnapshot) {
-        *self = Self { vote: self.vote, base_id: applied_id, applied_index: applied_id.index, state, ..Self::default() };
+        *self =
+            Self { vote: self.vote, base_id: applied_id, applied_index: applied_id.index, state, ..Self::default() };
     }
 
     /// Applies the entry after the applied one, which must be committed.

@@ -98,7 +98,9 @@ impl Recovery {
         let (log, is_voter) = (replica.get_log(), replica.config.is_voter());
         let applied_id = log.get_applied_id();
         match catch_up {
-            CatchUp::Mismatch { after } if after == applied_id && (!is_voter || report.last_entry > log.get_last_id()) => {
+            CatchUp::Mismatch { after }
+                if after == applied_id && (!is_voter || report.last_entry > log.get_last_id()) =>
+            {
                 self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}"));
             }
             CatchUp::Mismatch { .. } => self.cursor = Some(applied_id),
@@ -110,7 +112,8 @@ impl Recovery {
                 let held_count = ids.take_while(|id| log.get_entry_id(id.index) == Some(*id)).count();
                 if held_count < entries.len() {
                     let first_index = after.index + 1 + held_count as u64;
-                    self.sequence = replica.record_event(Event::Entries { first_index, entries: entries.split_off(held_count) });
+                    self.sequence =
+                        replica.record_event(Event::Entries { first_index, entries: entries.split_off(held_count) });
                 }
             }
             CatchUp::Snapshot(bytes) => {
@@ -149,7 +152,8 @@ impl Recovery {
         }
         let term = self.reports.values().map(|report| report.term).fold(log.vote.term, u64::max);
         if term > log.vote.term || (term > 0 && log.vote.candidate_id == 0) {
-            self.sequence = replica.record_event(Event::Vote(Vote { term, candidate_id: get_node_id(replica.config.server_index) }));
+            self.sequence = replica
+                .record_event(Event::Vote(Vote { term, candidate_id: get_node_id(replica.config.server_index) }));
         }
         Ok(self.sequence <= replica.storage.journal.durable_sequence)
     }
@@ -170,7 +174,13 @@ impl Recovery {
         Ok(false)
     }
 
-    fn request_entries(&mut self, environment: &mut dyn Environment, replica: &Replica, server_index: usize, after: EntryId) {
+    fn request_entries(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &Replica,
+        server_index: usize,
+        after: EntryId,
+    ) {
         if self.copy_link.is_none_or(|link| !replica.peers.is_link_open(link)) && !replica.storage.is_full() {
             self.copy_link = replica.peers.get_live_link(server_index).inspect(|link| {
                 environment.send_message(*link, ReplicationMessage::RequestReport { after: Some(after) }.into());

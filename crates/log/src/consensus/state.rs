@@ -14,7 +14,9 @@ use crate::LogError;
 pub enum Command {
     /// Proposed by the first leader whose log lacks it.
     CreateLog(LogId),
-    GrantEpoch { writer_name: String },
+    GrantEpoch {
+        writer_name: String,
+    },
     Append(Record),
     /// Expires the versions whose history does not contain this point, which no fork has discarded.
     AdvanceHorizon(RecordPoint),

@@ -25,7 +25,8 @@ const FEED_QUEUE_BYTES_MAX: usize = 48 << 20;
 const CATCH_UP_RECORD_COUNT_MAX: usize = 256;
 const STREAM_COUNT_MAX: usize = 4_000_000;
 /// Heartbeats are sent on ticks, so they are due early.
-const IDLE_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_sub(TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
+const IDLE_INTERVAL: Duration =
+    HEARTBEAT_INTERVAL.saturating_sub(TICK_INTERVAL).saturating_sub(Duration::from_millis(5));
 
 #[derive(Default)]
 enum Feed {
@@ -128,7 +129,8 @@ impl Feeds {
 
     pub fn is_over_limit(&self, key: ReaderKey) -> bool {
         let Reader { feed, streams, .. } = &self.readers[key];
-        let follow_count = if let Feed::Opening { follow_request_ids, .. } = feed { follow_request_ids.len() } else { 0 };
+        let follow_count =
+            if let Feed::Opening { follow_request_ids, .. } = feed { follow_request_ids.len() } else { 0 };
         streams.get_count() + follow_count > STREAM_COUNT_MAX
     }
 

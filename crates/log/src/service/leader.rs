@@ -8,7 +8,8 @@ use livejoin_protocol::writer::{RefusalCause, WriterResponse};
 use crate::consensus::{Command, ReplicatedState};
 use crate::replica::Replica;
 
-const RETRY_RESPONSE: WriterResponse = WriterResponse::NotLeader { leader_index: None };
+/// The answer when Raft refuses a proposal.
+pub const RETRY_RESPONSE: WriterResponse = WriterResponse::NotLeader { leader_index: None };
 
 /// Exists while this server is the established leader of `term`, so it has seen every entry of its log.
 pub struct Leader {
@@ -23,7 +24,8 @@ impl Leader {
     pub fn new(replica: &mut Replica, new_log_id: LogId) -> Option<Self> {
         let (term, tail) = (replica.consensus.get_term(), replica.get_state().clone());
         let mut leader = Self { term, tail, proposed_points: VecDeque::new() };
-        (leader.tail.log_id.is_some() || leader.propose_command(replica, &Command::CreateLog(new_log_id))).then_some(leader)
+        (leader.tail.log_id.is_some() || leader.propose_command(replica, &Command::CreateLog(new_log_id)))
+            .then_some(leader)
     }
 
     pub fn propose_command(&mut self, replica: &mut Replica, command: &Command) -> bool {
@@ -63,11 +65,5 @@ impl Leader {
         }
         self.proposed_points.push_back(self.tail.head);
         None
-    }
-
-    /// Returns the new epoch, or the answer for the writer.
-    pub fn propose_epoch(&mut self, replica: &mut Replica, writer_name: String) -> Result<u64, WriterResponse> {
-        let is_proposed = self.propose_command(replica, &Command::GrantEpoch { writer_name });
-        if is_proposed { Ok(self.tail.writer_epoch) } else { Err(RETRY_RESPONSE) }
     }
 }

@@ -28,7 +28,10 @@ pub enum Step {
     Wait,
     Send(Message),
     /// If the job fails, the task's failure message is sent in place of its result.
-    Run { job: ReadJob, failure: Message },
+    Run {
+        job: ReadJob,
+        failure: Message,
+    },
 }
 
 pub enum ReadTask {
@@ -125,7 +128,8 @@ impl LoadTask {
             }
             let history = storage.get_history(stream, 0, state.head.index);
             // A snapshot copied from a peer may be ahead of this server's horizon.
-            if let Some(BlockContent::Snapshot { version, .. }) = history.snapshot.as_ref().map(|block| block.header.content)
+            if let Some(BlockContent::Snapshot { version, .. }) =
+                history.snapshot.as_ref().map(|block| block.header.content)
                 && !state.timelines.is_visible(version, self.as_of)
             {
                 return Err(LoadOutcome::Expired);
@@ -217,11 +221,13 @@ impl FetchTask {
     }
 
     fn plan_step(&mut self, replica: &Replica) -> Step {
-        let (parts, head_index, is_for_peer) = (&replica.storage.parts, replica.get_state().head.index, self.is_for_peer);
+        let (parts, head_index, is_for_peer) =
+            (&replica.storage.parts, replica.get_state().head.index, self.is_for_peer);
         let (mut result, mut disk_ids, mut byte_count) = (FetchResult::default(), Vec::new(), 0);
         for _ in 0..STEP_ITEM_COUNT_MAX {
             let Some(id) = self.ids.pop_if(|_| byte_count < 8 * MESSAGE_BYTES_TARGET) else { break };
-            let changes = parts.find_verified_part(id).or_else(|| parts.find_unverified_part(id).filter(|_| is_for_peer));
+            let changes =
+                parts.find_verified_part(id).or_else(|| parts.find_unverified_part(id).filter(|_| is_for_peer));
             let may_be_on_disk = (1..=head_index).contains(&id.record_index) && !parts.is_part_missing(id);
             if changes.is_none() && may_be_on_disk {
                 // Its size is unknown. An estimate of an eighth of the largest keeps both steps and messages few.
@@ -248,7 +254,8 @@ impl FetchTask {
             for (ids, history) in groups {
                 let snapshot_index = history.snapshot.as_ref().map_or(0, |block| block.header.get_record_range().1);
                 let parts = history.read_parts(file_system)?;
-                ids.into_iter().for_each(|id| result.add_outcome(id, find_part(&parts, id), id.record_index <= snapshot_index));
+                ids.into_iter()
+                    .for_each(|id| result.add_outcome(id, find_part(&parts, id), id.record_index <= snapshot_index));
             }
             Ok(vec![result.build_message(is_for_peer, is_last)])
         });

@@ -47,9 +47,16 @@ enum CopyPhase {
     Ready,
     /// Waits for the next tick, and leaves its turn to other shards.
     Refused,
-    Receiving { link: LinkId, request_id: u64, image: Vec<u8> },
+    Receiving {
+        link: LinkId,
+        request_id: u64,
+        image: Vec<u8>,
+    },
     /// The job yields `None` if the image is not intact.
-    Writing { job: Option<JobHandle<Result<Option<DataFile>, LogError>>>, outcome: CopyOutcome },
+    Writing {
+        job: Option<JobHandle<Result<Option<DataFile>, LogError>>>,
+        outcome: CopyOutcome,
+    },
 }
 
 fn choose_peer_link(replica: &Replica, shard: u32, rotation: usize) -> Option<LinkId> {
@@ -101,7 +108,8 @@ impl Repair {
         let mut ids = replica.storage.parts.list_missing_parts(first_id).take_while(|id| id.record_index <= due_index);
         let mut requests: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
         for id in ids.by_ref().take(FETCHED_ID_COUNT_MAX) {
-            if let Some(link) = choose_peer_link(replica, replica.config.topology.get_shard(id.stream), self.pass_count) {
+            if let Some(link) = choose_peer_link(replica, replica.config.topology.get_shard(id.stream), self.pass_count)
+            {
                 requests.entry(link).or_default().push(id);
             }
         }
@@ -112,7 +120,14 @@ impl Repair {
         }
     }
 
-    pub fn handle_parts(&mut self, replica: &mut Replica, link: LinkId, parts: Vec<Part>, expired: Vec<PartId>, is_last: bool) {
+    pub fn handle_parts(
+        &mut self,
+        replica: &mut Replica,
+        link: LinkId,
+        parts: Vec<Part>,
+        expired: Vec<PartId>,
+        is_last: bool,
+    ) {
         self.fetch_links.retain(|other| *other != link || !is_last);
         let parts = parts.into_iter().map(|part| (part.compute_id(), part.changes));
         let parts: Vec<_> = parts.filter(|(id, _)| replica.storage.parts.is_part_missing(*id)).collect();
@@ -131,7 +146,8 @@ impl Repair {
     }
 
     fn start_copies(&mut self, environment: &mut dyn Environment, replica: &Replica) {
-        let is_active = |copy: &&ShardCopy| matches!(copy.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. });
+        let is_active =
+            |copy: &&ShardCopy| matches!(copy.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. });
         let mut active_count = self.copies.values().filter(is_active).count();
         for &gap in replica.storage.parts.get_gaps() {
             let new_copy = ShardCopy { gap, after_stream: None, refusal_count: 0, phase: CopyPhase::Ready };
@@ -149,11 +165,14 @@ impl Repair {
     }
 
     fn find_receiving_copy(&mut self, id: u64) -> Option<&mut ShardCopy> {
-        self.copies.values_mut().find(|copy| matches!(copy.phase, CopyPhase::Receiving { request_id, .. } if request_id == id))
+        self.copies
+            .values_mut()
+            .find(|copy| matches!(copy.phase, CopyPhase::Receiving { request_id, .. } if request_id == id))
     }
 
     pub fn handle_fragment(&mut self, request_id: u64, bytes: &[u8]) {
-        if let Some(ShardCopy { phase: CopyPhase::Receiving { image, .. }, .. }) = self.find_receiving_copy(request_id) {
+        if let Some(ShardCopy { phase: CopyPhase::Receiving { image, .. }, .. }) = self.find_receiving_copy(request_id)
+        {
             image.extend_from_slice(bytes);
         }
     }
@@ -177,7 +196,9 @@ impl Repair {
         replica.storage.damaged_shards.drain(..).for_each(|shard| _ = self.copies.remove(&shard));
         for copy in self.copies.values_mut() {
             match &mut copy.phase {
-                CopyPhase::Receiving { link, .. } if !replica.peers.is_link_open(*link) => copy.phase = CopyPhase::Ready,
+                CopyPhase::Receiving { link, .. } if !replica.peers.is_link_open(*link) => {
+                    copy.phase = CopyPhase::Ready
+                }
                 CopyPhase::Writing { job, outcome } => {
                     let Some(file) = JobHandle::take_result(job).transpose()? else { continue };
                     let outcome = file.as_ref().map_or(CopyOutcome::Unavailable, |_| *outcome);

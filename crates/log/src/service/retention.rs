@@ -28,7 +28,8 @@ impl Retention {
         if self.samples.back().is_none_or(is_sample_due) {
             self.samples.push_back((now, state.head));
         }
-        self.samples.retain(|(_, head)| head.index > state.horizon.index && !state.timelines.is_discarded(head.version));
+        self.samples
+            .retain(|(_, head)| head.index > state.horizon.index && !state.timelines.is_discarded(head.version));
         let expired_count = self.samples.partition_point(|(time, _)| now - *time >= retention);
         self.samples.drain(..expired_count.checked_sub(1)?);
         self.samples.front().map(|(_, head)| *head)

@@ -8,7 +8,7 @@ use livejoin_data::ChangeReader;
 use livejoin_protocol::record::{LogId, Part, Record, RecordPoint};
 use livejoin_protocol::writer::{WRITER_LEASE, WriterRequest, WriterResponse};
 
-use super::leader::Leader;
+use super::leader::{Leader, RETRY_RESPONSE};
 use crate::consensus::{Command, Waiter};
 use crate::replica::Replica;
 use crate::storage::{Event, Sequence};
@@ -89,7 +89,9 @@ impl Writers {
                 self.check_unknown_epoch(replica, link, epoch);
                 Some(WriterResponse::Status { leader_index })
             }
-            WriterRequest::StoreParts { batch_id, parts, .. } => return self.store_parts(replica, link, batch_id, parts),
+            WriterRequest::StoreParts { batch_id, parts, .. } => {
+                return self.store_parts(replica, link, batch_id, parts);
+            }
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -127,7 +129,13 @@ impl Writers {
         self.unsent_acknowledgements.push_back((replica.record_event(Event::Parts(parts)), link, batch_id));
     }
 
-    fn acquire_epoch(&mut self, replica: &mut Replica, link: LinkId, name: String, now: Instant) -> Option<WriterResponse> {
+    fn acquire_epoch(
+        &mut self,
+        replica: &mut Replica,
+        link: LinkId,
+        name: String,
+        now: Instant,
+    ) -> Option<WriterResponse> {
         let (leader, writer) = (self.leader.as_mut()?, self.links.get_mut(&link)?);
         let is_lease_held = leader.tail.writer_epoch > replica.get_state().writer_epoch
             || (leader.tail.writer_epoch > 0 && self.lease_renewed_at.is_none_or(|time| now < time + WRITER_LEASE));
@@ -137,7 +145,11 @@ impl Writers {
         if is_lease_held && leader.tail.writer_name != name {
             return Some(WriterResponse::EpochRefused);
         }
-        leader.propose_epoch(replica, name).map(|epoch| writer.awaited_epoch = Some(epoch)).err()
+        if !leader.propose_command(replica, &Command::GrantEpoch { writer_name: name }) {
+            return Some(RETRY_RESPONSE);
+        }
+        writer.awaited_epoch = Some(leader.tail.writer_epoch);
+        None
     }
 
     fn append_record(&mut self, replica: &mut Replica, link: LinkId, record: Record) -> Option<WriterResponse> {
@@ -207,7 +219,8 @@ impl Writers {
         if !replica.consensus.is_started() || replica.storage.is_flush_behind() {
             return;
         }
-        let is_durable = |(sequence, ..): &mut (Sequence, LinkId, u64)| *sequence <= replica.storage.journal.durable_sequence;
+        let is_durable =
+            |(sequence, ..): &mut (Sequence, LinkId, u64)| *sequence <= replica.storage.journal.durable_sequence;
         while let Some((_, link, batch_id)) = self.unsent_acknowledgements.pop_front_if(is_durable) {
             environment.send_message(link, WriterResponse::PartsStored { batch_id }.into());
         }
@@ -218,7 +231,12 @@ impl Writers {
     }
 
     /// Sends `response` to the active writer, whose heartbeats reach every server.
-    pub fn notify_active_writer(&self, environment: &mut dyn Environment, replica: &Replica, response: &WriterResponse) {
+    pub fn notify_active_writer(
+        &self,
+        environment: &mut dyn Environment,
+        replica: &Replica,
+        response: &WriterResponse,
+    ) {
         let epoch = Some(replica.get_state().writer_epoch);
         for (link, _) in self.links.iter().filter(|(_, writer)| writer.epoch == epoch) {
             environment.send_message(*link, response.clone().into());

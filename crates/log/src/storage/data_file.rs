@@ -162,7 +162,12 @@ pub struct DataFileBuilder {
 impl DataFileBuilder {
     pub fn add_block(&mut self, stream: StreamId, content: BlockContent, bytes: &[u8]) {
         let stored = lz4_flex::block::compress_prepend_size(bytes);
-        self.headers.push(BlockHeader { stream, content, stored_bytes: stored.len() as u64, checksum: xxh3_64(&stored) });
+        self.headers.push(BlockHeader {
+            stream,
+            content,
+            stored_bytes: stored.len() as u64,
+            checksum: xxh3_64(&stored),
+        });
         self.blocks.extend_from_slice(&stored);
     }
 

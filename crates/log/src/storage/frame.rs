@@ -19,7 +19,8 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_frame(value: &impl Serialize) -> Vec<u8> {
-    let mut frame = postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("encoding into memory cannot fail");
+    let mut frame = vec![0; HEADER_BYTES];
+    postcard::to_extend(value, &mut frame).expect("encoding into memory cannot fail");
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&MAGIC);
     header[4..8].copy_from_slice(&FORMAT_VERSION.to_le_bytes());

@@ -22,7 +22,8 @@ impl StreamHistory {
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
-        let block_bytes: u64 = self.snapshot.iter().chain(&self.part_blocks).map(|block| block.header.stored_bytes).sum();
+        let block_bytes: u64 =
+            self.snapshot.iter().chain(&self.part_blocks).map(|block| block.header.stored_bytes).sum();
         block_bytes + self.memory_parts.iter().map(|part| part.changes.len() as u64).sum::<u64>()
     }
 

@@ -21,14 +21,20 @@ pub const JOURNAL_FILE_PREFIX: &str = "journal-";
 pub enum Event {
     Vote(Vote),
     /// Replaces the entries from `first_index` on.
-    Entries { first_index: u64, entries: Vec<LogEntry> },
+    Entries {
+        first_index: u64,
+        entries: Vec<LogEntry>,
+    },
     Snapshot(Box<StateSnapshot>),
     /// The entries up to this index are committed and were applied before the next event.
     Applied(u64),
     Parts(Vec<(PartId, Bytes)>),
     GapOpened(Gap),
     GapClosed(Gap),
-    FilesChanged { added: Option<u64>, removed: Vec<u64> },
+    FilesChanged {
+        added: Option<u64>,
+        removed: Vec<u64>,
+    },
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
@@ -62,7 +68,15 @@ struct CompletedWrite {
 impl Journal {
     pub fn new(file_number: u64, written_bytes: usize) -> Self {
         let queued_events = Vec::new();
-        Self { file_number, written_bytes, queued_bytes: 0, queued_events, queued_sequence: 0, durable_sequence: 0, write: None }
+        Self {
+            file_number,
+            written_bytes,
+            queued_bytes: 0,
+            queued_events,
+            queued_sequence: 0,
+            durable_sequence: 0,
+            write: None,
+        }
     }
 
     pub fn append_event(&mut self, event: Event) {

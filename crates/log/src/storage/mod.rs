@@ -157,8 +157,10 @@ impl Storage {
 
     /// Returns the streams of `shard` that have data, in ascending order.
     pub fn list_streams(&self, shard: u32) -> Vec<StreamId> {
-        let streams = self.blocks.streams.keys().chain(self.parts.list_unflushed_tables().flat_map(|table| table.keys()));
-        let mut streams: Vec<_> = streams.copied().filter(|stream| self.config.topology.get_shard(*stream) == shard).collect();
+        let streams =
+            self.blocks.streams.keys().chain(self.parts.list_unflushed_tables().flat_map(|table| table.keys()));
+        let mut streams: Vec<_> =
+            streams.copied().filter(|stream| self.config.topology.get_shard(*stream) == shard).collect();
         streams.sort_unstable();
         streams.dedup();
         streams

@@ -1,0 +1,206 @@
+//! Log servers, two writers and one reader per server, advanced in steps of one millisecond.
+//!
+//! Nodes are numbered: the servers, then their readers, then the writers.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::Node;
+use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
+use livejoin_protocol::reader::LoadOutcome;
+use livejoin_protocol::record::LogTopology;
+use rand::Rng;
+
+use crate::model::Model;
+use crate::network::{Endpoint, Network};
+use crate::reader::Reader;
+use crate::writer::Writer;
+
+pub struct Host {
+    pub config: LogConfig,
+    pub disk: MemoryDisk,
+    pub metrics: LogMetrics,
+    pub server: Option<LogServer>,
+    /// Whether the disk's jobs wait.
+    pub is_disk_stalled: bool,
+    deadline: Instant,
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub model: Model,
+    pub hosts: Vec<Host>,
+    pub readers: Vec<Reader>,
+    pub writers: Vec<Writer>,
+    pub paused_nodes: BTreeSet<usize>,
+}
+
+impl Cluster {
+    /// Uses limits so low that a few seconds cover flushes, compaction and trimming.
+    pub fn start(seed: u64, server_count: usize) -> Self {
+        let topology =
+            LogTopology { servers: (0..server_count).map(|index| index.to_string()).collect(), shard_count: 5 };
+        let mut network = Network::new(seed);
+        let limits = LogConfig {
+            retention: Duration::from_millis(network.random.random_range(500..3000)),
+            flush_bytes: network.random.random_range(2_000..20_000),
+            record_bytes_max: network.random.random_range(2_000..60_000),
+            ..LogConfig::new(topology.clone(), 0)
+        };
+        let build_host = |server_index| {
+            let (config, (disk, metrics)) = (LogConfig { server_index, ..limits.clone() }, Default::default());
+            Host { config, disk, metrics, server: None, is_disk_stalled: false, deadline: network.now }
+        };
+        let hosts = (0..server_count).map(build_host).collect();
+        let readers = (0..server_count).map(|server| Reader::new(server, topology.clone())).collect();
+        let writers = ["first", "second"].map(|name| Writer::new(name, topology.clone())).into();
+        let mut cluster =
+            Self { network, model: Model::default(), hosts, readers, writers, paused_nodes: BTreeSet::new() };
+        (0..server_count).for_each(|index| cluster.start_server(index).unwrap());
+        cluster
+    }
+
+    pub fn get_writer_node(&self, index: usize) -> usize {
+        2 * self.hosts.len() + index
+    }
+
+    pub fn start_server(&mut self, index: usize) -> Result<(), LogError> {
+        let Host { config, disk, metrics, server, .. } = &mut self.hosts[index];
+        *server = Some(LogServer::open(config.clone(), disk.clone(), metrics.clone(), &mut self.network.random)?);
+        self.network.down_nodes.remove(&index);
+        Ok(())
+    }
+
+    pub fn crash_server(&mut self, index: usize) {
+        self.hosts[index].server = None;
+        self.hosts[index].disk.crash(&mut self.network.random);
+        self.network.disconnect_node(index);
+        self.network.down_nodes.insert(index);
+    }
+
+    pub fn is_ready(&self, index: usize) -> bool {
+        self.hosts[index].server.as_ref().is_some_and(LogServer::is_ready)
+    }
+
+    pub fn get_failure(&self, index: usize) -> Option<String> {
+        self.hosts[index].server.as_ref()?.get_failure().map(LogError::to_string)
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        self.hosts.iter().position(|host| host.server.as_ref().is_some_and(LogServer::is_leader))
+    }
+
+    fn run_server(&mut self, node: usize) {
+        let Host { disk, server: Some(server), is_disk_stalled, deadline, .. } = &mut self.hosts[node] else { return };
+        let mut endpoint = Endpoint { network: &mut self.network, node };
+        let mut has_input = false;
+        while !*is_disk_stalled && disk.get_queued_job_count() > 0 && endpoint.network.random.random_ratio(1, 2) {
+            disk.run_job(endpoint.network.random.random_range(0..disk.get_queued_job_count()));
+            has_input = true;
+        }
+        while let Some((link, message)) = endpoint.network.receive_message(node) {
+            match message {
+                Some(message) => server.handle_message(&mut endpoint, link, message),
+                None => server.handle_link_closed(&mut endpoint, link),
+            }
+            has_input = true;
+        }
+        if has_input || *deadline <= endpoint.network.now {
+            *deadline = server.poll(&mut endpoint);
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.network.now += Duration::from_millis(1);
+        let server_count = self.hosts.len();
+        for node in 0..self.get_writer_node(self.writers.len()) {
+            if self.paused_nodes.contains(&node) {
+                continue;
+            } else if node < server_count {
+                self.run_server(node);
+            } else if let Some(reader) = self.readers.get_mut(node - server_count) {
+                while let Some((_, message)) = self.network.receive_message(node) {
+                    reader.handle_message(&mut self.model, message);
+                }
+                reader.run_step(&mut Endpoint { network: &mut self.network, node }, &self.model);
+            } else {
+                let writer = &mut self.writers[node - 2 * server_count];
+                while let Some((link, message)) = self.network.receive_message(node) {
+                    writer.handle_message(&mut self.model, link, message);
+                }
+                writer.run_step(&mut Endpoint { network: &mut self.network, node }, &mut self.model);
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.run_step());
+    }
+
+    /// Returns the simulated milliseconds until `condition` held.
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> u64 {
+        for elapsed_ms in 0..30_000 {
+            if condition(self) {
+                return elapsed_ms;
+            }
+            self.run_step();
+        }
+        panic!("timed out; the servers report {:#?}", self.list_statuses());
+    }
+
+    pub fn list_statuses(&mut self) -> Vec<String> {
+        let endpoint = Endpoint { network: &mut self.network, node: 0 };
+        self.hosts.iter().flat_map(|host| &host.server).map(|server| server.get_status(&endpoint).to_string()).collect()
+    }
+
+    #[track_caller]
+    pub fn wait_until_ready(&mut self) {
+        self.run_until(|cluster| (0..cluster.hosts.len()).all(|index| cluster.is_ready(index)));
+    }
+
+    #[track_caller]
+    pub fn wait_for_commits(&mut self, record_count: u64) -> u64 {
+        let target_index = self.model.get_head().index + record_count;
+        self.run_until(|cluster| cluster.model.get_head().index >= target_index)
+    }
+
+    /// Returns the outcome of a checked load of all streams of `server` at record `index`.
+    #[track_caller]
+    pub fn load_streams(&mut self, server: usize, index: u64) -> LoadOutcome {
+        self.readers[server].is_generating = false;
+        self.run_until(|cluster| cluster.readers[server].is_idle());
+        let mut endpoint = Endpoint { network: &mut self.network, node: self.hosts.len() + server };
+        self.readers[server].load_streams(
+            &mut endpoint,
+            &self.model,
+            index,
+            self.model.get_point(index).version.position,
+        );
+        self.run_until(|cluster| cluster.readers[server].is_idle());
+        self.readers[server].is_generating = true;
+        *self.readers[server].load_outcomes.last().unwrap()
+    }
+
+    /// Checks that the log accepts records, that every feed reaches the head, and that every replica holds all rows.
+    #[track_caller]
+    pub fn verify_convergence(&mut self) {
+        self.wait_for_commits(20);
+        self.writers.iter_mut().for_each(|writer| writer.is_generating = false);
+        self.run_until(|cluster| cluster.writers.iter().all(|writer| writer.in_flight.is_empty()));
+        self.run_for(300);
+        let head = self.model.get_head();
+        self.run_until(|cluster| {
+            cluster.readers.iter().all(|reader| reader.resume.is_some_and(|(_, point)| point == head))
+        });
+        for server in 0..self.hosts.len() {
+            // A load may be the first to find a corrupt block.
+            let is_complete = (0..10).any(|_| {
+                self.wait_until_ready();
+                self.load_streams(server, head.index) == LoadOutcome::Complete
+            });
+            assert!(is_complete, "server {server} cannot load its streams: {:#?}", self.list_statuses());
+        }
+        self.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+    }
+}

@@ -1,0 +1,115 @@
+//! Random fault schedules. `LOG_SEEDS=FIRST..END` selects other seeds.
+
+use std::ops::Range;
+
+use livejoin_log::{LogError, MemoryDisk};
+use rand::Rng;
+
+use crate::cluster::Cluster;
+
+fn get_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("LOG_SEEDS") else { return 0..12 };
+    let (first, end) = text.split_once("..").expect("LOG_SEEDS has the form FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn end_faults(cluster: &mut Cluster) {
+    cluster.network.blocked.clear();
+    cluster.paused_nodes.clear();
+    for index in 0..cluster.hosts.len() {
+        cluster.hosts[index].is_disk_stalled = false;
+        cluster.hosts[index].disk.set_full(false);
+        if let Some(failure) = cluster.get_failure(index) {
+            assert!(failure.contains("no storage space"), "server {index} failed: {failure}");
+            cluster.crash_server(index);
+        }
+        if cluster.hosts[index].server.is_none() {
+            cluster.start_server(index).unwrap();
+        }
+    }
+}
+
+/// Injects a fault that loses no synced data, so any number may overlap.
+fn inject_transient_fault(cluster: &mut Cluster) {
+    let (server_count, node_count) = (cluster.hosts.len(), cluster.get_writer_node(2));
+    let leader = cluster.find_leader().filter(|_| cluster.network.random.random());
+    let random = &mut cluster.network.random;
+    let server = leader.unwrap_or(random.random_range(0..server_count));
+    let node = random.random_range(0..node_count);
+    match random.random_range(0..10) {
+        0 | 1 => cluster.crash_server(server),
+        2 => (0..server_count).for_each(|index| cluster.crash_server(index)),
+        3 => cluster.network.blocked.extend((0..server_count).flat_map(|other| [(server, other), (other, server)])),
+        4 => cluster.network.blocked.extend([(server, node), (node, random.random_range(0..server_count))]),
+        5 => _ = cluster.paused_nodes.insert(server),
+        6 => _ = cluster.paused_nodes.insert(node_count - random.random_range(1..=2)),
+        7 => cluster.hosts[server].is_disk_stalled = true,
+        8 => cluster.hosts[server].disk.set_full(true),
+        _ => (0..5).for_each(|_| cluster.network.break_random_link()),
+    }
+}
+
+/// Replaces one disk by an empty, old or corrupt one, sometimes while all other servers crash too.
+fn inject_disk_loss(cluster: &mut Cluster, old_disks: &[MemoryDisk]) {
+    cluster.wait_until_ready();
+    let server = cluster.network.random.random_range(0..cluster.hosts.len());
+    let is_total_crash = cluster.network.random.random_ratio(1, 3);
+    (0..cluster.hosts.len())
+        .filter(|index| *index == server || is_total_crash)
+        .for_each(|index| cluster.crash_server(index));
+    let (disk, fault) = (&mut cluster.hosts[server].disk, cluster.network.random.random_range(0..3));
+    match fault {
+        0 => *disk = MemoryDisk::default(),
+        1 => *disk = old_disks[server].copy_files(),
+        _ => _ = disk.corrupt_random_file(&mut cluster.network.random),
+    }
+    if let Err(error) = cluster.start_server(server) {
+        assert!(matches!(&error, LogError::Corrupt { file_name, .. } if file_name == "checkpoint"), "{error}");
+        cluster.hosts[server].disk = MemoryDisk::default();
+    }
+}
+
+/// Returns the final head's hash.
+fn run_schedule(seed: u64, server_count: usize) -> u64 {
+    println!("seed {seed}");
+    let mut cluster = Cluster::start(seed, server_count);
+    let mut old_disks = vec![MemoryDisk::default(); server_count];
+    for _ in 0..12 {
+        if server_count > 1 && cluster.network.random.random_ratio(1, 3) {
+            inject_disk_loss(&mut cluster, &old_disks);
+        }
+        for _ in 0..cluster.network.random.random_range(0..4) {
+            inject_transient_fault(&mut cluster);
+            let duration_ms_max = if cluster.network.random.random() { 100 } else { 2500 };
+            let duration_ms = cluster.network.random.random_range(0..duration_ms_max);
+            cluster.run_for(duration_ms);
+        }
+        end_faults(&mut cluster);
+        let (server, duration_ms) =
+            (cluster.network.random.random_range(0..server_count), cluster.network.random.random_range(0..1500));
+        cluster.run_for(duration_ms);
+        old_disks[server] = cluster.hosts[server].disk.copy_files();
+    }
+    cluster.verify_convergence();
+    cluster.model.get_head().hash
+}
+
+#[test]
+fn survive_random_faults_with_one_server() {
+    get_seeds().for_each(|seed| _ = run_schedule(seed, 1));
+}
+
+#[test]
+fn survive_random_faults_with_three_servers() {
+    get_seeds().for_each(|seed| _ = run_schedule(seed, 3));
+}
+
+#[test]
+fn survive_random_faults_with_five_servers() {
+    get_seeds().for_each(|seed| _ = run_schedule(seed, 5));
+}
+
+#[test]
+fn replay_a_seed_exactly() {
+    assert_eq!(run_schedule(7, 3), run_schedule(7, 3));
+}

@@ -1,0 +1,9 @@
+//! Runs log servers in one process, on a seeded network and in-memory disks, against a model of the log.
+
+mod cluster;
+mod faults;
+mod model;
+mod network;
+mod reader;
+mod scenarios;
+mod writer;

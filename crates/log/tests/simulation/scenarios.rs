@@ -1,0 +1,193 @@
+//! One test per promise that a random schedule does not assert.
+
+use std::time::Duration;
+
+use livejoin_cluster::Node;
+use livejoin_log::{Disk, LogError, MemoryDisk};
+use livejoin_protocol::reader::{FeedStart, LoadOutcome};
+
+use crate::cluster::Cluster;
+use crate::network::Endpoint;
+
+fn start_loaded_cluster(seed: u64, server_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(seed, server_count);
+    cluster.wait_for_commits(300);
+    cluster
+}
+
+fn restart_server(cluster: &mut Cluster, index: usize, disk: MemoryDisk) {
+    cluster.crash_server(index);
+    cluster.hosts[index].disk = disk;
+    cluster.start_server(index).unwrap();
+}
+
+#[test]
+fn keep_all_data_when_each_disk_is_erased_as_soon_as_the_previous_server_is_ready() {
+    for (seed, server_count) in [(1, 3), (2, 3), (3, 3), (4, 5), (5, 2)] {
+        let mut cluster = start_loaded_cluster(seed, server_count);
+        for index in (0..server_count).cycle().take(2 * server_count) {
+            restart_server(&mut cluster, index, MemoryDisk::default());
+            cluster.run_until(|cluster| cluster.is_ready(index));
+        }
+        cluster.verify_convergence();
+    }
+}
+
+#[test]
+fn commit_again_about_one_second_after_the_leader_stops() {
+    for seed in 0..6 {
+        let mut cluster = start_loaded_cluster(seed, 3);
+        cluster.paused_nodes.insert(cluster.find_leader().unwrap());
+        let elapsed_ms = cluster.wait_for_commits(6);
+        assert!(elapsed_ms < 1500, "seed {seed}: no commit for {elapsed_ms} ms");
+    }
+}
+
+#[test]
+fn hand_over_leadership_when_draining() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    let leader = cluster.find_leader().unwrap();
+    let mut endpoint = Endpoint { network: &mut cluster.network, node: leader };
+    cluster.hosts[leader].server.as_mut().unwrap().start_draining(&mut endpoint);
+    assert!(cluster.run_until(|cluster| cluster.find_leader().is_some_and(|index| index != leader)) < 300);
+    assert!(cluster.hosts[leader].server.as_ref().unwrap().is_drained());
+}
+
+#[test]
+fn commit_nothing_after_a_restart_while_another_voter_is_down() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    let old_disk = cluster.hosts[1].disk.copy_files();
+    cluster.paused_nodes.insert(2);
+    cluster.network.blocked.extend([(0, 2), (1, 2)]);
+    cluster.wait_for_commits(50);
+    // Only server 0 still has these 50 records.
+    cluster.crash_server(0);
+    restart_server(&mut cluster, 1, old_disk);
+    cluster.network.blocked.remove(&(1, 2));
+    cluster.paused_nodes.clear();
+    cluster.run_for(100);
+    let head = cluster.model.get_head();
+    cluster.run_for(5000);
+    assert_eq!((cluster.model.get_head(), cluster.find_leader(), cluster.is_ready(1)), (head, None, false));
+    assert!(cluster.list_statuses()[0].contains(r#""awaited_servers":[0]"#));
+    cluster.network.blocked.clear();
+    cluster.start_server(0).unwrap();
+    cluster.verify_convergence();
+}
+
+#[test]
+fn acknowledge_nothing_before_it_is_durable() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.hosts[1..].iter_mut().for_each(|host| host.is_disk_stalled = true);
+    cluster.run_for(200);
+    let head = cluster.model.get_head();
+    cluster.run_for(3000);
+    assert_eq!(cluster.model.get_head(), head);
+}
+
+#[test]
+fn fence_a_paused_writer_and_delete_its_orphan_parts() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    let old_writer = cluster.writers.iter().position(|writer| writer.active.is_some()).unwrap();
+    cluster.run_until(|cluster| cluster.writers[old_writer].has_unappended_parts());
+    cluster.paused_nodes.insert(cluster.get_writer_node(old_writer));
+    cluster.wait_for_commits(20);
+    cluster.paused_nodes.clear();
+    cluster.verify_convergence();
+    assert!(cluster.writers[old_writer].active.is_none());
+    assert!(cluster.hosts.iter().any(|host| host.metrics.orphan_parts.get() > 0));
+}
+
+#[test]
+fn refuse_the_disk_of_another_log() {
+    let (mut cluster, other_cluster) = (start_loaded_cluster(1, 3), start_loaded_cluster(2, 3));
+    restart_server(&mut cluster, 1, other_cluster.hosts[1].disk.copy_files());
+    cluster.run_until(|cluster| cluster.get_failure(1).is_some());
+    assert_eq!(cluster.get_failure(1), Some(LogError::ForeignLog.to_string()));
+    restart_server(&mut cluster, 1, MemoryDisk::default());
+    cluster.verify_convergence();
+}
+
+#[test]
+fn refuse_another_layout() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.crash_server(1);
+    cluster.hosts[1].config.topology.shard_count += 1;
+    assert!(matches!(cluster.start_server(1), Err(LogError::LayoutMismatch { .. })));
+    restart_server(&mut cluster, 1, MemoryDisk::default());
+    cluster.run_for(2000);
+    assert!(!cluster.is_ready(1) && cluster.list_statuses()[1].contains("shard_count: 6"));
+}
+
+#[test]
+fn stop_with_a_clear_error_on_a_full_disk() {
+    let mut cluster = start_loaded_cluster(1, 1);
+    cluster.hosts[0].disk.set_full(true);
+    cluster.run_until(|cluster| cluster.get_failure(0).is_some());
+    assert!(cluster.get_failure(0).unwrap().ends_with("no storage space") && !cluster.is_ready(0));
+    cluster.crash_server(0);
+    cluster.hosts[0].disk.set_full(false);
+    cluster.start_server(0).unwrap();
+    cluster.verify_convergence();
+}
+
+#[test]
+fn repair_or_refuse_when_data_files_are_lost() {
+    for server_count in [1, 3] {
+        let mut cluster = start_loaded_cluster(1, server_count);
+        cluster.crash_server(0);
+        let file_system = cluster.hosts[0].disk.get_file_system();
+        let names = file_system.list_files().unwrap();
+        names.iter().filter(|name| name.starts_with("data-")).for_each(|name| file_system.remove_file(name).unwrap());
+        match cluster.start_server(0) {
+            Ok(()) if server_count > 1 => cluster.verify_convergence(),
+            result => assert!(server_count == 1 && matches!(result, Err(LogError::MissingFile { .. }))),
+        }
+    }
+}
+
+#[test]
+fn retain_a_version_for_the_retention_period_and_then_expire_it() {
+    let mut cluster = start_loaded_cluster(3, 1);
+    let (index, retention) = (cluster.model.get_head().index, cluster.hosts[0].config.retention);
+    cluster.run_for((retention - Duration::from_millis(200)).as_millis() as u64);
+    assert_eq!(cluster.load_streams(0, index), LoadOutcome::Complete);
+    cluster.run_for(3 * retention.as_millis() as u64);
+    assert_eq!(cluster.load_streams(0, index), LoadOutcome::Expired);
+}
+
+#[test]
+fn bound_disk_use_by_the_rows_and_the_retained_changes() {
+    let mut cluster = start_loaded_cluster(1, 1);
+    cluster.wait_for_commits(700);
+    let early_bytes = cluster.hosts[0].disk.get_used_bytes();
+    (0..5).for_each(|_| _ = cluster.wait_for_commits(1000));
+    let late_bytes = cluster.hosts[0].disk.get_used_bytes();
+    assert!(late_bytes < 2 * early_bytes, "grew from {early_bytes} to {late_bytes} bytes");
+}
+
+#[test]
+fn request_a_fork_when_all_disks_went_back() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    let backups: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_files()).collect();
+    let backup_index = cluster.model.get_head().index;
+    cluster.wait_for_commits(100);
+    (0..3).for_each(|index| cluster.crash_server(index));
+    cluster.run_for(200);
+    cluster.model.committed.truncate(backup_index as usize - 10);
+    cluster.writers.iter_mut().for_each(|writer| writer.give_up_epoch());
+    backups.into_iter().enumerate().for_each(|(index, disk)| restart_server(&mut cluster, index, disk));
+    let lost_timeline = cluster.readers[0].resume.unwrap().1.version.timeline;
+    cluster.run_until(|cluster| matches!(cluster.readers[0].feed_starts.last(), Some(FeedStart::Diverged { .. })));
+    assert!(cluster.readers[0].resume.unwrap().1.version.timeline > lost_timeline);
+    cluster.verify_convergence();
+}
+
+#[test]
+fn serve_feeds_and_parts_without_a_restart_while_healthy() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.verify_convergence();
+    for reader in &cluster.readers {
+        assert!(reader.feed_starts.len() == 1 && reader.received_part_count > 300);
+    }
+}
