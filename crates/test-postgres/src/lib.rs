@@ -1,0 +1,202 @@
+//! A private PostgreSQL server for tests, with collation C, UTF-8 and time zone UTC.
+//!
+//! The server listens on a free loopback port and keeps its files in a temporary directory. It is stopped and its
+//! files are removed when [`TestPostgres`] is dropped or the test process ends, even by SIGKILL. Failures panic.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+pub use postgres;
+use postgres::{Client, NoTls, SimpleQueryMessage};
+
+/// The user and group `nobody`, used when tests run as root, which PostgreSQL refuses.
+const UNPRIVILEGED_ID: u32 = 65534;
+/// Another process may take a free port before the server binds it.
+const START_ATTEMPT_COUNT: usize = 5;
+const DEFAULT_SETTINGS: [(&str, &str); 5] = [
+    ("listen_addresses", "127.0.0.1"),
+    ("unix_socket_directories", ""),
+    ("timezone", "UTC"),
+    ("fsync", "off"),
+    ("jit", "off"),
+];
+
+pub struct TestPostgres {
+    binary_directory: PathBuf,
+    root_directory: PathBuf,
+    runs_as_nobody: bool,
+    port: u16,
+    /// Cleans up when its standard input closes.
+    cleanup_process: Child,
+}
+
+impl TestPostgres {
+    pub fn start() -> Self {
+        Self::start_with_settings(&[])
+    }
+
+    /// Starts a server with additional `postgresql.conf` settings, such as `("wal_level", "logical")`.
+    pub fn start_with_settings(settings: &[(&str, &str)]) -> Self {
+        let mut server = Self::create_directory();
+        server.run_program(
+            "initdb",
+            &["--username=postgres", "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync"],
+        );
+        server.append_settings(&DEFAULT_SETTINGS);
+        server.append_settings(settings);
+        for _ in 0..START_ATTEMPT_COUNT {
+            let address = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
+            server.port = address.expect("a loopback port is free").port();
+            server.append_settings(&[("port", &server.port.to_string())]);
+            if server
+                .create_command("pg_ctl")
+                .args(["start", "--log=log"])
+                .output()
+                .is_ok_and(|output| output.status.success())
+            {
+                return server;
+            }
+        }
+        panic!("PostgreSQL did not start:\n{}", server.read_log());
+    }
+
+    fn create_directory() -> Self {
+        let binary_directory = find_binary_directory();
+        let root_directory = tempfile::Builder::new().prefix("livejoin-postgres-").tempdir();
+        let root_directory = root_directory.expect("the temporary directory is writable").keep();
+        let runs_as_nobody = root_directory.metadata().is_ok_and(|metadata| metadata.uid() == 0);
+        if runs_as_nobody {
+            chown(&root_directory, Some(UNPRIVILEGED_ID), Some(UNPRIVILEGED_ID)).expect("root can change owners");
+        }
+        let cleanup_process = create_command(Path::new("sh"), &root_directory, runs_as_nobody)
+            .args(["-c", r#"read -r _; "$0" stop --mode=immediate; rm -rf "$1""#])
+            .args([&binary_directory.join("pg_ctl"), &root_directory])
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .expect("sh is installed");
+        Self { binary_directory, root_directory, runs_as_nobody, port: 0, cleanup_process }
+    }
+
+    pub fn get_port(&self) -> u16 {
+        self.port
+    }
+
+    /// Returns the URL of the database `postgres`, for the superuser `postgres`.
+    pub fn get_url(&self) -> String {
+        format!("postgresql://postgres@127.0.0.1:{}/postgres", self.port)
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.root_directory.join("data")
+    }
+
+    /// Opens a blocking connection. Async tests pass [`Self::get_url`] to `tokio_postgres` instead.
+    pub fn connect(&self) -> Client {
+        Client::connect(&self.get_url(), NoTls).expect("the server accepts connections")
+    }
+
+    /// Stops the server with the `pg_ctl` shutdown `mode`: `fast`, or `immediate` to simulate a crash.
+    pub fn stop(&self, mode: &str) {
+        self.run_program("pg_ctl", &["stop", "--mode", mode]);
+    }
+
+    /// Starts a stopped server on the same port.
+    pub fn resume(&self) {
+        self.run_program("pg_ctl", &["start", "--log=log"]);
+    }
+
+    /// Appends to `postgresql.conf`. The settings apply from the next start.
+    pub fn append_settings(&self, settings: &[(&str, &str)]) {
+        let text: String = settings.iter().map(|(name, value)| format!("{name} = '{value}'\n")).collect();
+        let file = fs::OpenOptions::new().append(true).open(self.get_data_directory().join("postgresql.conf"));
+        file.and_then(|mut file| file.write_all(text.as_bytes())).expect("postgresql.conf is writable");
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.root_directory.join("log")).unwrap_or_default()
+    }
+
+    /// Runs a PostgreSQL program, such as `pg_dump`, against this server and returns its standard output.
+    pub fn run_program(&self, name: &str, arguments: &[&str]) -> String {
+        let output = self.create_command(name).args(arguments).output().expect("PostgreSQL's programs are installed");
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{name} {arguments:?} failed: {error}\n{}", self.read_log());
+        String::from_utf8_lossy(&output.stdout).into_owned()
+    }
+
+    fn create_command(&self, name: &str) -> Command {
+        let mut command = create_command(&self.binary_directory.join(name), &self.root_directory, self.runs_as_nobody);
+        command.envs([("PGHOST", "127.0.0.1"), ("PGUSER", "postgres"), ("PGDATABASE", "postgres")]);
+        command.envs((self.port != 0).then(|| ("PGPORT", self.port.to_string())));
+        command
+    }
+}
+
+impl Drop for TestPostgres {
+    fn drop(&mut self) {
+        // `wait` closes the standard input first. Its failure is ignored because a test may already be panicking.
+        let _ = self.cleanup_process.wait();
+    }
+}
+
+/// The environment is cleared, so that the caller's `PG*` variables cannot direct a program at another server.
+fn create_command(program: &Path, root_directory: &Path, runs_as_nobody: bool) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    command.current_dir(root_directory).env("PGDATA", root_directory.join("data"));
+    if runs_as_nobody {
+        command.uid(UNPRIVILEGED_ID).gid(UNPRIVILEGED_ID);
+    }
+    command
+}
+
+/// Returns the directory that `pg_config` reports, or else that of the newest version in Debian's layout.
+fn find_binary_directory() -> PathBuf {
+    let output = Command::new("pg_config").arg("--bindir").output();
+    let configured = output.map(|output| PathBuf::from(String::from_utf8_lossy(&output.stdout).trim()));
+    let packaged =
+        fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|entry| entry.path().join("bin"));
+    let has_server = |directory: &PathBuf| directory.join("initdb").is_file();
+    (configured.ok().filter(has_server).or_else(|| packaged.filter(has_server).max()))
+        .expect("these tests need PostgreSQL's server programs: apt-get install postgresql")
+}
+
+/// Runs `sql` and returns all result rows, with each value in its text form.
+pub fn query_text_rows(client: &mut Client, sql: &str) -> Result<Vec<Vec<Option<String>>>, postgres::Error> {
+    let rows = client.simple_query(sql)?.into_iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect()),
+        _ => None,
+    });
+    Ok(rows.collect())
+}
+
+/// Quotes `text` as an SQL string literal.
+pub fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn apply_settings_survive_a_crash_and_clean_up() {
+        let server = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+        server.connect().batch_execute("CREATE TABLE t AS SELECT current_setting('wal_level')").unwrap();
+        server.stop("immediate");
+        server.resume();
+        assert_eq!(query_text_rows(&mut server.connect(), "TABLE t").unwrap(), [[Some("logical".to_owned())]]);
+        assert!(server.run_program("pg_dump", &["--schema-only"]).contains("CREATE TABLE public.t"));
+        let root_directory = server.root_directory.clone();
+        drop(server);
+        assert!(!root_directory.exists());
+    }
+}
