@@ -123,8 +123,12 @@ fn parse_fields(text: &str) -> Option<Fields> {
         text = text.strip_prefix(['-', '/'])?;
         *field = take_number(&mut text, 1..=2)? as u32;
     }
+    if text.starts_with('-') {
+        return None;
+    }
+    let has_time_marker = text.starts_with('t');
     text = text.strip_prefix('t').unwrap_or(text).trim_ascii();
-    if text.starts_with(|character: char| character.is_ascii_digit()) {
+    if has_time_marker || text.starts_with(|character: char| character.is_ascii_digit()) {
         fields.time = take_time(&mut text).filter(|&time| time <= MICROSECONDS_PER_DAY)?;
     }
     fields.offset = parse_offset(text.trim_ascii())?;
@@ -161,7 +165,7 @@ fn parse_offset(text: &str) -> Option<i64> {
     }
     let mut rest = text.strip_prefix(['+', '-'])?;
     let offset = if rest.contains(':') {
-        take_time(&mut rest)?
+        take_time(&mut rest).filter(|_| !text.contains('.') && !text.contains(":60"))?
     } else if rest.len() > 2 {
         let digits = take_number(&mut rest, 3..=4).filter(|digits| digits % 100 < 60)?;
         digits / 100 * MICROSECONDS_PER_HOUR + digits % 100 * MICROSECONDS_PER_MINUTE

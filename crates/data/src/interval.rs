@@ -85,8 +85,9 @@ impl Builder {
         let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
         let (whole, fraction) = unsigned.split_at(unsigned.find('.').unwrap_or(unsigned.len()));
         let sign = if number.starts_with('-') { -1 } else { 1 };
-        let whole = if whole.is_empty() && fraction.len() > 1 { 0 } else { whole.parse::<u64>().ok()? };
-        let fraction = if fraction.len() > 1 { fraction.parse::<f64>().ok()? } else { 0.0 };
+        let whole =
+            if number.starts_with('.') { 0 } else { whole.parse::<u64>().ok().filter(|_| !whole.starts_with('+'))? };
+        let fraction = if fraction.is_empty() { 0.0 } else { fraction.parse::<f64>().ok()? };
         let whole = i128::from(whole) * i128::from(sign * unit.get_length());
         let fraction = fraction * (sign * unit.get_length()) as f64;
         if unit >= TimeUnit::Year {
@@ -123,7 +124,10 @@ impl Builder {
         let mut text = text.strip_prefix('@').unwrap_or(text).trim_ascii();
         while !text.is_empty() {
             let number = take_prefix(&mut text, |byte| byte.is_ascii_digit() || b"+-.:".contains(&byte));
-            let unit_name = take_prefix(&mut text, |byte| byte.is_ascii_alphabetic());
+            // Only a unit of one letter may be followed directly by the next number, as in `1h30m`.
+            let is_word = text.bytes().take_while(u8::is_ascii_alphabetic).count() > 1;
+            let unit_name =
+                take_prefix(&mut text, |byte| byte.is_ascii_alphabetic() || (is_word && byte.is_ascii_graphic()));
             let precedes_time = text.split(' ').next().is_some_and(|field| field.contains(':'));
             match unit_name {
                 "" if number.contains(':') => self.add_time(number)?,
@@ -162,7 +166,7 @@ pub(crate) fn parse_interval(input: &str) -> Result<Interval> {
     let (text, sign) = text.strip_suffix(" ago").map_or((text.as_str(), 1), |rest| (rest, -1));
     let mut builder = Builder::default();
     let parsed = match text.strip_prefix('p') {
-        Some(fields) => builder.add_iso_fields(fields),
+        Some(fields) => builder.add_iso_fields(fields).filter(|()| !input.contains(char::is_whitespace)),
         None => builder.add_postgres_fields(text),
     };
     if parsed.is_none() || builder.used_units == 0 {

@@ -10,6 +10,7 @@ mod datetime;
 mod datum;
 mod error;
 mod expr;
+mod float_text;
 mod functions;
 mod interval;
 mod json;

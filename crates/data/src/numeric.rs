@@ -56,7 +56,7 @@ pub(crate) fn is_canonical(text: &str) -> bool {
     canonicalize_numeric(text).is_ok_and(|canonical| canonical == text)
 }
 
-pub(crate) fn create_overflow_error() -> EvaluationError {
+fn create_overflow_error() -> EvaluationError {
     let limit = format!("at most {NUMERIC_DIGITS_MAX} digits on each side of the decimal point");
     EvaluationError::OutOfRange(format!("value overflows numeric format: {limit}").into())
 }
@@ -145,9 +145,10 @@ impl Number {
 
     /// Rounds to `scale` fractional digits, or to a multiple of a power of ten if `scale` is negative.
     pub fn round(self, scale: i64, mode: RoundingMode) -> Self {
-        let limit = NUMERIC_DIGITS_MAX as i64;
+        // Beyond these bounds the result is zero or exceeds the limit.
+        let limit = NUMERIC_DIGITS_MAX as i64 + 1;
         match self {
-            Self::Finite(value) => Self::Finite(value.with_scale_round(scale.clamp(-limit - 1, limit), mode)),
+            Self::Finite(value) => Self::Finite(value.with_scale_round(scale.clamp(-limit, limit), mode)),
             special => special,
         }
     }

@@ -1,15 +1,13 @@
 //! PostgreSQL's text form of values.
 
-use std::fmt::LowerExp;
-use std::io::Write;
 use std::num::IntErrorKind;
-use std::str::FromStr;
 
 use bumpalo::Bump;
 use uuid::Uuid;
 
 use crate::datum::decode_utf8;
 use crate::error::{Result, abbreviate_input};
+use crate::float_text::{Float, format_float};
 use crate::{DataType, Datum, EvaluationError, Row, append_datum, array_text, datetime, interval, jsonb, numeric};
 
 /// The maximum size of one value that is parsed or computed.
@@ -147,7 +145,7 @@ fn parse_boolean(text: &str) -> Result<bool> {
     }
 }
 
-pub(crate) fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, data_type: &DataType) -> Result<F> {
+fn parse_float<F: Float>(text: &str, data_type: &DataType) -> Result<F> {
     let value: F = text.trim_ascii().parse().map_err(|_| EvaluationError::from_syntax(data_type, text))?;
     let mut mantissa = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
     if (value.into().is_infinite() || value.into() == 0.0) && mantissa.any(|byte| matches!(byte, b'1'..=b'9')) {
@@ -170,8 +168,8 @@ pub fn append_text(output: &mut Vec<u8>, datum: Datum<'_>) {
         Datum::Null => output.extend_from_slice(b"NULL"),
         Datum::Boolean(value) => output.push(if value { b't' } else { b'f' }),
         Datum::Integer(value) => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
-        Datum::Real(value) => append_float(output, value, f32::DIGITS),
-        Datum::Double(value) => append_float(output, value, f64::DIGITS),
+        Datum::Real(value) => output.extend_from_slice(format_float(value).as_bytes()),
+        Datum::Double(value) => output.extend_from_slice(format_float(value).as_bytes()),
         Datum::Numeric(text) | Datum::Text(text) | Datum::Json(text) | Datum::Jsonb(text) => {
             output.extend_from_slice(text);
         }
@@ -184,20 +182,4 @@ pub fn append_text(output: &mut Vec<u8>, datum: Datum<'_>) {
         Datum::Interval(value) => interval::append_interval(output, value),
         Datum::Array(elements) => array_text::append_array(output, elements),
     }
-}
-
-/// Appends the shortest decimal that parses back to `value`, with an exponent below -4 or from `exponent_limit` on.
-fn append_float<F: LowerExp + std::fmt::Display + Into<f64> + Copy>(
-    output: &mut Vec<u8>,
-    value: F,
-    exponent_limit: u32,
-) {
-    let scientific = format!("{value:e}");
-    let parts = scientific.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse().ok()?)));
-    match parts {
-        Some((_, exponent)) if (-4..exponent_limit as i32).contains(&exponent) => write!(output, "{value}"),
-        Some((mantissa, exponent)) => write!(output, "{mantissa}e{exponent:+03}"),
-        None => write!(output, "{}", scientific.replace("inf", "Infinity")),
-    }
-    .expect("writing to memory cannot fail");
 }

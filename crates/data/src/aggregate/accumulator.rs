@@ -124,7 +124,9 @@ impl WideSum {
             (Self::Integer(sum), _) => finish_numeric(Number::Finite((*sum).into())),
             (Self::Numeric(sum), _) => finish_numeric(sum.get_total()),
             (Self::Real(sum), _) => cast_datum(Datum::Double(sum.get_total()?), &DataType::Real, arena),
-            (Self::Double(sum), _) => Ok(Datum::Double(sum.get_total()? / divisor.unwrap_or(1) as f64)),
+            (Self::Double(sum), None) => sum.get_total().map(Datum::Double),
+            // PostgreSQL's average starts from 0, which absorbs -0.
+            (Self::Double(sum), Some(divisor)) => Ok(Datum::Double((0.0 + sum.get_total()?) / divisor as f64)),
             (Self::Interval(sums), None) => Interval::from_fields(*sums).map(Datum::Interval),
             (Self::Interval(sums), Some(divisor)) => {
                 scale_interval(Interval::from_fields(*sums)?, |field| field / divisor as f64)

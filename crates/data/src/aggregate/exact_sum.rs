@@ -61,6 +61,8 @@ impl NumericSum {
 pub(super) struct FloatSum {
     mantissa: BigInt,
     exponent: i32,
+    /// The number of finite inputs other than -0. Without any, the sum is -0.
+    ordinary_count: i64,
     non_finite_counts: NonFiniteCounts,
 }
 
@@ -69,6 +71,7 @@ impl FloatSum {
         if !value.is_finite() {
             return self.non_finite_counts.update(value, weight);
         }
+        self.ordinary_count += if value == 0.0 && value.is_sign_negative() { 0 } else { weight };
         if value == 0.0 {
             return;
         }
@@ -100,6 +103,7 @@ impl FloatSum {
         match self.mantissa.sign() {
             _ if magnitude.is_infinite() => Err(EvaluationError::from_float_range("overflow")),
             Sign::Minus => Ok(-magnitude),
+            _ if self.ordinary_count == 0 => Ok(-0.0),
             _ => Ok(magnitude),
         }
     }

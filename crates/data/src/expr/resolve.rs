@@ -23,6 +23,13 @@ pub fn resolve_operator<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
     if let Some(test) = name.strip_prefix("IS NOT ") {
         return resolve_operator(&format!("IS {test}"), arguments).map(Expr::new_not);
     }
+    if let ("[]", [array, index]) = (name, arguments.as_slice())
+        && array.data_type.get_element_type().is_some()
+        && classify_type(&index.data_type).0 == Category::Number
+    {
+        let index = resolve_cast(arguments.remove(1), &DataType::Integer)?;
+        arguments.push(index);
+    }
     let function = match (name, arguments.len()) {
         ("AND", _) => return resolve_conditions(arguments).map(Expr::new_and),
         ("OR", _) => return resolve_conditions(arguments).map(Expr::new_or),
@@ -68,16 +75,25 @@ pub fn resolve_function<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
             };
             Ok(Expr::new_call(function, coerce_arguments(arguments, &data_type)?, data_type))
         }
-        ("nullif", 2) => {
-            let arguments = coerce_equality_operands(arguments)?;
-            let data_type = arguments[0].data_type.clone();
-            Ok(Expr::new_call(Function::NullIf, arguments, data_type))
-        }
+        ("nullif", 2) => resolve_null_if(arguments),
         (_, 1) if let Ok(target) = DataType::from_name(name, &[]) => resolve_cast(arguments.remove(0), &target),
         _ => {
             let (function, instance) = select_builtin(name, &list_types(&arguments), false)?;
             create_call(function, instance, arguments)
         }
+    }
+}
+
+/// The result has the type of the first argument, after any conversion that PostgreSQL's `=` operator needs.
+fn resolve_null_if<C>(arguments: Vec<Expr<C>>) -> Resolved<C> {
+    let first_type = arguments[0].data_type.clone();
+    let arguments = coerce_equality_operands(arguments)?;
+    let operand_type = arguments[0].data_type.clone();
+    let call = Expr::new_call(Function::NullIf, arguments, operand_type);
+    match classify_type(&first_type).0 {
+        Category::String => resolve_cast(call, &DataType::Text),
+        category if category == Category::DateTime || first_type == DataType::Real => resolve_cast(call, &first_type),
+        _ => Ok(call),
     }
 }
 
@@ -129,7 +145,7 @@ pub fn resolve_quantified<C>(operator: &str, is_all: bool, operand: Expr<C>, arr
 /// Resolves `ARRAY[elements]`. `cast_type` is the target of a cast that is applied directly to the constructor.
 pub fn resolve_array<C>(elements: Vec<Expr<C>>, cast_type: Option<&DataType>) -> Resolved<C> {
     if elements.iter().any(|element| element.data_type.get_element_type().is_some()) {
-        return Err(TypeError::Mismatch("multidimensional arrays are not supported".into()));
+        return Err(TypeError::Mismatch("an array of arrays is not supported; use jsonb".into()));
     }
     if let Some(element_type) = cast_type.and_then(DataType::get_element_type) {
         let elements = elements.into_iter().map(|element| resolve_cast(element, element_type));

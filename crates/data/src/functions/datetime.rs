@@ -41,6 +41,7 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
 }
 
 fn register_interval_operators(catalog: &mut Catalog) {
+    catalog.add("isfinite(interval) -> bool", |_| Ok(true.into()));
     catalog.add("-(interval) -> interval", |call| {
         combine_intervals(Interval::default(), call.get_interval(0), -1).map(Datum::Interval)
     });

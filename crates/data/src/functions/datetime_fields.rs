@@ -71,17 +71,37 @@ fn truncate_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
 fn extract_field<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     let name = call.get_text(0).to_ascii_lowercase();
     let unit = TimeUnit::from_name(&name);
+    // `extract` treats a date as having no time fields, whereas `date_part` converts it to a timestamp.
+    let is_double = *call.result_type == DataType::Double;
+    let is_pure_date = matches!(call.arguments[1], Datum::Date(_)) && !is_double;
     let value = match call.arguments[1] {
         Datum::Interval(interval) => extract_interval_field(interval, &name, unit),
+        _ if is_pure_date && unit.is_some_and(|unit| unit < TimeUnit::Day) => None,
         _ if is_infinite(call.get_timestamp(1)) => return extract_infinite_field(call, &name, unit),
         _ => extract_timestamp_field(call.get_timestamp(1), &name, unit),
     };
-    // `extract` treats a date as having no time fields, whereas `date_part` converts it to a timestamp.
-    let is_pure_date = matches!(call.arguments[1], Datum::Date(_)) && *call.result_type != DataType::Double;
-    let value = value.filter(|_| !(is_pure_date && unit.is_some_and(|unit| unit < TimeUnit::Day)));
     let (digits, scale) = value.ok_or_else(|| create_unit_error(call))?;
-    let value = BigDecimal::new(digits.into(), scale).with_scale(if is_pure_date { 0 } else { scale });
-    cast_datum(Number::Finite(value).into_datum(call.arena)?, call.result_type, call.arena)
+    if is_double {
+        return Ok(Datum::Double(convert_field_to_double(call.arguments[1], unit, (digits, scale))));
+    }
+    Number::Finite(BigDecimal::new(digits.into(), scale).with_scale(if is_pure_date { 0 } else { scale }))
+        .into_datum(call.arena)
+}
+
+/// Rounds at the same steps as PostgreSQL. `unit` is `None` for the epoch.
+fn convert_field_to_double(source: Datum<'_>, unit: Option<TimeUnit>, (digits, scale): FieldValue) -> f64 {
+    let divisor = f64::from(10_i32.pow(scale as u32));
+    match (source, unit) {
+        (_, Some(_)) => {
+            let fraction = digits % i128::from(MICROSECONDS_PER_SECOND);
+            (digits - fraction) as f64 / divisor + fraction as f64 / divisor
+        }
+        (Datum::Interval(Interval { months, days, microseconds }), None) => {
+            let day_counts = [f64::from(months / 12) * 365.25, f64::from(months % 12) * 30.0, days.into()];
+            day_counts.into_iter().fold(microseconds as f64 / divisor, |sum, day_count| sum + day_count * 86_400.0)
+        }
+        _ => digits as f64 / divisor,
+    }
 }
 
 /// Fields that increase monotonically are infinite, and the others are NULL.

@@ -7,6 +7,7 @@ mod json;
 mod like;
 mod math;
 mod string;
+mod to_char;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -104,6 +105,7 @@ pub(crate) fn find_overloads(name: &str) -> &'static [Builtin] {
         like::register_functions(&mut catalog);
         datetime::register_functions(&mut catalog);
         datetime_fields::register_functions(&mut catalog);
+        to_char::register_functions(&mut catalog);
         array::register_functions(&mut catalog);
         json::register_functions(&mut catalog);
         catalog

@@ -62,7 +62,10 @@ fn register_slicing_functions(catalog: &mut Catalog) {
     });
     catalog.add("right(text, int4) -> text", |call| {
         let (text, count) = (call.get_text(0), call.get_integer(1));
-        Ok(split_at_character(text, if count < 0 { -count } else { count_characters(text) - count }).1.into())
+        // As in PostgreSQL, negating the least integer wraps.
+        let skipped_count =
+            if count < 0 { (count as i32).wrapping_neg().into() } else { count_characters(text) - count };
+        Ok(split_at_character(text, skipped_count).1.into())
     });
     for parameters in ["text", "text, text"] {
         catalog.add(&format!("btrim({parameters}) -> text"), |call| {
