@@ -1,0 +1,152 @@
+//! The recent updates of one input, in order. They serve as the pending updates of lagging plans and as the undo log
+//! for reads of older versions.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use livejoin_progress::Version;
+
+use crate::stored_row::StoredRow;
+
+/// The number of updates that an input received before some point. It identifies the input's state at that point.
+pub(crate) type Cursor = u64;
+
+pub(crate) struct Update {
+    pub position: u64,
+    pub old: Option<StoredRow>,
+    pub new: Option<StoredRow>,
+}
+
+impl Update {
+    /// A new row is counted by the arrangement, and then by the update that replaces it.
+    fn get_retained_bytes(&self) -> usize {
+        size_of::<Self>() + self.old.as_ref().map_or(0, StoredRow::get_allocated_bytes)
+    }
+}
+
+/// A commit record, with the end of the record before it in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecordId {
+    pub version: Version,
+    pub previous: Version,
+}
+
+struct Record {
+    id: RecordId,
+    start: Cursor,
+    /// The value of `History::appended_bytes` before this record.
+    start_bytes: usize,
+}
+
+pub(crate) struct History {
+    updates: VecDeque<Update>,
+    /// Only records that have updates.
+    records: VecDeque<Record>,
+    start: Cursor,
+    appended_bytes: usize,
+    /// The oldest version from which later records can be replayed.
+    oldest_version: Version,
+    /// The oldest position whose state can be read.
+    oldest_position: u64,
+}
+
+impl History {
+    pub fn new(oldest_version: Version, oldest_position: u64) -> Self {
+        let (updates, records) = Default::default();
+        Self { updates, records, start: 0, appended_bytes: 0, oldest_version, oldest_position }
+    }
+
+    pub fn get_start(&self) -> Cursor {
+        self.start
+    }
+
+    #[inline]
+    pub fn get_end(&self) -> Cursor {
+        self.start + self.updates.len() as u64
+    }
+
+    pub fn get_oldest_version(&self) -> Version {
+        self.oldest_version
+    }
+
+    #[inline]
+    pub fn get_update(&self, cursor: Cursor) -> &Update {
+        &self.updates[(cursor - self.start) as usize]
+    }
+
+    /// Returns the increase of the retained bytes.
+    #[inline]
+    pub fn append_update(&mut self, id: RecordId, update: Update) -> usize {
+        let previous_bytes = self.appended_bytes;
+        if self.records.back().is_none_or(|record| record.id.version != id.version) {
+            self.records.push_back(Record { id, start: self.get_end(), start_bytes: self.appended_bytes });
+            self.appended_bytes += size_of::<Record>();
+        }
+        self.appended_bytes += update.get_retained_bytes();
+        self.updates.push_back(update);
+        self.appended_bytes - previous_bytes
+    }
+
+    /// Returns the updates of the record at `version`. The range ends at the state of `version`, and may be empty.
+    #[inline]
+    pub fn find_updates(&self, version: Version) -> Range<Cursor> {
+        let record_count = self.count_records_through(version);
+        let end = self.records.get(record_count).map_or(self.get_end(), |record| record.start);
+        let record = self.records.get(record_count.wrapping_sub(1)).filter(|record| record.id.version == version);
+        record.map_or(end, |record| record.start)..end
+    }
+
+    #[inline]
+    pub fn find_record_after(&self, version: Version) -> Option<RecordId> {
+        self.records.get(self.count_records_through(version)).map(|record| record.id)
+    }
+
+    /// Returns the cursor after the commit at `position`, unless that state was compacted.
+    pub fn find_position(&self, position: u64) -> Option<Cursor> {
+        let update_count = self.updates.partition_point(|update| update.position <= position);
+        (position >= self.oldest_position).then_some(self.start + update_count as u64)
+    }
+
+    pub fn get_retained_bytes(&self) -> usize {
+        self.get_bytes_from(0)
+    }
+
+    /// Returns the bytes that the records above `version` retain.
+    pub fn get_bytes_after(&self, version: Version) -> usize {
+        self.get_bytes_from(self.count_records_through(version))
+    }
+
+    /// Discards the records at or below `version`.
+    pub fn compact(&mut self, version: Version) {
+        while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
+            self.oldest_version = record.id.version;
+        }
+        let start = self.records.front().map_or(self.get_end(), |record| record.start);
+        for update in self.updates.drain(..(start - self.start) as usize) {
+            self.oldest_position = update.position;
+        }
+        self.start = start;
+        shrink_if_sparse(&mut self.updates);
+        shrink_if_sparse(&mut self.records);
+    }
+
+    fn get_bytes_from(&self, record_index: usize) -> usize {
+        self.records.get(record_index).map_or(0, |record| self.appended_bytes - record.start_bytes)
+    }
+
+    #[inline]
+    fn count_records_through(&self, version: Version) -> usize {
+        let is_included = |record: &Record| record.id.version <= version;
+        // Plans that keep up ask about the newest records.
+        match self.records.iter().rev().take(4).position(is_included) {
+            Some(later_count) => self.records.len() - later_count,
+            None => self.records.partition_point(is_included),
+        }
+    }
+}
+
+fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
+    if queue.capacity() > 4 * queue.len() + 8 {
+        queue.shrink_to(2 * queue.len());
+    }
+}

@@ -1,0 +1,121 @@
+//! Access paths of an arrangement, and their reads of older states.
+
+use std::ops::Range;
+
+use livejoin_data::Row;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::history::{Cursor, History};
+use crate::collections::MultiIndex;
+use crate::hash::KeyedHasher;
+use crate::stored_row::StoredRow;
+
+/// A read scans up to this many later updates. Beyond it, the updates are indexed by key.
+const SCANNED_UPDATES_MAX: u64 = if cfg!(test) { 1 } else { 8 };
+
+/// The columns by which a scan selects rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum IndexKey {
+    Primary,
+    /// Ascending column indexes. Empty for a full scan.
+    Columns(SmallVec<[u32; 4]>),
+}
+
+impl IndexKey {
+    /// Returns the key of `row`, encoded in `buffer` if necessary, or `None` if it contains NULL.
+    #[inline]
+    pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let Self::Columns(columns) = self else { return Some(row.get_key()) };
+        buffer.clear();
+        let (mut remainder, mut remainder_start): (Row<'_>, u32) = (row.get_values(), 0);
+        for &column in columns {
+            remainder = remainder.split_at((column - remainder_start) as usize).1;
+            remainder_start = column;
+            remainder.iter_encoded().next().filter(|value| !value.is_null())?.append_key(buffer);
+        }
+        Some(buffer)
+    }
+
+    #[inline]
+    pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<u32> {
+        self.extract_key(row, buffer).map(|key| hasher.hash_bytes(key) as u32)
+    }
+}
+
+pub(super) struct Index {
+    pub key: IndexKey,
+    /// `None` for the primary key and for a full scan, which use the arrangement's own containers.
+    pub slots: Option<MultiIndex>,
+    /// Built by the first read that lags far behind, so that applying an update never maintains it.
+    updates: Option<Box<UpdateIndex>>,
+}
+
+/// The cursors in `range` by the key hashes of their old and new rows, ascending.
+struct UpdateIndex {
+    range: Range<Cursor>,
+    cursors: FxHashMap<u32, SmallVec<[Cursor; 2]>>,
+}
+
+impl Index {
+    pub fn new(key: IndexKey) -> Self {
+        let has_columns = matches!(&key, IndexKey::Columns(columns) if !columns.is_empty());
+        Self { key, slots: has_columns.then(MultiIndex::default), updates: None }
+    }
+
+    /// Turns `rows`, which holds the newest rows for `hash`, into the rows at `cursor`. It may add rows of other keys.
+    ///
+    /// A row enters an arrangement once and leaves it at most once. The rows at `cursor` are therefore those that are
+    /// present or left after `cursor`, except those that entered after it.
+    pub fn undo_updates(
+        &mut self,
+        history: &History,
+        cursor: Cursor,
+        hash: u32,
+        hasher: &KeyedHasher,
+        rows: &mut Vec<StoredRow>,
+    ) {
+        let mut later_rows = FxHashSet::default();
+        let undo_update = |cursor: Cursor| {
+            let update = history.get_update(cursor);
+            rows.extend(update.old.clone());
+            later_rows.extend(update.new.as_ref().map(StoredRow::get_address));
+        };
+        if history.get_end() - cursor <= SCANNED_UPDATES_MAX {
+            (cursor..history.get_end()).for_each(undo_update);
+        } else if let Some(cursors) = self.index_updates(history, cursor, hasher).cursors.get(&hash) {
+            cursors[cursors.partition_point(|&earlier| earlier < cursor)..].iter().copied().for_each(undo_update);
+        }
+        if !later_rows.is_empty() {
+            rows.retain(|row| !later_rows.contains(&row.get_address()));
+        }
+    }
+
+    /// Frees the update index once half of it is compacted, which amortizes rebuilding it.
+    pub fn compact(&mut self, history_start: Cursor) {
+        self.updates.take_if(|updates| history_start >= updates.range.start.midpoint(updates.range.end));
+    }
+
+    fn index_updates(&mut self, history: &History, cursor: Cursor, hasher: &KeyedHasher) -> &UpdateIndex {
+        // Rebuilding for an older cursor at least doubles the range, so that repeated rebuilds cost O(range) in all.
+        let start = match self.updates.take_if(|updates| !updates.range.contains(&cursor)) {
+            Some(updates) if cursor < updates.range.start => cursor.saturating_sub(history.get_end() - cursor),
+            _ => cursor,
+        };
+        let start = start.max(history.get_start());
+        let updates = self
+            .updates
+            .get_or_insert_with(|| Box::new(UpdateIndex { range: start..start, cursors: FxHashMap::default() }));
+        let mut buffer = Vec::new();
+        for cursor in updates.range.end..history.get_end() {
+            let update = history.get_update(cursor);
+            let [old_hash, new_hash] =
+                [&update.old, &update.new].map(|row| self.key.hash_row(row.as_ref()?, hasher, &mut buffer));
+            for hash in old_hash.into_iter().chain(new_hash.filter(|_| new_hash != old_hash)) {
+                updates.cursors.entry(hash).or_default().push(cursor);
+            }
+        }
+        updates.range.end = history.get_end();
+        updates
+    }
+}

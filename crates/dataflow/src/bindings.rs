@@ -1,0 +1,150 @@
+//! The demanded bindings of one plan instance, with their reference counts, sizes and errors.
+//!
+//! A scope is the root of the plan or the right side of one join. Its operators keep state per binding: a distinct
+//! assignment of the variables that the scope reads from outside. A root binding is a view.
+//!
+//! Errors are counted like rows: a failing row adds its error, and deleting that row subtracts it. An error from a
+//! transient combination of old and new rows therefore cancels before the record is complete.
+
+use std::collections::BTreeMap;
+
+use crate::ViewError;
+use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow};
+use crate::hash::KeyedHasher;
+use crate::stored_row::StoredRow;
+use crate::tuple::{Environment, Source};
+
+/// Scope 0 is the root. Scope `n + 1` is the right side of join `n`, and is above the scope that contains the join.
+pub(crate) type ScopeId = usize;
+
+pub(crate) const ROOT_SCOPE: ScopeId = 0;
+
+#[derive(Default)]
+struct Binding {
+    /// `None` in a free slot.
+    values: Source,
+    reference_count: u32,
+    /// The number of rows that the scope's scans and joins yield for this binding.
+    row_count: u32,
+}
+
+#[derive(Default)]
+struct Scope {
+    bindings: Vec<Binding>,
+    slots: SlotAllocator,
+    index: HashIndex,
+}
+
+pub(crate) struct Bindings {
+    scopes: Vec<Scope>,
+    /// Removal is deferred, so that a delete and an insert in one record reuse the binding's state.
+    unreferenced: Vec<(ScopeId, Slot)>,
+    errors: BTreeMap<(ScopeId, Slot), BTreeMap<ViewError, i64>>,
+    total_row_count: usize,
+}
+
+impl Bindings {
+    pub fn new(scope_count: usize) -> Self {
+        let scopes = (0..scope_count).map(|_| Scope::default()).collect();
+        Self { scopes, unreferenced: Vec::new(), errors: BTreeMap::new(), total_row_count: 0 }
+    }
+
+    #[inline]
+    pub fn find_binding(&self, scope: ScopeId, values: &[u8], hash: u32) -> Option<Slot> {
+        self.scopes[scope].index.find(hash, |slot| self.get_values(scope, slot) == Some(values))
+    }
+
+    /// Adds a reference to the binding with `values`. Also returns whether the binding is new.
+    #[inline]
+    pub fn acquire_binding(&mut self, scope: ScopeId, values: &[u8], hasher: &KeyedHasher) -> (Slot, bool) {
+        let hash = hasher.hash_bytes(values) as u32;
+        let existing_slot = self.find_binding(scope, values, hash);
+        let scope = &mut self.scopes[scope];
+        let slot = existing_slot.unwrap_or_else(|| {
+            let slot = scope.slots.allocate_slot();
+            scope.index.insert(hash, slot);
+            get_or_grow(&mut scope.bindings, slot).values = Some(StoredRow::new(values, &[]));
+            slot
+        });
+        scope.bindings[slot as usize].reference_count += 1;
+        (slot, existing_slot.is_none())
+    }
+
+    #[inline]
+    pub fn release_binding(&mut self, scope: ScopeId, slot: Slot) {
+        let binding = &mut self.scopes[scope].bindings[slot as usize];
+        binding.reference_count -= 1;
+        if binding.reference_count == 0 {
+            self.unreferenced.push((scope, slot));
+        }
+    }
+
+    /// Removes one binding without references. The caller removes its operator state.
+    #[inline]
+    pub fn remove_unreferenced(&mut self, hasher: &KeyedHasher) -> Option<(ScopeId, Slot)> {
+        loop {
+            let (scope_id, slot) = self.unreferenced.pop()?;
+            let scope = &mut self.scopes[scope_id];
+            let binding = &mut scope.bindings[slot as usize];
+            let is_unreferenced = binding.reference_count == 0;
+            if let Some(values) = binding.values.take_if(|_| is_unreferenced) {
+                self.total_row_count -= std::mem::take(&mut binding.row_count) as usize;
+                scope.index.remove(hasher.hash_bytes(values.get_values().as_bytes()) as u32, slot);
+                scope.slots.free_slot(slot);
+                self.errors.remove(&(scope_id, slot));
+                return Some((scope_id, slot));
+            }
+        }
+    }
+
+    /// Returns `None` if the binding was removed.
+    #[inline]
+    pub fn get_values(&self, scope: ScopeId, slot: Slot) -> Option<&[u8]> {
+        self.scopes[scope].bindings[slot as usize].values.as_ref().map(|row| row.get_values().as_bytes())
+    }
+
+    #[inline]
+    pub fn get_environment<'a>(&'a self, scope: ScopeId, slot: Slot, tuple: &'a [Source]) -> Environment<'a> {
+        Environment { binding: &self.scopes[scope].bindings[slot as usize].values, tuple }
+    }
+
+    #[inline]
+    pub fn add_row_count(&mut self, scope: ScopeId, slot: Slot, difference: i32) {
+        if difference != 0 {
+            let binding = &mut self.scopes[scope].bindings[slot as usize];
+            binding.row_count = binding.row_count.wrapping_add_signed(difference);
+            self.total_row_count = self.total_row_count.wrapping_add_signed(difference as isize);
+        }
+    }
+
+    pub fn list_row_counts(&self, scope: ScopeId) -> Vec<usize> {
+        self.scopes[scope].bindings.iter().map(|binding| binding.row_count as usize).collect()
+    }
+
+    pub fn get_row_count(&self, scope: ScopeId, slot: Slot) -> usize {
+        self.scopes[scope].bindings[slot as usize].row_count as usize
+    }
+
+    pub fn get_total_row_count(&self) -> usize {
+        self.total_row_count
+    }
+
+    #[cold]
+    pub fn add_error(&mut self, scope: ScopeId, slot: Slot, error: ViewError, difference: i64) {
+        let counts = self.errors.entry((scope, slot)).or_default();
+        add_count(counts, error, difference);
+        if counts.is_empty() {
+            self.errors.remove(&(scope, slot));
+        }
+    }
+
+    #[inline]
+    pub fn has_errors(&self) -> bool {
+        !self.errors.is_empty()
+    }
+
+    /// Returns the first error of each binding that has any.
+    pub fn list_errors(&self) -> BTreeMap<(ScopeId, Slot), ViewError> {
+        self.errors.iter().filter_map(|(&key, counts)| Some((key, counts.keys().next()?.clone()))).collect()
+    }
+}

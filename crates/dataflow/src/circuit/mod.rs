@@ -1,0 +1,337 @@
+//! The operators of one plan instance, and the queues between them.
+//!
+//! Work advances in bounded sweeps over the steps in topological order. A small record needs one sweep. A large one
+//! needs many, and the instance can yield between any two: the operators' state plus their queues always reflects each
+//! input at its cursor.
+
+mod attribution;
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::rc::Rc;
+
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::arrangement::{Arrangement, Cursor};
+use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
+use crate::collections::{NO_SLOT, Slot};
+use crate::hash::KeyedHasher;
+use crate::operator::join::Join;
+use crate::operator::scan::Scan;
+use crate::operator::{Buffers, Context, Operator};
+use crate::program::{Program, StepId, StepKind};
+use crate::tuple::RowChange;
+
+/// A step stops when it has consumed this many items in a sweep, or its consumer's queue holds this many. One item's
+/// output is never split, so a queue can exceed it by the rows of one binding.
+const CHUNK_LENGTH: usize = if cfg!(test) { 2 } else { 1024 };
+
+/// What all circuits share.
+pub(crate) struct Resources {
+    pub arrangements: Slab<Arrangement>,
+    pub buffers: Buffers,
+    pub hasher: KeyedHasher,
+    /// Lent to the running circuit, so that an idle one holds no queue memory.
+    spare_queues: Vec<Queue>,
+    created_bindings: VecDeque<Slot>,
+}
+
+impl Resources {
+    pub fn new(hasher: KeyedHasher) -> Self {
+        let (arrangements, buffers, spare_queues, created_bindings) = Default::default();
+        Self { arrangements, buffers, hasher, spare_queues, created_bindings }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Consumed before `changes`.
+    new_bindings: VecDeque<Slot>,
+    changes: VecDeque<RowChange>,
+    may_have_deferred_output: bool,
+}
+
+impl Queue {
+    #[inline]
+    fn has_work(&self) -> bool {
+        !self.changes.is_empty() || !self.new_bindings.is_empty() || self.may_have_deferred_output
+    }
+}
+
+pub(crate) struct CircuitInput {
+    pub arrangement: usize,
+    /// The updates left to feed. Scans read the arrangement at `pending.start`.
+    pub pending: Range<Cursor>,
+}
+
+pub(crate) struct Circuit {
+    pub program: Rc<Program>,
+    pub bindings: Bindings,
+    pub inputs: SmallVec<[CircuitInput; 3]>,
+    scans: Vec<Scan>,
+    joins: Vec<Join>,
+    operators: Vec<Box<dyn Operator>>,
+    /// One per step and one for the output, or none while idle.
+    queues: Vec<Queue>,
+    has_queued_work: bool,
+    has_large_queues: bool,
+    /// The lowest total row count since views were last checked against their limit.
+    checked_row_count: usize,
+}
+
+impl Circuit {
+    /// `arrangements` has one element per input of `program`. `instance` watches the keys of replicated inputs.
+    pub fn new(
+        program: Rc<Program>,
+        arrangements: &[usize],
+        instance: Option<Slot>,
+        resources: &mut Resources,
+    ) -> Self {
+        let scans = program.scans.iter().map(|definition| {
+            let arrangement = &mut resources.arrangements[arrangements[definition.input]];
+            let index_number = arrangement.ensure_index(&definition.index_key, &resources.hasher);
+            let watcher = instance.filter(|_| program.is_replicated(&program.inputs[definition.input]));
+            Scan::new(definition.clone(), index_number, watcher)
+        });
+        Self {
+            bindings: Bindings::new(program.stateful_steps.len()),
+            inputs: arrangements.iter().map(|&arrangement| CircuitInput { arrangement, pending: 0..0 }).collect(),
+            scans: scans.collect(),
+            joins: program.joins.clone(),
+            operators: program.operator_factories.iter().map(|create_operator| create_operator()).collect(),
+            queues: Vec::new(),
+            has_queued_work: false,
+            has_large_queues: false,
+            checked_row_count: 0,
+            program,
+        }
+    }
+
+    pub fn remove_watchers(&self, resources: &mut Resources) {
+        for scan in &self.scans {
+            let arrangement = &mut resources.arrangements[self.inputs[scan.get_input()].arrangement];
+            scan.remove_watchers(arrangement, &resources.hasher);
+        }
+    }
+
+    #[inline]
+    pub fn acquire_queues(&mut self, resources: &mut Resources) {
+        self.queues = mem::take(&mut resources.spare_queues);
+        if self.queues.len() <= self.program.steps.len() {
+            self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
+        }
+    }
+
+    /// Returns the queues, which must be empty.
+    #[inline]
+    pub fn release_queues(&mut self, resources: &mut Resources) {
+        resources.spare_queues = mem::take(&mut self.queues);
+        if mem::take(&mut self.has_large_queues) {
+            resources.spare_queues.iter_mut().for_each(|queue| queue.changes.shrink_to(CHUNK_LENGTH));
+            resources.buffers = Buffers::default();
+        }
+    }
+
+    /// Starts the evaluation of a new `binding`.
+    #[inline]
+    pub fn enqueue_binding(&mut self, scope: ScopeId, binding: Slot) {
+        for &step in &self.program.stateful_steps[scope] {
+            if matches!(self.program.steps[step].kind, StepKind::Scan(_) | StepKind::Operator(_)) {
+                self.queues[step].new_bindings.push_back(binding);
+            }
+        }
+        self.has_queued_work = true;
+    }
+
+    /// Returns the changes of root bindings so far.
+    #[inline]
+    pub fn get_output(&mut self) -> &mut VecDeque<RowChange> {
+        &mut self.queues[self.program.steps.len()].changes
+    }
+
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        self.has_queued_work || self.inputs.iter().any(|input| !input.pending.is_empty())
+    }
+
+    /// Performs a bounded amount of work, and returns it as a number of rows.
+    pub fn advance(&mut self, resources: &mut Resources) -> usize {
+        let mut work = if self.has_queued_work { 0 } else { self.feed_updates(resources) };
+        if self.has_queued_work {
+            work += self.sweep_steps(resources);
+        }
+        self.has_large_queues |= work >= CHUNK_LENGTH;
+        work
+    }
+
+    /// Removes the state and the queued work of all bindings without references.
+    #[inline]
+    pub fn collect_garbage(&mut self, resources: &mut Resources) {
+        loop {
+            let mut may_be_queued = false;
+            while let Some((scope, binding)) = self.bindings.remove_unreferenced(&resources.hasher) {
+                self.remove_binding_state(scope, binding, resources);
+                may_be_queued |= self.has_queued_work || scope == ROOT_SCOPE;
+            }
+            if !may_be_queued || self.queues.is_empty() {
+                return;
+            }
+            self.purge_queues();
+        }
+    }
+
+    fn feed_updates(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> usize {
+        let mut work = 0;
+        for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
+            while work < CHUNK_LENGTH
+                && let Some(cursor) = input.pending.next()
+            {
+                let update = arrangements[input.arrangement].history.get_update(cursor);
+                for &(scan, step) in &definition.scans {
+                    let step = &self.program.steps[step];
+                    let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
+                    let previous_length = output.len();
+                    let mut context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
+                    self.scans[scan].apply_update(update, &mut context);
+                    self.has_queued_work |= output.len() > previous_length;
+                    work += 1 + output.len() - previous_length;
+                }
+            }
+        }
+        work
+    }
+
+    fn sweep_steps(&mut self, resources: &mut Resources) -> usize {
+        let (mut work, mut last_unfinished_step) = (0, None);
+        for step in 0..self.program.steps.len() {
+            if self.queues[step].has_work() {
+                let is_input_complete = last_unfinished_step < Some(self.program.steps[step].first_awaited_step);
+                work += self.run_step(step, is_input_complete, resources);
+                if self.queues[step].has_work() {
+                    last_unfinished_step = Some(step);
+                }
+            }
+        }
+        self.has_queued_work = last_unfinished_step.is_some();
+        work
+    }
+
+    fn run_step(&mut self, step_id: StepId, is_input_complete: bool, resources: &mut Resources) -> usize {
+        let Resources { arrangements, buffers, hasher, created_bindings, .. } = resources;
+        let step = &self.program.steps[step_id];
+        let [queue, consumer] = self.queues.get_disjoint_mut([step_id, step.consumer]).expect("a consumer is later");
+        // The output queue collects a whole record.
+        let ignored_length = if step.consumer == self.program.steps.len() { consumer.changes.len() } else { 0 };
+        let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
+        let context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
+        let mut chunk = Chunk { context, work: 0, output_length_max: ignored_length + CHUNK_LENGTH };
+        match step.kind {
+            StepKind::Scan(scan) => {
+                let input = &self.inputs[self.scans[scan].get_input()];
+                let (scan, arrangement) = (&mut self.scans[scan], &mut arrangements[input.arrangement]);
+                while let Some(binding) = chunk.take_item(&mut queue.new_bindings) {
+                    chunk.work += scan.add_binding(binding, arrangement, input.pending.start, &mut chunk.context);
+                }
+            }
+            StepKind::Operator(operator) => {
+                chunk.run_operator(&mut *self.operators[operator], queue, is_input_complete)
+            }
+            StepKind::JoinDemand(join) => {
+                while let Some(change) = chunk.take_item(&mut queue.changes) {
+                    self.joins[join].demand_binding(change, created_bindings, &mut chunk.context);
+                }
+                let work = chunk.work;
+                created_bindings.drain(..).for_each(|binding| self.enqueue_binding(join + 1, binding));
+                return work;
+            }
+            StepKind::JoinRight(join) => {
+                while let Some(change) = chunk.take_item(&mut queue.changes) {
+                    self.joins[join].apply_right_change(change, &mut chunk.context);
+                }
+            }
+            StepKind::JoinLeft(join) => {
+                while is_input_complete && let Some(change) = chunk.take_item(&mut queue.changes) {
+                    self.joins[join].apply_left_change(change, &mut chunk.context);
+                }
+            }
+        }
+        chunk.work
+    }
+
+    fn remove_binding_state(&mut self, scope: ScopeId, binding: Slot, resources: &mut Resources) {
+        for &step in &self.program.stateful_steps[scope] {
+            match self.program.steps[step].kind {
+                StepKind::Scan(scan) => {
+                    let arrangement = self.inputs[self.scans[scan].get_input()].arrangement;
+                    self.scans[scan].remove_binding(
+                        binding,
+                        &mut resources.arrangements[arrangement],
+                        &resources.hasher,
+                    );
+                }
+                StepKind::Operator(operator) => self.operators[operator].remove_binding(binding),
+                StepKind::JoinRight(join) => self.joins[join].remove_right_binding(binding),
+                StepKind::JoinLeft(join) => self.joins[join].remove_binding(binding, &mut self.bindings),
+                StepKind::JoinDemand(_) => {}
+            }
+        }
+    }
+
+    /// Drops the queued work of removed bindings, before their slots are reused.
+    fn purge_queues(&mut self) {
+        for (step_id, queue) in self.queues.iter_mut().enumerate() {
+            let step = self.program.steps.get(step_id);
+            let scope = step.map_or(ROOT_SCOPE, |step| step.input_scope);
+            queue.new_bindings.retain(|&binding| self.bindings.get_values(scope, binding).is_some());
+            queue.changes.retain(|change| {
+                let is_removed = self.bindings.get_values(scope, change.binding).is_none();
+                if let Some(StepKind::JoinLeft(join)) = step.map(|step| step.kind)
+                    && is_removed
+                    && change.right_binding != NO_SLOT
+                {
+                    self.bindings.release_binding(join + 1, change.right_binding);
+                }
+                !is_removed
+            });
+        }
+    }
+}
+
+/// One step's share of a sweep.
+struct Chunk<'a> {
+    context: Context<'a>,
+    work: usize,
+    output_length_max: usize,
+}
+
+impl Chunk<'_> {
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.work >= CHUNK_LENGTH || self.context.output.len() >= self.output_length_max
+    }
+
+    #[inline]
+    fn take_item<T>(&mut self, items: &mut VecDeque<T>) -> Option<T> {
+        if self.is_full() || items.is_empty() {
+            return None;
+        }
+        self.work += 1;
+        items.pop_front()
+    }
+
+    fn run_operator(&mut self, operator: &mut dyn Operator, queue: &mut Queue, is_input_complete: bool) {
+        while let Some(binding) = self.take_item(&mut queue.new_bindings) {
+            operator.add_binding(binding, &mut self.context);
+        }
+        while let Some(change) = self.take_item(&mut queue.changes) {
+            operator.apply_change(change, &mut self.context);
+        }
+        queue.may_have_deferred_output = true;
+        while is_input_complete && queue.may_have_deferred_output && !self.is_full() {
+            queue.may_have_deferred_output = operator.flush(&mut self.context);
+            self.work += usize::from(queue.may_have_deferred_output);
+        }
+    }
+}

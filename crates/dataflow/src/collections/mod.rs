@@ -1,0 +1,75 @@
+//! Compact containers. Most address their elements by 32-bit slots in arrays that the caller owns.
+
+mod hash_index;
+mod lists;
+mod sequence;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+pub(crate) use hash_index::{HashIndex, MultiIndex};
+pub(crate) use lists::Lists;
+pub(crate) use sequence::Sequence;
+
+/// An index into the arrays of one container.
+pub(crate) type Slot = u32;
+
+pub(crate) const NO_SLOT: Slot = Slot::MAX;
+
+/// Allocates dense slots, and reuses the most recently freed one first.
+#[derive(Clone, Default)]
+pub(crate) struct SlotAllocator {
+    slot_count: Slot,
+    free_slots: Vec<Slot>,
+}
+
+impl SlotAllocator {
+    #[inline]
+    pub fn allocate_slot(&mut self) -> Slot {
+        self.free_slots.pop().unwrap_or_else(|| {
+            assert!(self.slot_count < NO_SLOT, "a container holds fewer than 2^32 elements");
+            self.slot_count += 1;
+            self.slot_count - 1
+        })
+    }
+
+    #[inline]
+    pub fn free_slot(&mut self, slot: Slot) {
+        self.free_slots.push(slot);
+    }
+
+    pub fn get_used_count(&self) -> usize {
+        self.slot_count as usize - self.free_slots.len()
+    }
+}
+
+/// Extends `elements` to at least `length`. Capacity grows by a quarter, since doubling would leave gigabytes unused.
+#[inline]
+pub(crate) fn grow_to<T>(elements: &mut Vec<T>, length: usize, create_element: impl FnMut() -> T) {
+    if length > elements.len() {
+        reserve_length(elements, length);
+        elements.resize_with(length, create_element);
+    }
+}
+
+#[inline]
+fn reserve_length<T>(elements: &mut Vec<T>, length: usize) {
+    if length > elements.capacity() {
+        elements.reserve_exact(length + length / 4 + 3 - elements.len());
+    }
+}
+
+/// Returns the element at `slot`, extending `elements` with default values if necessary.
+#[inline]
+pub(crate) fn get_or_grow<T: Default>(elements: &mut Vec<T>, slot: Slot) -> &mut T {
+    grow_to(elements, slot as usize + 1, T::default);
+    &mut elements[slot as usize]
+}
+
+/// Adds `weight` to the multiplicity of `key` in a multiset, and removes the key if that becomes 0.
+pub(crate) fn add_count<Key: Ord>(counts: &mut BTreeMap<Key, i64>, key: Key, weight: i64) {
+    match counts.entry(key) {
+        Entry::Occupied(count) if *count.get() == -weight => _ = count.remove(),
+        entry => *entry.or_default() += weight,
+    }
+}

@@ -1,0 +1,50 @@
+//! Errors of views and of calls.
+
+use livejoin_data::{EvaluationError, InputId};
+use livejoin_progress::Version;
+
+/// The reason why a view has no result at some version.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum ViewError {
+    #[error(transparent)]
+    Evaluation(#[from] EvaluationError),
+    #[error("more than one row returned by a subquery used as an expression")]
+    MultipleRows,
+    #[error("{clause} must not be negative, but is {value}")]
+    NegativeWindow { clause: &'static str, value: i64 },
+    #[error("the result has more than {limit} rows; add a LIMIT or a more selective condition")]
+    TooManyResultRows { limit: usize },
+    #[error("the result is larger than {limit} bytes; select fewer rows or columns")]
+    ResultTooLarge { limit: usize },
+    #[error("the query's scans and joins yield more than {limit} rows; add a more selective condition")]
+    TooManyIntermediateRows { limit: usize },
+}
+
+impl ViewError {
+    /// Returns the error code of the client protocol.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Evaluation(_) | Self::MultipleRows | Self::NegativeWindow { .. } => "query_failed",
+            Self::TooManyResultRows { .. } | Self::ResultTooLarge { .. } | Self::TooManyIntermediateRows { .. } => {
+                "result_too_large"
+            }
+        }
+    }
+}
+
+/// A call was refused, and changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DataflowError {
+    #[error("the application has no query with fingerprint {fingerprint:#018x}")]
+    UnknownQuery { fingerprint: u64 },
+    #[error("input {input:?} is not loaded")]
+    InputNotLoaded { input: InputId },
+    #[error("input {input:?} lacks columns that the query reads, and must be reloaded")]
+    StaleInput { input: InputId },
+    #[error("input {input:?}: update version {version} is not above its newest version {newest_version}")]
+    UpdateBelowFrontier { input: InputId, version: Version, newest_version: Version },
+    #[error("input {input:?} does not retain its state at position {position}")]
+    NotRetained { input: InputId, position: u64 },
+    #[error(transparent)]
+    Failed(#[from] ViewError),
+}

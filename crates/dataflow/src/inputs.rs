@@ -1,0 +1,157 @@
+//! The set of arrangements: loading, updates, layouts and compaction.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use livejoin_data::{Change, InputId, PartitionId};
+use livejoin_progress::Version;
+use rustc_hash::FxHashMap;
+
+use crate::DataflowError;
+use crate::arrangement::{Arrangement, History, Layout, RecordId};
+use crate::circuit::Resources;
+use crate::collections::Slot;
+use crate::program::{InputKind, Program};
+
+#[derive(Default)]
+pub(crate) struct Inputs {
+    /// Keys into [`Resources::arrangements`].
+    arrangements: FxHashMap<InputId, usize>,
+    layouts: FxHashMap<InputKind, Rc<Layout>>,
+    /// The inputs whose indexes still follow an earlier application.
+    unindexed_inputs: Vec<InputId>,
+    /// Every retained record of every input, in arrival order.
+    compaction_queue: VecDeque<(Version, InputId)>,
+    history_bytes: usize,
+}
+
+impl Inputs {
+    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>) {
+        let mut layouts = FxHashMap::<InputKind, Layout>::default();
+        for input in programs.flat_map(|program| &program.inputs) {
+            layouts.entry(input.kind).or_default().merge(&input.layout);
+        }
+        self.layouts = layouts.into_iter().map(|(kind, layout)| (kind, Rc::new(layout))).collect();
+        self.unindexed_inputs = self.arrangements.keys().copied().collect();
+    }
+
+    pub fn find_arrangement(&self, input: InputId) -> Option<usize> {
+        self.arrangements.get(&input).copied()
+    }
+
+    pub fn get_history_bytes(&self) -> usize {
+        self.history_bytes
+    }
+
+    pub fn list_stale_inputs(&self, resources: &Resources) -> Vec<InputId> {
+        let stale_inputs = self.arrangements.iter().filter(|&(&input, &arrangement)| {
+            !resources.arrangements[arrangement].get_layout().has_columns_of(&self.get_layout(input))
+        });
+        let mut stale_inputs: Vec<_> = stale_inputs.map(|(&input, _)| input).collect();
+        stale_inputs.sort_unstable();
+        stale_inputs
+    }
+
+    /// Returns the arrangement of each input of `program`, if they are all loaded and hold the columns that it reads.
+    pub fn resolve_inputs(
+        &self,
+        program: &Program,
+        partition: PartitionId,
+        resources: &Resources,
+    ) -> Result<Vec<usize>, DataflowError> {
+        let arrangements = program.inputs.iter().map(|definition| {
+            let input = definition.kind.get_input(partition);
+            let (arrangement, _) = self.find_loaded(input, resources)?;
+            let has_columns = resources.arrangements[arrangement].get_layout().has_columns_of(&definition.layout);
+            has_columns.then_some(arrangement).ok_or(DataflowError::StaleInput { input })
+        });
+        arrangements.collect()
+    }
+
+    pub fn load_rows<'a>(&mut self, input: InputId, rows: impl Iterator<Item = Change<'a>>, resources: &mut Resources) {
+        let arrangement = self.ensure_loading(input, resources);
+        let Resources { arrangements, buffers, hasher, .. } = resources;
+        rows.for_each(|change| _ = arrangements[arrangement].apply_change(change, hasher, &mut buffers.bytes));
+    }
+
+    pub fn finish_load(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
+        let arrangement = self.ensure_loading(input, resources);
+        resources.arrangements[arrangement].newest_version = Some(version);
+        resources.arrangements[arrangement].history = History::new(version, oldest_position);
+    }
+
+    pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
+        if let Some(arrangement) = self.arrangements.remove(&input) {
+            self.history_bytes -= resources.arrangements.remove(arrangement).history.get_retained_bytes();
+        }
+    }
+
+    /// Applies one record's changes, and visits the instances that they may affect.
+    #[inline]
+    pub fn apply_changes<'a>(
+        &mut self,
+        input: InputId,
+        record: RecordId,
+        changes: impl Iterator<Item = Change<'a>>,
+        resources: &mut Resources,
+        visit_instance: impl FnMut(Slot),
+    ) -> Result<(), DataflowError> {
+        let (arrangement, newest_version) = self.find_loaded(input, resources)?;
+        if record.version <= newest_version {
+            return Err(DataflowError::UpdateBelowFrontier { input, version: record.version, newest_version });
+        }
+        let arrangement = &mut resources.arrangements[arrangement];
+        arrangement.newest_version = Some(record.version);
+        let start = arrangement.history.get_end();
+        for change in changes {
+            if let Some(update) = arrangement.apply_change(change, &resources.hasher, &mut resources.buffers.bytes) {
+                self.history_bytes += arrangement.history.append_update(record, update);
+            }
+        }
+        if arrangement.history.get_end() > start {
+            self.compaction_queue.push_back((record.version, input));
+            arrangement.visit_affected_instances(start, &resources.hasher, visit_instance);
+        }
+        Ok(())
+    }
+
+    pub fn compact(&mut self, through: Version, history_bytes_max: usize, resources: &mut Resources) {
+        while let Some((version, input)) =
+            self.compaction_queue.pop_front_if(|oldest| oldest.0 <= through || self.history_bytes > history_bytes_max)
+        {
+            if let Some(arrangement) = self.find_arrangement(input) {
+                self.history_bytes -= resources.arrangements[arrangement].compact(version);
+            }
+        }
+    }
+
+    /// Brings the indexes of one input up to the current application. Returns its row count, or `None` if none is left.
+    pub fn update_next_indexes(&mut self, resources: &mut Resources) -> Option<usize> {
+        let input = self.unindexed_inputs.pop()?;
+        let Some(arrangement) = self.find_arrangement(input) else { return Some(0) };
+        resources.arrangements[arrangement].replace_indexes(&self.get_layout(input), &resources.hasher);
+        Some(resources.arrangements[arrangement].get_row_count())
+    }
+
+    pub fn has_unindexed_inputs(&self) -> bool {
+        !self.unindexed_inputs.is_empty()
+    }
+
+    fn get_layout(&self, input: InputId) -> Rc<Layout> {
+        self.layouts.get(&InputKind::from_input(input)).cloned().unwrap_or_default()
+    }
+
+    /// Returns the arrangement of a loaded input, and its newest version.
+    #[inline]
+    fn find_loaded(&self, input: InputId, resources: &Resources) -> Result<(usize, Version), DataflowError> {
+        let arrangement = self.find_arrangement(input);
+        let newest_version = arrangement.and_then(|arrangement| resources.arrangements[arrangement].newest_version);
+        arrangement.zip(newest_version).ok_or(DataflowError::InputNotLoaded { input })
+    }
+
+    fn ensure_loading(&mut self, input: InputId, resources: &mut Resources) -> usize {
+        assert!(self.find_loaded(input, resources).is_err(), "input {input:?} must be dropped before it is reloaded");
+        let layout = self.get_layout(input);
+        *self.arrangements.entry(input).or_insert_with(|| resources.arrangements.insert(Arrangement::new(layout)))
+    }
+}

@@ -1,0 +1,35 @@
+//! Shared multi-version arrangements and incremental operators. No I/O.
+//!
+//! | Term | Meaning |
+//! | --- | --- |
+//! | arrangement | The indexed rows and recent updates of one input, shared by all plans. |
+//! | program | A query's plan, compiled to operators in topological order. |
+//! | instance | A program's state for one partition. It has its own frontier: the minimum of its inputs' frontiers. |
+//! | binding | Values for the outer variables of a subplan. Operators keep state only for demanded bindings. |
+//! | view | A binding of the query's parameters, with its result. |
+//!
+//! Evaluation is driven by demand. A view's scans look up their keys and register them, each left row of a join
+//! demands a binding of the right side, and an update reaches only the bindings that registered its key.
+//! [`Dataflow`] is the entry point.
+
+mod arrangement;
+mod bindings;
+mod circuit;
+mod collections;
+mod dataflow;
+mod delta;
+mod error;
+mod hash;
+mod inputs;
+mod instance;
+mod operator;
+mod program;
+mod scheduler;
+mod stored_row;
+mod tuple;
+mod view;
+
+pub use dataflow::{Dataflow, PendingPlan, Statistics};
+pub use delta::{Delta, RowKey};
+pub use error::{DataflowError, ViewError};
+pub use view::{Limits, PlanId, ViewEvent, ViewId};

@@ -1,0 +1,34 @@
+//! Keeps the rows that satisfy a predicate. Stateless.
+
+use std::rc::Rc;
+
+use super::{Context, INSERT, Operator, RETRACT};
+use crate::collections::Slot;
+use crate::tuple::{RowChange, Scalar, Source};
+
+#[derive(Clone)]
+pub(crate) struct Filter {
+    pub predicate: Rc<Scalar>,
+}
+
+impl Filter {
+    #[inline]
+    pub fn test_row(&self, binding: Slot, tuple: &[Source], weight: i64, context: &mut Context<'_>) -> bool {
+        let is_true = context.try_compute(binding, tuple, weight, |environment, buffers| {
+            Ok(environment.evaluate_predicate(&self.predicate, &buffers.arena)?)
+        });
+        is_true == Some(true)
+    }
+}
+
+impl Operator for Filter {
+    fn has_state(&self) -> bool {
+        false
+    }
+
+    fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
+        let old = old.filter(|tuple| self.test_row(binding, tuple, RETRACT, context));
+        let new = new.filter(|tuple| self.test_row(binding, tuple, INSERT, context));
+        context.emit(binding, id, old, new);
+    }
+}

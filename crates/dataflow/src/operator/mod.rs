@@ -1,0 +1,106 @@
+//! The incremental operators.
+//!
+//! An operator serves all bindings of its scope. It turns a sequence of row changes into another, and is correct for
+//! any interleaving of its inputs: the scheduling order affects only the amount of transient work.
+
+pub(crate) mod aggregate;
+pub(crate) mod consolidate;
+pub(crate) mod filter;
+pub(crate) mod join;
+pub(crate) mod max_one_row;
+pub(crate) mod project;
+pub(crate) mod reduce;
+mod row_table;
+pub(crate) mod scan;
+pub(crate) mod sorted_rows;
+pub(crate) mod top_k;
+pub(crate) mod values;
+
+use std::collections::VecDeque;
+
+use bumpalo::Bump;
+
+use crate::ViewError;
+use crate::bindings::{Bindings, ScopeId};
+use crate::collections::Slot;
+use crate::hash::KeyedHasher;
+use crate::stored_row::StoredRow;
+use crate::tuple::{Environment, RowChange, RowId, Source, Tuple};
+
+/// An operator with one input queue. Scans and joins have other interfaces.
+pub(crate) trait Operator {
+    /// Returns whether the operator needs `add_binding` and `remove_binding`.
+    fn has_state(&self) -> bool {
+        true
+    }
+
+    /// Precedes every change of `binding`.
+    fn add_binding(&mut self, _binding: Slot, _context: &mut Context<'_>) {}
+
+    /// Discards the state of `binding` without output, including deferred output.
+    fn remove_binding(&mut self, _binding: Slot) {}
+
+    fn apply_change(&mut self, change: RowChange, context: &mut Context<'_>);
+
+    /// Emits one unit of the output that the operator defers until its input is drained. Returns false if none is left.
+    fn flush(&mut self, _context: &mut Context<'_>) -> bool {
+        false
+    }
+}
+
+/// Temporary storage that all operators share. No content outlives one call.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    pub bytes: Vec<u8>,
+    pub other_bytes: Vec<u8>,
+    pub rows: Vec<StoredRow>,
+    pub arena: Bump,
+}
+
+pub(crate) struct Context<'a> {
+    /// The scope of the operator's output.
+    pub scope: ScopeId,
+    pub bindings: &'a mut Bindings,
+    pub output: &'a mut VecDeque<RowChange>,
+    pub buffers: &'a mut Buffers,
+    pub hasher: &'a KeyedHasher,
+}
+
+/// The weight of a change's old row.
+pub(crate) const RETRACT: i64 = -1;
+/// The weight of a change's new row.
+pub(crate) const INSERT: i64 = 1;
+
+impl Context<'_> {
+    #[inline]
+    pub fn emit(&mut self, binding: Slot, id: RowId, old: Option<Tuple>, new: Option<Tuple>) {
+        if old.is_some() || new.is_some() {
+            self.output.push_back(RowChange::new(binding, id, old, new));
+        }
+    }
+
+    /// Emits a change that counts toward the limit on intermediate rows.
+    #[inline]
+    pub fn emit_counted(&mut self, binding: Slot, id: RowId, old: Option<Tuple>, new: Option<Tuple>) {
+        self.bindings.add_row_count(self.scope, binding, i32::from(new.is_some()) - i32::from(old.is_some()));
+        self.emit(binding, id, old, new);
+    }
+
+    /// Runs `compute` on `tuple`. If it fails, counts the error with `weight` and returns `None`.
+    #[inline]
+    pub fn try_compute<T>(
+        &mut self,
+        binding: Slot,
+        tuple: &[Source],
+        weight: i64,
+        compute: impl FnOnce(Environment<'_>, &mut Buffers) -> Result<T, ViewError>,
+    ) -> Option<T> {
+        self.buffers.arena.reset();
+        let result = compute(self.bindings.get_environment(self.scope, binding, tuple), self.buffers);
+        result.map_err(|error| self.add_error(binding, error, weight)).ok()
+    }
+
+    pub fn add_error(&mut self, binding: Slot, error: ViewError, weight: i64) {
+        self.bindings.add_error(self.scope, binding, error, weight);
+    }
+}

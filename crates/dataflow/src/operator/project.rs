@@ -1,0 +1,51 @@
+//! Computes columns. Stateless.
+//!
+//! Selecting or renaming columns needs no operator, since the compiler resolves them to locations.
+
+use std::rc::Rc;
+
+use livejoin_data::append_datum;
+
+use super::{Context, INSERT, Operator, RETRACT};
+use crate::collections::Slot;
+use crate::hash::combine_hashes;
+use crate::stored_row::StoredRow;
+use crate::tuple::{RowChange, Scalar, Tuple};
+
+/// Appends one source with the values of `columns` to each tuple.
+#[derive(Clone)]
+pub(crate) struct Project {
+    pub columns: Rc<[Scalar]>,
+    /// Set for a branch of `UNION ALL`. The new source then replaces the tuple, which gives all branches one layout,
+    /// and the branch number enters the row id.
+    pub union_branch: Option<u64>,
+}
+
+impl Project {
+    fn project_row(&self, binding: Slot, mut tuple: Tuple, weight: i64, context: &mut Context<'_>) -> Option<Tuple> {
+        let row = context.try_compute(binding, &tuple, weight, |environment, buffers| {
+            buffers.bytes.clear();
+            for column in self.columns.iter() {
+                append_datum(&mut buffers.bytes, environment.evaluate(column, &buffers.arena)?);
+            }
+            Ok(StoredRow::new(&buffers.bytes, &[]))
+        })?;
+        if self.union_branch.is_some() {
+            tuple.clear();
+        }
+        tuple.push(Some(row));
+        Some(tuple)
+    }
+}
+
+impl Operator for Project {
+    fn has_state(&self) -> bool {
+        false
+    }
+
+    fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
+        let old = old.and_then(|tuple| self.project_row(binding, tuple, RETRACT, context));
+        let new = new.and_then(|tuple| self.project_row(binding, tuple, INSERT, context));
+        context.emit(binding, self.union_branch.map_or(id, |branch| combine_hashes(id, branch)), old, new);
+    }
+}

@@ -1,0 +1,237 @@
+//! Grouping and aggregation, per binding. `DISTINCT` is a grouping without aggregates.
+//!
+//! An input change updates its group's state. A group emits its row once the input is drained, and only if it differs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use livejoin_data::append_datum;
+
+use super::aggregate::{AggregateDefinition, AggregateState};
+use super::{Buffers, Context, INSERT, Operator, RETRACT};
+use crate::ViewError;
+use crate::collections::{HashIndex, Lists, Slot, SlotAllocator, add_count, get_or_grow, grow_to};
+use crate::stored_row::StoredRow;
+use crate::tuple::{Location, RowChange, RowId, SINGLE_ROW_ID, Source, create_tuple, hash_row_id};
+
+pub(crate) struct ReduceDefinition {
+    /// If empty, each binding has exactly one group, even without input rows.
+    pub group_key: Vec<Location>,
+    pub aggregates: Vec<AggregateDefinition>,
+}
+
+#[derive(Clone, Default)]
+struct Group {
+    /// The emitted row: the group key, then the aggregates.
+    output: Source,
+    is_dirty: bool,
+}
+
+#[derive(Clone, Default)]
+struct GroupKey {
+    /// The key encoding of the key columns.
+    values: Source,
+    id: RowId,
+    binding: Slot,
+    row_count: u32,
+}
+
+/// The groups of a reduce that has a key.
+#[derive(Clone, Default)]
+struct GroupDirectory {
+    keys: Vec<GroupKey>,
+    slots: SlotAllocator,
+    index: HashIndex,
+    groups_by_binding: Lists,
+    /// By group, the row counts of key values that differ from their key encoding, such as 1.50 and 1.5.
+    representations: BTreeMap<Slot, BTreeMap<Vec<u8>, i64>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Reduce {
+    definition: Rc<ReduceDefinition>,
+    groups: Vec<Group>,
+    /// One per group and aggregate.
+    states: Vec<AggregateState>,
+    /// May list a group that is no longer dirty.
+    dirty_groups: Vec<Slot>,
+    /// The counted error of each group whose aggregates have no result.
+    errors: BTreeMap<Slot, ViewError>,
+    /// `None` without a key. The slot of a group is then its binding.
+    directory: Option<GroupDirectory>,
+}
+
+impl Reduce {
+    pub fn new(definition: ReduceDefinition) -> Self {
+        let directory = (!definition.group_key.is_empty()).then(GroupDirectory::default);
+        let (groups, states, dirty_groups, errors) = Default::default();
+        Self { definition: Rc::new(definition), groups, states, dirty_groups, errors, directory }
+    }
+
+    /// Creates the state of `group` if its slot is new.
+    #[inline]
+    fn mark_dirty(&mut self, group: Slot) {
+        if !std::mem::replace(&mut get_or_grow(&mut self.groups, group).is_dirty, true) {
+            self.dirty_groups.push(group);
+        }
+        let aggregates = &self.definition.aggregates;
+        let mut new_states = aggregates.iter().cycle().map(AggregateDefinition::create_state);
+        grow_to(&mut self.states, self.groups.len() * aggregates.len(), || new_states.next().expect("it cycles"));
+    }
+
+    fn apply_row(&mut self, binding: Slot, id: RowId, tuple: &[Source], weight: i64, context: &mut Context<'_>) {
+        let group = match &mut self.directory {
+            Some(directory) => directory.count_row(&self.definition.group_key, binding, tuple, weight, context),
+            None => binding,
+        };
+        self.mark_dirty(group);
+        let aggregates = &self.definition.aggregates;
+        for (aggregate, state) in aggregates.iter().zip(&mut self.states[group as usize * aggregates.len()..]) {
+            context.try_compute(binding, tuple, weight, |environment, buffers| {
+                Ok(aggregate.update_state(state, id, weight, environment, buffers)?)
+            });
+        }
+    }
+
+    /// Encodes the row of `group` in `buffers.bytes`.
+    fn encode_row(&self, group: Slot, Buffers { bytes, arena, .. }: &mut Buffers) -> Result<(), ViewError> {
+        bytes.clear();
+        arena.reset();
+        bytes.extend_from_slice(self.directory.as_ref().map_or(&[], |directory| directory.get_representative(group)));
+        let aggregates = &self.definition.aggregates;
+        for (aggregate, state) in aggregates.iter().zip(&self.states[group as usize * aggregates.len()..]) {
+            append_datum(bytes, aggregate.compute_result(state, arena)?);
+        }
+        Ok(())
+    }
+
+    fn flush_group(&mut self, group: Slot, context: &mut Context<'_>) {
+        let key = self.directory.as_ref().map(|directory| &directory.keys[group as usize]);
+        let (binding, id) = key.map_or((group, SINGLE_ROW_ID), |key| (key.binding, key.id));
+        if let Some(error) = self.errors.remove(&group) {
+            context.add_error(binding, error, RETRACT);
+        }
+        let old = self.groups[group as usize].output.take();
+        if key.is_some_and(|key| key.row_count == 0) {
+            self.remove_group(group);
+            return context.emit(binding, id, old.map(create_tuple), None);
+        }
+        let new = match self.encode_row(group, context.buffers) {
+            Ok(()) if old.as_ref().is_some_and(|old| old.get_values().as_bytes() == context.buffers.bytes) => {
+                return self.groups[group as usize].output = old;
+            }
+            Ok(()) => Some(StoredRow::new(&context.buffers.bytes, &[])),
+            Err(error) => {
+                self.errors.insert(group, error.clone());
+                context.add_error(binding, error, INSERT);
+                None
+            }
+        };
+        self.groups[group as usize].output = new.clone();
+        context.emit(binding, id, old.map(create_tuple), new.map(create_tuple));
+    }
+
+    fn remove_group(&mut self, group: Slot) {
+        self.groups[group as usize] = Group::default();
+        self.errors.remove(&group);
+        let aggregates = &self.definition.aggregates;
+        for (aggregate, state) in aggregates.iter().zip(&mut self.states[group as usize * aggregates.len()..]) {
+            *state = aggregate.create_state();
+        }
+        if let Some(directory) = &mut self.directory {
+            directory.remove_group(group);
+        }
+    }
+}
+
+impl Operator for Reduce {
+    fn add_binding(&mut self, binding: Slot, _: &mut Context<'_>) {
+        if self.directory.is_none() {
+            self.mark_dirty(binding);
+        }
+    }
+
+    fn remove_binding(&mut self, binding: Slot) {
+        if self.directory.is_none() && (binding as usize) < self.groups.len() {
+            self.remove_group(binding);
+        }
+        while let Some(group) = self.directory.as_ref().and_then(|it| it.groups_by_binding.get_first(binding)) {
+            self.remove_group(group);
+        }
+    }
+
+    fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
+        if let Some(tuple) = &old {
+            self.apply_row(binding, id, tuple, RETRACT, context);
+        }
+        if let Some(tuple) = &new {
+            self.apply_row(binding, id, tuple, INSERT, context);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(group) = self.dirty_groups.pop() else { return false };
+        if std::mem::take(&mut self.groups[group as usize].is_dirty) {
+            self.flush_group(group, context);
+        }
+        true
+    }
+}
+
+impl GroupDirectory {
+    /// Adds `weight` to the row count of the group of `tuple`, which is created if necessary, and returns that group.
+    fn count_row(
+        &mut self,
+        group_key: &[Location],
+        binding: Slot,
+        tuple: &[Source],
+        weight: i64,
+        context: &mut Context<'_>,
+    ) -> Slot {
+        let Buffers { bytes: key, other_bytes: values, .. } = &mut *context.buffers;
+        key.clear();
+        values.clear();
+        let environment = context.bindings.get_environment(context.scope, binding, tuple);
+        for value in group_key.iter().map(|&location| environment.read(location)) {
+            value.append_key(key);
+            values.extend_from_slice(value.as_bytes());
+        }
+        let group = self.ensure_group(binding, context.hasher.hash_bytes(key), key);
+        let row_count = &mut self.keys[group as usize].row_count;
+        *row_count = row_count.wrapping_add_signed(weight as i32);
+        if values != key {
+            add_count(self.representations.entry(group).or_default(), values.clone(), weight);
+        }
+        group
+    }
+
+    fn ensure_group(&mut self, binding: Slot, id: RowId, key: &[u8]) -> Slot {
+        let is_match = |group: Slot| self.keys[group as usize].binding == binding && self.get_key(group) == key;
+        self.index.find(hash_row_id(binding, id), is_match).unwrap_or_else(|| {
+            let group = self.slots.allocate_slot();
+            let values = Some(StoredRow::new(key, &[]));
+            *get_or_grow(&mut self.keys, group) = GroupKey { values, id, binding, row_count: 0 };
+            self.index.insert(hash_row_id(binding, id), group);
+            self.groups_by_binding.insert(binding, group);
+            group
+        })
+    }
+
+    fn remove_group(&mut self, group: Slot) {
+        let GroupKey { id, binding, .. } = std::mem::take(&mut self.keys[group as usize]);
+        self.index.remove(hash_row_id(binding, id), group);
+        self.groups_by_binding.remove(binding, group);
+        self.representations.remove(&group);
+        self.slots.free_slot(group);
+    }
+
+    fn get_key(&self, group: Slot) -> &[u8] {
+        self.keys[group as usize].values.as_ref().expect("the group exists").get_values().as_bytes()
+    }
+
+    /// Returns the key values of one of the group's rows. The choice does not depend on the order of arrival.
+    fn get_representative(&self, group: Slot) -> &[u8] {
+        let representation = self.representations.get(&group).and_then(|counts| counts.keys().next());
+        representation.map_or_else(|| self.get_key(group), Vec::as_slice)
+    }
+}

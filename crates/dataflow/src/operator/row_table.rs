@@ -1,0 +1,126 @@
+//! Tuples of one width by binding and row id, in flat arrays.
+
+use crate::collections::{HashIndex, Lists, NO_SLOT, Slot, SlotAllocator, grow_to};
+use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id};
+
+#[derive(Clone, Copy)]
+pub(super) struct RowHeader {
+    pub id: RowId,
+    /// `NO_SLOT` in a free slot.
+    pub binding: Slot,
+    /// For the left row of a join, the binding that it demands.
+    pub right_binding: Slot,
+}
+
+const FREE_HEADER: RowHeader = RowHeader { id: 0, binding: NO_SLOT, right_binding: NO_SLOT };
+
+#[derive(Clone)]
+pub(super) struct RowTable {
+    width: usize,
+    headers: Vec<RowHeader>,
+    sources: Vec<Source>,
+    /// `None` if a binding never has several rows. The slot of a row is then its binding.
+    directory: Option<Directory>,
+}
+
+#[derive(Clone, Default)]
+struct Directory {
+    slots: SlotAllocator,
+    index: HashIndex,
+    slots_by_binding: Lists,
+}
+
+impl RowTable {
+    pub fn new(width: usize, is_single_row: bool) -> Self {
+        Self { width, headers: Vec::new(), sources: Vec::new(), directory: (!is_single_row).then(Directory::default) }
+    }
+
+    pub fn is_single_row(&self) -> bool {
+        self.directory.is_none()
+    }
+
+    pub fn get_width(&self) -> usize {
+        self.width
+    }
+
+    #[inline]
+    pub fn get_header(&self, slot: Slot) -> RowHeader {
+        self.headers[slot as usize]
+    }
+
+    #[inline]
+    pub fn get_sources(&self, slot: Slot) -> &[Source] {
+        &self.sources[slot as usize * self.width..][..self.width]
+    }
+
+    #[inline]
+    pub fn set_sources(&mut self, slot: Slot, tuple: &Tuple) {
+        self.sources[slot as usize * self.width..][..self.width].clone_from_slice(tuple);
+    }
+
+    #[inline]
+    pub fn get_first_slot(&self, binding: Slot) -> Option<Slot> {
+        match &self.directory {
+            Some(directory) => directory.slots_by_binding.get_first(binding),
+            None => self.headers.get(binding as usize).map(|header| header.binding).filter(|&slot| slot != NO_SLOT),
+        }
+    }
+
+    #[inline]
+    pub fn iter_slots(&self, binding: Slot) -> impl Iterator<Item = Slot> {
+        std::iter::successors(self.get_first_slot(binding), |&slot| {
+            self.directory.as_ref()?.slots_by_binding.get_next(slot)
+        })
+    }
+
+    /// Returns the slot of a row that is present.
+    #[inline]
+    pub fn find_slot(&self, binding: Slot, id: RowId) -> Slot {
+        let Some(directory) = &self.directory else { return binding };
+        let is_match = |slot| self.get_header(slot).id == id && self.get_header(slot).binding == binding;
+        directory.index.find(hash_row_id(binding, id), is_match).expect("a changed row was inserted before")
+    }
+
+    #[inline]
+    pub fn insert_row(&mut self, header: RowHeader, tuple: &Tuple) -> Slot {
+        let slot = self.directory.as_mut().map_or(header.binding, |directory| {
+            let slot = directory.slots.allocate_slot();
+            directory.index.insert(hash_row_id(header.binding, header.id), slot);
+            directory.slots_by_binding.insert(header.binding, slot);
+            slot
+        });
+        grow_to(&mut self.headers, slot as usize + 1, || FREE_HEADER);
+        grow_to(&mut self.sources, (slot as usize + 1) * self.width, || None);
+        let previous = std::mem::replace(&mut self.headers[slot as usize], header);
+        assert!(previous.binding == NO_SLOT, "a single-row operator emitted a second row");
+        self.set_sources(slot, tuple);
+        slot
+    }
+
+    #[inline]
+    pub fn remove_row(&mut self, slot: Slot) -> RowHeader {
+        let header = std::mem::replace(&mut self.headers[slot as usize], FREE_HEADER);
+        self.sources[slot as usize * self.width..][..self.width].fill(None);
+        if let Some(directory) = &mut self.directory {
+            directory.slots.free_slot(slot);
+            directory.index.remove(hash_row_id(header.binding, header.id), slot);
+            directory.slots_by_binding.remove(header.binding, slot);
+        }
+        header
+    }
+
+    #[inline]
+    pub fn apply_change(&mut self, &RowChange { binding, id, ref old, ref new, .. }: &RowChange) {
+        match (old, new) {
+            (None, Some(new)) => _ = self.insert_row(RowHeader { id, binding, right_binding: NO_SLOT }, new),
+            (Some(_), Some(new)) => self.set_sources(self.find_slot(binding, id), new),
+            (_, None) => _ = self.remove_row(self.find_slot(binding, id)),
+        }
+    }
+
+    pub fn remove_binding(&mut self, binding: Slot) {
+        while let Some(slot) = self.get_first_slot(binding) {
+            self.remove_row(slot);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Tuples in `ORDER BY` order, with ties broken by row id.
+//!
+//! Each element holds the first 16 bytes of its sort key, so a search rarely reads a stored row.
+
+use livejoin_data::{DataType, SortOrder, append_sort_key};
+
+use super::Buffers;
+use crate::collections::Sequence;
+use crate::tuple::{Location, RowId, Source, Tuple};
+
+const PREFIX_BYTES: usize = 16;
+
+pub(crate) type SortedRows = Sequence<SortedRow>;
+
+#[derive(Clone)]
+pub(crate) struct SortedRow {
+    pub sort_prefix: SortPrefix,
+    pub id: RowId,
+    pub tuple: Tuple,
+}
+
+/// Two words instead of `u128`, whose alignment would pad every element.
+pub(crate) type SortPrefix = (u64, u64);
+
+pub(crate) struct SortColumn {
+    pub location: Location,
+    pub data_type: DataType,
+    pub order: SortOrder,
+}
+
+#[derive(Default)]
+pub(crate) struct RowOrder(pub Vec<SortColumn>);
+
+impl RowOrder {
+    #[inline]
+    pub fn append_sort_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
+        for column in &self.0 {
+            append_sort_key(output, column.location.read(tuple).decode(), &column.data_type, column.order);
+        }
+    }
+
+    #[inline]
+    pub fn is_unchanged(&self, old: &[Source], new: &[Source]) -> bool {
+        self.0.iter().all(|column| column.location.is_unchanged(old, new))
+    }
+
+    /// Returns the index that a row has or would have in `rows`, and its sort prefix.
+    pub fn find_index(
+        &self,
+        rows: &SortedRows,
+        id: RowId,
+        tuple: &[Source],
+        Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
+    ) -> (usize, SortPrefix) {
+        key.clear();
+        self.append_sort_key(key, tuple);
+        let key_length = key.len();
+        key.extend_from_slice(&[0; PREFIX_BYTES]);
+        let read_word = |offset: usize| u64::from_be_bytes(*key[offset..].first_chunk().expect("the key is padded"));
+        let prefix = (read_word(0), read_word(8));
+        let index = rows.find_partition_point(|row| {
+            // Sort keys are prefix-free, so a key that fits the prefix equals every key with the same prefix.
+            if key_length <= PREFIX_BYTES || row.sort_prefix != prefix || row.id == id {
+                return (row.sort_prefix, row.id) < (prefix, id);
+            }
+            other_key.clear();
+            self.append_sort_key(other_key, &row.tuple);
+            (other_key.as_slice(), row.id) < (&key[..key_length], id)
+        });
+        (index, prefix)
+    }
+}

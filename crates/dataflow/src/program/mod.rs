@@ -1,0 +1,84 @@
+//! A plan compiled to steps in topological order. It is immutable, and shared by the instances of all partitions.
+
+mod compiler;
+
+use std::rc::Rc;
+
+use livejoin_data::{InputId, PartitionId, StreamId, TableId};
+
+pub(crate) use self::compiler::compile_program;
+use crate::arrangement::Layout;
+use crate::bindings::ScopeId;
+use crate::operator::Operator;
+use crate::operator::consolidate::OutputDefinition;
+use crate::operator::join::Join;
+use crate::operator::scan::ScanDefinition;
+
+/// An index into [`Program::steps`]. The number of steps stands for the output.
+pub(crate) type StepId = usize;
+
+/// Each variant holds an index into the list of its kind of operator.
+#[derive(Clone, Copy)]
+pub(crate) enum StepKind {
+    Scan(usize),
+    Operator(usize),
+    JoinDemand(usize),
+    JoinRight(usize),
+    JoinLeft(usize),
+}
+
+/// One input queue and the operator that drains it.
+pub(crate) struct Step {
+    pub kind: StepKind,
+    pub input_scope: ScopeId,
+    pub output_scope: ScopeId,
+    /// Always a later step.
+    pub consumer: StepId,
+    /// The step defers output while any step from this one up to itself has work left.
+    pub first_awaited_step: StepId,
+}
+
+/// Identifies an input independently of the partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct InputKind {
+    pub table: TableId,
+    pub is_confined: bool,
+}
+
+impl InputKind {
+    pub fn from_input(input: InputId) -> Self {
+        Self { table: input.get_table(), is_confined: matches!(input, InputId::Stream(_)) }
+    }
+
+    pub fn get_input(self, partition: PartitionId) -> InputId {
+        let table = self.table;
+        if self.is_confined { InputId::Stream(StreamId { table, partition }) } else { InputId::Table(table) }
+    }
+}
+
+pub(crate) struct ProgramInput {
+    pub kind: InputKind,
+    pub layout: Layout,
+    /// Each scan of this input, with its step.
+    pub scans: Vec<(usize, StepId)>,
+}
+
+pub(crate) struct Program {
+    pub steps: Vec<Step>,
+    pub inputs: Vec<ProgramInput>,
+    /// By scope: the steps that keep state per binding.
+    pub stateful_steps: Vec<Vec<StepId>>,
+    pub scans: Vec<Rc<ScanDefinition>>,
+    /// Without state. An instance clones them.
+    pub joins: Vec<Join>,
+    pub operator_factories: Vec<Box<dyn Fn() -> Box<dyn Operator>>>,
+    pub output: OutputDefinition,
+}
+
+impl Program {
+    /// Returns whether the instances of many partitions share `input`. An update then activates only the instances
+    /// that watch its key.
+    pub fn is_replicated(&self, input: &ProgramInput) -> bool {
+        !input.kind.is_confined && self.inputs.iter().any(|other| other.kind.is_confined)
+    }
+}
