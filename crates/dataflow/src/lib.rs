@@ -26,6 +26,8 @@ mod operator;
 mod program;
 mod scheduler;
 mod stored_row;
+#[cfg(test)]
+mod tests;
 mod tuple;
 mod view;
 

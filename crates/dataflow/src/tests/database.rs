@@ -1,0 +1,91 @@
+//! A model of the upstream database and its log. Record `n` ends at position `10 * n`.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use livejoin_data::{Bump, Change, Datum, InputId, Row, Schema, StreamId, TableId, encode_key, encode_row, parse_text};
+use livejoin_progress::Version;
+
+pub fn get_record_version(record: usize) -> Version {
+    Version::new(1, 10 * record as u64)
+}
+
+pub fn get_record_number(version: Version) -> usize {
+    assert_eq!(version.position % 10, 0, "version {version} is not the end of a record");
+    version.position as usize / 10
+}
+
+type Bytes = Rc<[u8]>;
+
+#[derive(Clone, Default)]
+pub struct Snapshot(BTreeMap<(TableId, Bytes), Bytes>);
+
+impl Snapshot {
+    pub fn iter_rows(&self, table: TableId) -> impl Iterator<Item = Row<'_>> {
+        self.0.iter().filter(move |((row_table, _), _)| *row_table == table).map(|(_, row)| Row::new(row))
+    }
+}
+
+struct Write {
+    stream: StreamId,
+    key: Bytes,
+    row: Option<Bytes>,
+}
+
+pub struct Database {
+    pub schema: Arc<Schema>,
+    /// By record. Record 0 is the empty database.
+    pub snapshots: Vec<Snapshot>,
+    writes: Vec<Vec<Write>>,
+}
+
+fn is_part_of(stream: StreamId, input: InputId) -> bool {
+    input == InputId::Stream(stream) || input == InputId::Table(stream.table)
+}
+
+impl Database {
+    pub fn new(schema: Arc<Schema>) -> Self {
+        Self { schema, snapshots: vec![Snapshot::default()], writes: vec![Vec::new()] }
+    }
+
+    pub fn get_newest_record(&self) -> usize {
+        self.snapshots.len() - 1
+    }
+
+    /// Appends one record. Its statements, separated by `;`, are `put TABLE VALUE...` and `delete TABLE KEY...`.
+    /// Missing trailing values are NULL.
+    pub fn commit(&mut self, statements: &str) {
+        let (mut snapshot, mut writes) = (self.snapshots[self.get_newest_record()].clone(), Vec::new());
+        for statement in statements.split_terminator(';') {
+            let words: Vec<_> = statement.split_whitespace().collect();
+            let table = self.schema.find_table(words[1]).expect("the table exists");
+            let (is_put, arena) = (words[0] == "put", Bump::new());
+            let columns = if is_put { (0..table.columns.len()).collect() } else { table.primary_key.clone() };
+            let values = columns.iter().zip(&words[2..]).map(|(&column, &word)| match word {
+                "NULL" => Datum::Null,
+                _ => parse_text(word, &table.columns[column].data_type, &arena).unwrap(),
+            });
+            let row: Option<Bytes> = is_put.then(|| encode_row(values.clone()).into());
+            let key: Bytes = match &row {
+                Some(row) => encode_key(table.primary_key.iter().map(|&column| Row::new(row).get(column))).into(),
+                None => encode_key(values).into(),
+            };
+            let get_stream = |row: &Bytes| self.schema.get_stream(table, Row::new(row));
+            let old_stream = snapshot.0.remove(&(table.id, key.clone())).as_ref().map(get_stream);
+            let new_stream = row.as_ref().map(get_stream);
+            let deleted_stream = old_stream.filter(|_| old_stream != new_stream);
+            writes.extend(deleted_stream.map(|stream| Write { stream, key: key.clone(), row: None }));
+            writes.extend(new_stream.map(|stream| Write { stream, key: key.clone(), row: row.clone() }));
+            snapshot.0.extend(row.map(|row| ((table.id, key), row)));
+        }
+        self.snapshots.push(snapshot);
+        self.writes.push(writes);
+    }
+
+    pub fn list_changes(&self, record: usize, input: InputId) -> Vec<Change<'_>> {
+        let position = get_record_version(record).position;
+        let writes = self.writes[record].iter().filter(|write| is_part_of(write.stream, input));
+        writes.map(|write| Change { position, key: &write.key, row: write.row.as_deref() }).collect()
+    }
+}

@@ -1,0 +1,275 @@
+//! Drives a [`Dataflow`] as an engine does, and compares every view with the reference at every version.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use livejoin_data::{Bump, Datum, InputId, encode_row, parse_text};
+use livejoin_progress::{Frontier, Frontiers, Version};
+use livejoin_sql::{Application, ApplicationSource, Query};
+
+use super::client::ClientResult;
+use super::database::{Database, get_record_number, get_record_version};
+use super::reference::{Failure, evaluate_plan};
+use crate::{Dataflow, DataflowError, Delta, Limits, PlanId, ViewError, ViewEvent, ViewId};
+
+pub const SCHEMA: &str = "
+    CREATE TABLE users (id bigint PRIMARY KEY, team_id bigint NOT NULL, name text, manager_id bigint);
+    CREATE TABLE issues (id bigint PRIMARY KEY, team_id bigint NOT NULL, project_id bigint, assignee_id bigint,
+                         status text, priority integer, title text, points numeric);
+    CREATE TABLE comments (id bigint PRIMARY KEY, team_id bigint NOT NULL, issue_id bigint, author_id bigint, body text);
+    CREATE TABLE labels (id bigint PRIMARY KEY, name text);
+    CREATE TABLE issue_labels (issue_id bigint, label_id bigint, team_id bigint NOT NULL, PRIMARY KEY (label_id, issue_id));";
+
+pub fn compile_application(queries_sql: &str) -> Arc<Application> {
+    let config_toml = Some("[partitioning]\ncolumn = \"team_id\"\ncount = 2".into());
+    let source = ApplicationSource { schema_sql: SCHEMA.into(), queries_sql: queries_sql.into(), config_toml };
+    Arc::new(Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}")))
+}
+
+pub struct Subscription {
+    pub query: Arc<Query>,
+    pub parameters: Vec<u8>,
+    /// The client's result at each record from the hydration on.
+    pub results: BTreeMap<usize, ClientResult>,
+    pub deltas: Vec<(Version, Delta)>,
+}
+
+impl Subscription {
+    pub fn get_plan(&self) -> PlanId {
+        PlanId { fingerprint: self.query.fingerprint, partition: self.query.get_partition(&self.parameters) }
+    }
+
+    fn set_result(&mut self, record: usize, result: ClientResult, database: &Database) {
+        let expected = evaluate_plan(&self.query.plan, &self.parameters, &database.snapshots[record]);
+        let expected = expected.map(|rows| result.normalize_rows(rows));
+        assert_eq!(Ok(result.list_rows()), expected, "query {} at record {record}", self.query.name);
+        self.results.insert(record, result);
+    }
+
+    /// Checks that the newest result also holds at every record through `last_record`.
+    fn extend_result(&mut self, last_record: usize, database: &Database) {
+        let Some((&record, result)) = self.results.last_key_value() else { return };
+        assert!(record <= last_record, "query {} went back from record {record} to {last_record}", self.query.name);
+        let result = result.clone();
+        (record + 1..=last_record).for_each(|record| self.set_result(record, result.clone(), database));
+    }
+
+    fn apply_delta(&mut self, version: Version, previous_checksum: u64, delta: &Delta, database: &Database) {
+        let record = get_record_number(version);
+        self.extend_result(record - 1, database);
+        let mut result = self.results[&(record - 1)].clone();
+        assert_eq!(previous_checksum, result.checksum);
+        result.apply_delta(delta);
+        assert!(!result.has_same_rows(&self.results[&(record - 1)]), "a delta changes the result");
+        self.set_result(record, result, database);
+        self.deltas.push((version, delta.clone()));
+    }
+
+    fn check_failure(&mut self, version: Version, error: &ViewError, database: &Database) {
+        let record = get_record_number(version);
+        self.extend_result(record.saturating_sub(1), database);
+        if error.get_code() == "query_failed" {
+            let expected = evaluate_plan(&self.query.plan, &self.parameters, &database.snapshots[record]);
+            assert_eq!(expected, Err(Failure), "query {} failed at {version}: {error}", self.query.name);
+        }
+    }
+}
+
+pub struct Fixture {
+    pub application: Arc<Application>,
+    pub database: Database,
+    pub dataflow: Dataflow,
+    /// The newest record that each loaded input has received.
+    pub delivered_records: BTreeMap<InputId, usize>,
+    pub subscriptions: BTreeMap<ViewId, Subscription>,
+    pub failures: Vec<(ViewId, Version, ViewError)>,
+    pub invalidated_views: Vec<ViewId>,
+}
+
+fn create_frontiers(delivered_records: &BTreeMap<InputId, usize>) -> impl Frontiers<InputId> {
+    |input| Frontier::after(get_record_version(delivered_records[&input]))
+}
+
+impl Fixture {
+    /// Creates a fixture whose only query is named `main`.
+    pub fn from_query(sql: &str) -> Self {
+        Self::new(compile_application(&format!("-- name: main\n{sql};")), Limits::default())
+    }
+
+    pub fn new(application: Arc<Application>, limits: Limits) -> Self {
+        Self {
+            database: Database::new(application.get_schema().clone()),
+            dataflow: Dataflow::new(application.clone(), [7; 16], limits),
+            application,
+            delivered_records: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
+            failures: Vec::new(),
+            invalidated_views: Vec::new(),
+        }
+    }
+
+    pub fn get_frontiers(&self) -> impl Frontiers<InputId> {
+        create_frontiers(&self.delivered_records)
+    }
+
+    /// Returns the loaded inputs of `table`.
+    pub fn list_inputs(&self, table: &str) -> Vec<InputId> {
+        let table = self.application.get_schema().find_table(table).unwrap().id;
+        self.delivered_records.keys().copied().filter(|input| input.get_table() == table).collect()
+    }
+
+    /// Creates a view, and loads its missing inputs. `get_argument` gives the text of each parameter by name.
+    pub fn create_view(&mut self, query: &str, mut get_argument: impl FnMut(&str) -> String) -> ViewId {
+        let (query, arena) = (self.application.get_query(query).unwrap().clone(), Bump::new());
+        let arguments: Vec<_> = query.parameters.iter().map(|parameter| get_argument(&parameter.name)).collect();
+        let parameters = encode_row(query.parameters.iter().zip(&arguments).map(|(parameter, text)| match &**text {
+            "NULL" => Datum::Null,
+            _ => parse_text(text, &parameter.data_type, &arena).unwrap(),
+        }));
+        let subscription = Subscription { query, parameters, results: BTreeMap::new(), deltas: Vec::new() };
+        let plan = subscription.get_plan();
+        subscription.query.get_inputs(plan.partition).into_iter().for_each(|input| self.ensure_loaded(input));
+        let view = self.dataflow.create_view(plan, &subscription.parameters).unwrap();
+        self.subscriptions.entry(view).or_insert(subscription);
+        view
+    }
+
+    /// Creates a view from `name=value` pairs, and runs until no work is left.
+    pub fn subscribe(&mut self, query: &str, arguments: &str) -> ViewId {
+        let arguments: BTreeMap<_, _> = arguments.split_whitespace().filter_map(|it| it.split_once('=')).collect();
+        let view = self.create_view(query, |name| arguments[name].to_owned());
+        self.run_until_idle();
+        view
+    }
+
+    pub fn drop_view(&mut self, view: ViewId) {
+        self.subscriptions.remove(&view);
+        self.dataflow.drop_view(view);
+    }
+
+    pub fn drop_input(&mut self, input: InputId) -> Vec<ViewId> {
+        self.delivered_records.remove(&input);
+        let ended_views = self.dataflow.drop_input(input);
+        ended_views.iter().for_each(|view| assert!(self.subscriptions.remove(view).is_some()));
+        ended_views
+    }
+
+    /// Commits a record, delivers it to all inputs, and runs until no work is left.
+    pub fn commit(&mut self, statements: &str) {
+        self.database.commit(statements);
+        self.deliver_except(&[]);
+        self.run_until_idle();
+    }
+
+    pub fn deliver_except(&mut self, withheld_inputs: &[InputId]) {
+        for input in self.delivered_records.clone().into_keys().filter(|input| !withheld_inputs.contains(input)) {
+            while self.deliver_record(input) {}
+        }
+    }
+
+    /// Advances `input` by one record. Returns false if it has received all.
+    pub fn deliver_record(&mut self, input: InputId) -> bool {
+        let record = self.delivered_records[&input] + 1;
+        if record > self.database.get_newest_record() {
+            return false;
+        }
+        let changes = self.database.list_changes(record, input);
+        if !changes.is_empty() {
+            let (previous, version) = (get_record_version(record - 1), get_record_version(record));
+            self.dataflow.apply_changes(input, previous, version, changes).unwrap();
+        }
+        self.delivered_records.insert(input, record);
+        true
+    }
+
+    pub fn run_until_idle(&mut self) {
+        while self.step(usize::MAX) {}
+    }
+
+    pub fn step(&mut self, fuel: usize) -> bool {
+        let mut hydrated_views = BTreeMap::new();
+        let frontiers = create_frontiers(&self.delivered_records);
+        let has_work = self.dataflow.step(&frontiers, fuel, &mut |view, event| match event {
+            ViewEvent::Hydrated { version } => assert!(hydrated_views.insert(view, version).is_none()),
+            // The client fetches its first result after this step.
+            ViewEvent::Changed { .. } if hydrated_views.contains_key(&view) => {}
+            ViewEvent::Changed { version, previous_checksum, delta } => {
+                self.subscriptions.get_mut(&view).unwrap().apply_delta(version, previous_checksum, delta, &self.database);
+            }
+            ViewEvent::Failed { version, error } => {
+                self.subscriptions.remove(&view).unwrap().check_failure(version, &error, &self.database);
+                self.failures.push((view, version, error));
+            }
+            ViewEvent::Invalidated => {
+                self.subscriptions.remove(&view).unwrap();
+                self.invalidated_views.push(view);
+            }
+        });
+        drop(frontiers);
+        self.check_views(&hydrated_views);
+        has_work
+    }
+
+    /// Returns the rows of `view` as text, with `;` between rows.
+    pub fn format_result(&self, view: ViewId) -> String {
+        let rows = self.subscriptions[&view].results.last_key_value().expect("the view is hydrated").1.list_rows();
+        let rows = rows.iter().map(|row| row.iter().map(|it| it.as_datum().to_string()).collect::<Vec<_>>().join(" "));
+        rows.collect::<Vec<_>>().join("; ")
+    }
+
+    /// Resumes `view` from `record` as a failover does. Returns false if that state is not retained.
+    pub fn check_resume(&mut self, view: ViewId, record: usize) -> bool {
+        let subscription = &self.subscriptions[&view];
+        let position = get_record_version(record).position;
+        let old = match self.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, position) {
+            Err(DataflowError::NotRetained { .. }) => return false,
+            old => old.unwrap(),
+        };
+        let mut result = ClientResult::new(subscription.query.is_ordered(), &old);
+        assert_eq!(result, subscription.results[&record]);
+        let newest_result = subscription.results.last_key_value().unwrap().1;
+        let delta = Delta::between(&old, &self.dataflow.get_result(view));
+        assert_eq!(result.has_same_rows(newest_result), delta.is_empty());
+        assert_eq!(result.has_same_rows(newest_result), result.checksum == newest_result.checksum);
+        result.apply_delta(&delta);
+        assert_eq!(result, *newest_result);
+        true
+    }
+
+    fn ensure_loaded(&mut self, input: InputId) {
+        if self.delivered_records.contains_key(&input) {
+            return;
+        }
+        let newest_record = self.database.get_newest_record();
+        let changes: Vec<_> = (0..=newest_record).flat_map(|record| self.database.list_changes(record, input)).collect();
+        let last_change_position = changes.last().map_or(0, |change| change.position);
+        self.dataflow.load_rows(input, changes);
+        self.dataflow.finish_load(input, get_record_version(newest_record), last_change_position);
+        self.delivered_records.insert(input, newest_record);
+    }
+
+    /// Checks the version and the stored result of every view, and the progress that the dataflow reports.
+    fn check_views(&mut self, hydrated_views: &BTreeMap<ViewId, Version>) {
+        let frontiers = create_frontiers(&self.delivered_records);
+        let pending_plans: BTreeMap<_, _> = self.dataflow.list_pending_plans(&frontiers).map(|it| (it.plan, it)).collect();
+        for (&view, subscription) in &mut self.subscriptions {
+            let Some(version) = self.dataflow.get_view_version(view, &frontiers) else { continue };
+            let plan = subscription.get_plan();
+            let inputs = subscription.query.get_inputs(plan.partition);
+            let lowest_record = inputs.iter().map(|input| self.delivered_records[input]).min();
+            let frontier = get_record_version(lowest_record.unwrap_or(0));
+            assert!(version <= frontier);
+            assert_eq!(version, pending_plans.get(&plan).map_or(frontier, |pending| pending.complete_version));
+
+            let record = get_record_number(version);
+            let result = ClientResult::new(subscription.query.is_ordered(), &self.dataflow.get_result(view));
+            if subscription.results.is_empty() {
+                assert!(hydrated_views[&view] <= version);
+                subscription.set_result(record, result, &self.database);
+            } else {
+                subscription.extend_result(record, &self.database);
+                assert_eq!(result, subscription.results[&record]);
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Sharing of views, deploys, reloads and rewinds.
+
+use livejoin_progress::{Frontier, Version};
+
+use super::fixture::{Fixture, compile_application};
+use crate::{DataflowError, Limits, ViewEvent};
+
+const STATUSES: &str = "-- name: statuses\nSELECT id, status FROM issues WHERE team_id = :team AND project_id = :project;\n";
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new(compile_application(STATUSES), Limits::default());
+    fixture.commit("put issues 1 1 1 7 open 1 crash");
+    fixture
+}
+
+fn deploy_queries(fixture: &mut Fixture, queries_sql: &str) -> usize {
+    fixture.application = compile_application(queries_sql);
+    let ended_views = fixture.dataflow.set_application(fixture.application.clone());
+    ended_views.iter().for_each(|view| _ = fixture.subscriptions.remove(view));
+    ended_views.len()
+}
+
+#[test]
+fn share_a_view_between_equal_parameters() {
+    let mut fixture = create_fixture();
+    let views = ["project=1", "project=1", "project=2"].map(|it| fixture.subscribe("statuses", &format!("team=1 {it}")));
+    assert!(views[0] == views[1] && views[0] != views[2]);
+}
+
+#[test]
+fn ignore_a_change_of_an_unused_column() {
+    let mut fixture = create_fixture();
+    fixture.subscribe("statuses", "team=1 project=1");
+    fixture.commit("put issues 1 1 1 8 open 2 renamed");
+    assert_eq!(fixture.dataflow.get_history_bytes(), 0);
+}
+
+#[test]
+fn build_a_new_index_from_stored_rows() {
+    let mut fixture = create_fixture();
+    let unchanged = fixture.subscribe("statuses", "team=1 project=1");
+    let by_status = "-- name: by_status\nSELECT id FROM issues WHERE team_id = :team AND status = :status;";
+    assert_eq!(deploy_queries(&mut fixture, &format!("{STATUSES}{by_status}")), 0);
+    assert!(fixture.dataflow.list_stale_inputs().is_empty());
+    let added = fixture.subscribe("by_status", "team=1 status=open");
+    fixture.commit("put issues 2 1 1 7 open");
+    assert_eq!([unchanged, added].map(|view| fixture.format_result(view)), ["1 open; 2 open", "1; 2"]);
+
+    assert_eq!(deploy_queries(&mut fixture, by_status), 1);
+    fixture.commit("put issues 2 1 1 7 done");
+    assert_eq!(fixture.format_result(added), "1");
+}
+
+#[test]
+fn keep_old_queries_running_on_an_input_that_lacks_a_new_column() {
+    let mut fixture = create_fixture();
+    let unchanged = fixture.subscribe("statuses", "team=1 project=1");
+    deploy_queries(&mut fixture, &format!("{STATUSES}-- name: titles\nSELECT title FROM issues WHERE team_id = :team;"));
+    let input = fixture.list_inputs("issues")[0];
+    assert_eq!(fixture.dataflow.list_stale_inputs(), [input]);
+    let mut plan = fixture.subscriptions[&unchanged].get_plan();
+    plan.fingerprint = fixture.application.get_query("titles").unwrap().fingerprint;
+    assert_eq!(fixture.dataflow.create_view(plan, &[]), Err(DataflowError::StaleInput { input }));
+    fixture.commit("put issues 1 1 1 7 done 1 crash");
+    assert_eq!(fixture.format_result(unchanged), "1 done");
+
+    assert_eq!(fixture.drop_input(input), [unchanged]);
+    assert_eq!(fixture.dataflow.create_view(plan, &[]), Err(DataflowError::InputNotLoaded { input }));
+    let added = fixture.subscribe("titles", "team=1");
+    assert_eq!(fixture.format_result(added), "crash");
+}
+
+#[test]
+fn continue_on_a_new_timeline_that_reuses_positions() {
+    let mut fixture = create_fixture();
+    let view = fixture.subscribe("statuses", "team=1 project=1");
+    (0..3).for_each(|_| fixture.commit("put labels 1 discarded"));
+    fixture.database.commit("put issues 2 1 1 7 open");
+    let (input, fork, version) = (fixture.list_inputs("issues")[0], Version::new(2, 10), Version::new(2, 11));
+    let mut changes = fixture.database.list_changes(5, input);
+    changes[0].position = version.position;
+    fixture.dataflow.apply_changes(input, fork, version, changes).unwrap();
+
+    let mut changed_versions = Vec::new();
+    fixture.dataflow.step(&|_| Frontier::after(version), usize::MAX, &mut |_, event| {
+        if let ViewEvent::Changed { version, .. } = event {
+            changed_versions.push(version);
+        }
+    });
+    assert_eq!(changed_versions, [version]);
+    let subscription = &fixture.subscriptions[&view];
+    let old = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, fork.position).unwrap();
+    assert_eq!((old.row_count, old.checksum), (1, subscription.results[&1].checksum));
+}

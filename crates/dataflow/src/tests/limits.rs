@@ -1,0 +1,90 @@
+//! Run-time errors and limits end only the views that they affect.
+
+use livejoin_data::EvaluationError;
+
+use super::database::get_record_version;
+use super::fixture::{Fixture, compile_application};
+use crate::{Limits, ViewError};
+
+const QUOTIENTS: &str = "
+    SELECT i.id, 6 / (i.priority - u.manager_id) AS quotient
+    FROM issues i JOIN users u ON u.id = i.assignee_id WHERE i.project_id = :project";
+
+#[test]
+fn ignore_an_error_that_exists_only_between_old_and_new_rows() {
+    let mut fixture = Fixture::from_query(QUOTIENTS);
+    let view = fixture.subscribe("main", "project=1");
+    fixture.commit("put users 7 1 ann 1; put issues 1 1 1 7 open 2");
+    fixture.commit("put users 7 1 ann 2; put issues 1 1 1 7 open 1");
+    fixture.commit("put issues 1 1 1 7 open 2; put issues 1 1 1 7 open 5");
+    assert_eq!(fixture.format_result(view), "1 2");
+}
+
+#[test]
+fn fail_only_the_view_that_divides_by_zero() {
+    let mut fixture = Fixture::from_query(QUOTIENTS);
+    let [failing, healthy] = ["project=1", "project=2"].map(|arguments| fixture.subscribe("main", arguments));
+    fixture.commit("put users 7 1 ann 1; put issues 1 1 1 7 open 2; put issues 2 1 2 7 open 4");
+    fixture.commit("put users 7 1 ann 2");
+    assert_eq!(fixture.failures, [(failing, get_record_version(2), EvaluationError::DivisionByZero.into())]);
+    assert_eq!(fixture.format_result(healthy), "2 3");
+}
+
+/// Gives project 1 many issues, and project 2 one, both before and after the views exist.
+fn check_limit(sql: &str, limits: Limits, expected_error: ViewError) {
+    let statements: String = (0..200).map(|id| format!("put issues {id} 1 1 7 open {id} title;")).collect();
+    for is_hydrating in [false, true] {
+        let mut fixture = Fixture::new(compile_application(&format!("-- name: main\n{sql};")), limits);
+        fixture.commit("put issues 1000 1 2 8 open 1 title");
+        let healthy = fixture.subscribe("main", "project=2");
+        let baseline = fixture.dataflow.get_statistics();
+        if !is_hydrating {
+            fixture.subscribe("main", "project=1");
+        }
+        fixture.commit(&statements);
+        if is_hydrating {
+            fixture.subscribe("main", "project=1");
+        }
+        assert_eq!(fixture.failures.iter().map(|failure| &failure.2).collect::<Vec<_>>(), [&expected_error]);
+        assert_eq!(fixture.dataflow.get_statistics().intermediate_row_count, baseline.intermediate_row_count);
+        fixture.commit("delete issues 1000; delete issues 0");
+        assert_eq!(fixture.subscriptions[&healthy].deltas.len(), 1);
+    }
+}
+
+const TITLES: &str = "SELECT title FROM issues WHERE project_id = :project";
+
+#[test]
+fn fail_a_result_with_too_many_rows() {
+    check_limit(TITLES, Limits { result_rows_max: 199, ..Limits::default() }, ViewError::TooManyResultRows { limit: 199 });
+}
+
+#[test]
+fn fail_a_result_with_too_many_bytes() {
+    check_limit(TITLES, Limits { result_bytes_max: 500, ..Limits::default() }, ViewError::ResultTooLarge { limit: 500 });
+}
+
+#[test]
+fn fail_a_scan_with_too_many_rows() {
+    let limits = Limits { intermediate_rows_max: 100, ..Limits::default() };
+    check_limit(TITLES, limits, ViewError::TooManyIntermediateRows { limit: 100 });
+}
+
+#[test]
+fn stop_a_join_long_before_it_yields_its_billions_of_rows() {
+    let limits = Limits { intermediate_rows_max: 5000, ..Limits::default() };
+    let sql = "
+        SELECT COUNT(*) FROM issues a JOIN issues b ON b.assignee_id = a.assignee_id
+        JOIN issues c ON c.assignee_id = b.assignee_id JOIN issues d ON d.assignee_id = c.assignee_id
+        WHERE a.project_id = :project";
+    check_limit(sql, limits, ViewError::TooManyIntermediateRows { limit: 5000 });
+}
+
+#[test]
+fn charge_a_view_for_all_its_subqueries() {
+    let limits = Limits { intermediate_rows_max: 5000, ..Limits::default() };
+    let sql = "
+        SELECT (SELECT MAX(b.id) FROM issues b WHERE b.assignee_id = a.assignee_id AND b.priority <> a.priority) AS id
+        FROM issues a WHERE a.project_id = :project";
+    check_limit(sql, limits, ViewError::TooManyIntermediateRows { limit: 5000 });
+}

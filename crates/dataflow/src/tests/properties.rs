@@ -1,0 +1,133 @@
+//! Seeded schedules of commits, deliveries, partial steps, compactions and view lifetimes over `queries.sql`.
+
+use std::sync::Arc;
+
+use livejoin_sql::Application;
+use rand::prelude::*;
+
+use super::database::get_record_version;
+use super::fixture::{Fixture, compile_application};
+use crate::{Dataflow, Limits};
+
+/// Each seed runs every query once.
+fn get_seed_count() -> u64 {
+    std::env::var("LIVEJOIN_SEED_COUNT").map_or(8, |count| count.parse().expect("the seed count is a number"))
+}
+
+fn choose_word(words: &str, rng: &mut StdRng) -> String {
+    words.split(' ').choose(rng).unwrap().to_owned()
+}
+
+fn generate_statement(rng: &mut StdRng) -> String {
+    const IDS: &str = "1 2 3 4 5 6 7 8 9 10 11 12";
+    const TEAMS: &str = "1 1 1 2 3";
+    const USERS: &str = "1 2 3 NULL";
+    const TITLES: &str = "a b NULL longer_than_the_sort_prefix_1 longer_than_the_sort_prefix_2";
+    const ISSUES: &[&str] = &[IDS, TEAMS, "1 2", USERS, "open open done NULL", "0 1 2 3 NULL", TITLES, "1 1.0 2.50 NULL"];
+    let tables: [(&str, usize, &[&str]); 5] = [
+        ("users", 1, &["1 2 3", TEAMS, "a b NULL", USERS]),
+        ("issues", 1, ISSUES),
+        ("comments", 1, &[IDS, TEAMS, "1 2 3 4 5 NULL", USERS, "a b"]),
+        ("labels", 1, &["1 2 3", "a b NULL"]),
+        ("issue_labels", 2, &["1 2 3", "1 2 3", TEAMS]),
+    ];
+    let (table, key_length, domains) = tables[*[0, 1, 1, 1, 2, 2, 2, 3, 4].choose(rng).unwrap()];
+    let (verb, domains) = if rng.random_bool(0.25) { ("delete", &domains[..key_length]) } else { ("put", domains) };
+    let values: Vec<_> = domains.iter().map(|domain| choose_word(domain, rng)).collect();
+    format!("{verb} {table} {};", values.join(" "))
+}
+
+fn generate_record(statement_count_max: usize, rng: &mut StdRng) -> String {
+    (0..rng.random_range(1..=statement_count_max)).map(|_| generate_statement(rng)).collect()
+}
+
+fn generate_argument(name: &str, rng: &mut StdRng) -> String {
+    let domain = match name {
+        "team" => "1 1 1 2 3",
+        "limit" | "offset" => "0 1 2 3 5 NULL -1",
+        "low" | "high" => "0 1 2 3 NULL",
+        "ids" => "{} {1,2,2,NULL} {3,4,5,6,7} NULL",
+        _ => "1 2 1 2 3 NULL",
+    };
+    choose_word(domain, rng)
+}
+
+fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
+    let view = fixture.subscriptions.keys().copied().choose(rng);
+    let input = fixture.delivered_records.keys().copied().choose(rng);
+    match (rng.random_range(0..100), view, input) {
+        (0..18, ..) => fixture.database.commit(&generate_record(*[1, 3, 12].choose(rng).unwrap(), rng)),
+        (18..40, _, Some(input)) => _ = fixture.deliver_record(input),
+        (40..52, _, Some(input)) => fixture.deliver_except(&[input]),
+        (52..72, ..) => _ = fixture.step(rng.random_range(1..60)),
+        (72..78, ..) => fixture.run_until_idle(),
+        (78..82, Some(view), _) => fixture.drop_view(view),
+        (82..88, Some(view), _) => {
+            if let Some(record) = fixture.subscriptions[&view].results.keys().copied().choose(rng) {
+                fixture.check_resume(view, record);
+            }
+        }
+        (88, ..) => {
+            let record = fixture.database.get_newest_record().saturating_sub(rng.random_range(0..20));
+            fixture.dataflow.compact(get_record_version(record), usize::MAX);
+        }
+        (89, _, Some(input)) if rng.random_bool(0.3) => _ = fixture.drop_input(input),
+        _ => _ = fixture.create_view(queries.choose(rng).unwrap(), |name| generate_argument(name, rng)),
+    }
+}
+
+/// Checks that the dataflow holds no more state than a new one with the same views.
+fn check_no_leaks(mut fixture: Fixture) {
+    let statistics = fixture.dataflow.get_statistics();
+    fixture.dataflow.compact(get_record_version(0), 0);
+    assert_eq!(fixture.dataflow.get_history_bytes(), 0);
+
+    let mut replica = Dataflow::new(fixture.application.clone(), [7; 16], Limits::default());
+    let newest_record = fixture.database.get_newest_record();
+    for &input in fixture.delivered_records.keys() {
+        replica.load_rows(input, (0..=newest_record).flat_map(|record| fixture.database.list_changes(record, input)));
+        replica.finish_load(input, get_record_version(newest_record), 0);
+    }
+    for (&view, subscription) in &fixture.subscriptions {
+        let replica_view = replica.create_view(subscription.get_plan(), &subscription.parameters).unwrap();
+        replica.step(&fixture.get_frontiers(), usize::MAX, &mut |_, _| {});
+        assert_eq!(replica.get_result(replica_view), fixture.dataflow.get_result(view));
+    }
+    let expected = replica.get_statistics();
+    assert_eq!(
+        (statistics.row_count, statistics.instance_count, statistics.view_count, statistics.intermediate_row_count),
+        (expected.row_count, expected.instance_count, expected.view_count, expected.intermediate_row_count),
+    );
+}
+
+/// Returns the number of deltas of the views that are open at the end.
+fn run_schedule(application: &Arc<Application>, queries: &[&str], seed: u64) -> usize {
+    println!("seed {seed}, queries {queries:?}");
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut fixture = Fixture::new(application.clone(), Limits::default());
+    fixture.database.commit(&generate_record(80, rng));
+    (0..300).for_each(|_| perform_action(&mut fixture, queries, rng));
+    fixture.commit("");
+    assert_eq!(fixture.dataflow.list_pending_plans(&fixture.get_frontiers()).count(), 0);
+    let delta_count = fixture.subscriptions.values().map(|subscription| subscription.deltas.len()).sum();
+    check_no_leaks(fixture);
+    delta_count
+}
+
+#[test]
+fn match_the_reference_for_each_query_at_every_version() {
+    let application = compile_application(include_str!("queries.sql"));
+    for (query, query_number) in application.list_queries().iter().zip(0..) {
+        let seeds = (0..get_seed_count()).map(|seed| seed * 1000 + query_number);
+        let delta_count: usize = seeds.map(|seed| run_schedule(&application, &[&query.name], seed)).sum();
+        assert!(delta_count > 0 || query.name == "constant", "query {} never changed", query.name);
+    }
+}
+
+#[test]
+fn match_the_reference_while_queries_share_arrangements() {
+    let application = compile_application(include_str!("queries.sql"));
+    let queries: Vec<_> = application.list_queries().iter().map(|query| query.name.as_str()).collect();
+    let delta_count: usize = (0..8 * get_seed_count()).map(|seed| run_schedule(&application, &queries, seed)).sum();
+    assert!(delta_count > 0);
+}
