@@ -37,6 +37,14 @@ impl IndexKey {
         Some(buffer)
     }
 
+    /// Returns whether two versions of a row have the same key. It may return false for equal keys.
+    #[inline]
+    pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
+        let Self::Columns(columns) = self else { return true };
+        let (old, new) = (old.get_values(), new.get_values());
+        columns.iter().all(|&column| old.get_encoded(column as usize) == new.get_encoded(column as usize))
+    }
+
     #[inline]
     pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<u32> {
         self.extract_key(row, buffer).map(|key| hasher.hash_bytes(key) as u32)

@@ -1,6 +1,7 @@
 //! Compact containers. Most address their elements by 32-bit slots in arrays that the caller owns.
 
 mod hash_index;
+mod interval_index;
 mod lists;
 mod sequence;
 
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 pub(crate) use hash_index::{HashIndex, MultiIndex};
+pub(crate) use interval_index::{Interval, IntervalIndex};
 pub(crate) use lists::Lists;
 pub(crate) use sequence::Sequence;
 

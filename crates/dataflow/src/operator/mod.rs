@@ -9,6 +9,7 @@ pub(crate) mod filter;
 pub(crate) mod join;
 pub(crate) mod max_one_row;
 pub(crate) mod project;
+pub(crate) mod range_condition;
 pub(crate) mod reduce;
 mod row_table;
 pub(crate) mod scan;

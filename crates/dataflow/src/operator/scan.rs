@@ -1,6 +1,7 @@
 //! Looks up each binding's key in an arrangement, and routes later updates of that key to the binding.
 //!
-//! An update costs one hash lookup plus the bindings of its old and new keys. A scan stores no rows.
+//! An update costs one hash lookup plus the bindings of its old and new keys. With a range condition it costs a
+//! logarithmic lookup plus the bindings whose range contains the row. A scan stores no rows.
 
 use std::mem;
 use std::rc::Rc;
@@ -9,10 +10,11 @@ use livejoin_data::append_key;
 use smallvec::SmallVec;
 
 use super::filter::Filter;
+use super::range_condition::RangeCondition;
 use super::{Context, INSERT, RETRACT};
 use crate::ViewError;
 use crate::arrangement::{Arrangement, Cursor, IndexKey, Update};
-use crate::collections::{MultiIndex, Slot, get_or_grow};
+use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Scalar, Tuple, create_tuple};
@@ -24,10 +26,19 @@ pub(crate) struct ScanDefinition {
     /// One expression over the binding per column of `index_key`.
     pub key: Vec<Scalar>,
     pub filter: Option<Filter>,
+    /// Derived from `filter`.
+    pub range_condition: Option<RangeCondition>,
     pub row_count_max: usize,
 }
 
 type Key = SmallVec<[u8; 16]>;
+
+/// The bindings by the hash of their key.
+enum BindingIndex {
+    Keys(MultiIndex),
+    /// With the interval of each binding.
+    Ranges(IntervalIndex, Vec<Option<Interval>>),
+}
 
 pub(crate) struct Scan {
     definition: Rc<ScanDefinition>,
@@ -36,12 +47,16 @@ pub(crate) struct Scan {
     watcher: Option<Slot>,
     /// By binding. `None` if the binding can match no row.
     keys: Vec<Option<Key>>,
-    bindings_by_key: MultiIndex,
+    bindings: BindingIndex,
 }
 
 impl Scan {
     pub fn new(definition: Rc<ScanDefinition>, index_number: usize, watcher: Option<Slot>) -> Self {
-        Self { definition, index_number, watcher, keys: Vec::new(), bindings_by_key: MultiIndex::default() }
+        let bindings = match definition.range_condition {
+            None => BindingIndex::Keys(MultiIndex::default()),
+            Some(_) => BindingIndex::Ranges(IntervalIndex::default(), Vec::new()),
+        };
+        Self { definition, index_number, watcher, keys: Vec::new(), bindings }
     }
 
     #[inline]
@@ -57,78 +72,105 @@ impl Scan {
         cursor: Cursor,
         context: &mut Context<'_>,
     ) -> usize {
-        let Some(key) = self.compute_key(binding, context) else { return 0 };
+        let Some((key, interval)) = self.compute_lookup(binding, context) else { return 0 };
         let hash = context.hasher.hash_bytes(&key) as u32;
         let mut rows = mem::take(&mut context.buffers.rows);
         arrangement.read_rows(self.index_number, hash, cursor, context.hasher, &mut rows);
         let read_count = rows.len();
-        let is_complete = self.emit_rows(binding, &key, rows.drain(..), context);
+        let is_complete = self.emit_rows(binding, &key, &interval, rows.drain(..), context);
         context.buffers.rows = rows;
         // A truncated scan has failed for good, and must not retract rows that it never emitted.
         if is_complete {
-            self.bindings_by_key.insert(hash, binding);
             *get_or_grow(&mut self.keys, binding) = Some(key);
-            if let Some(instance) = self.watcher {
-                arrangement.update_watcher(hash, instance, INSERT);
+            match &mut self.bindings {
+                BindingIndex::Keys(index) => index.insert(hash, binding),
+                BindingIndex::Ranges(index, intervals) => {
+                    index.insert(hash, get_or_grow(intervals, binding).insert(interval), binding);
+                }
             }
+            self.update_watcher(hash, INSERT, arrangement);
         }
         read_count
     }
 
     pub fn remove_binding(&mut self, binding: Slot, arrangement: &mut Arrangement, hasher: &KeyedHasher) {
-        if let Some(key) = self.keys.get_mut(binding as usize).and_then(Option::take) {
-            let hash = hasher.hash_bytes(&key) as u32;
-            self.bindings_by_key.remove(hash, binding);
-            if let Some(instance) = self.watcher {
-                arrangement.update_watcher(hash, instance, RETRACT);
+        let Some(key) = self.keys.get_mut(binding as usize).and_then(Option::take) else { return };
+        let hash = hasher.hash_bytes(&key) as u32;
+        match &mut self.bindings {
+            BindingIndex::Keys(index) => index.remove(hash, binding),
+            BindingIndex::Ranges(index, intervals) => {
+                index.remove(hash, &intervals[binding as usize].take().expect("a key has an interval"), binding);
             }
         }
+        self.update_watcher(hash, RETRACT, arrangement);
     }
 
     pub fn remove_watchers(&self, arrangement: &mut Arrangement, hasher: &KeyedHasher) {
-        if let Some(instance) = self.watcher {
+        if self.watcher.is_some() {
             for key in self.keys.iter().flatten() {
-                arrangement.update_watcher(hasher.hash_bytes(key) as u32, instance, RETRACT);
+                self.update_watcher(hasher.hash_bytes(key) as u32, RETRACT, arrangement);
             }
         }
     }
 
     #[inline]
     pub fn apply_update(&self, update: &Update, context: &mut Context<'_>) {
-        let (old, new) = (update.old.as_ref(), update.new.as_ref());
-        let (old_key, new_key) = (self.extract_key(old, context), self.extract_key(new, context));
-        if old_key == new_key {
-            self.route_change(old_key, old, new, context);
-        } else {
-            self.route_change(old_key, old, None, context);
-            self.route_change(new_key, None, new, context);
+        if let (Some(old), Some(new)) = (&update.old, &update.new)
+            && self.has_same_bindings(old, new, context)
+        {
+            return self.route_change(new, Some(old), Some(new), context);
+        }
+        if let Some(old) = &update.old {
+            self.route_change(old, Some(old), None, context);
+        }
+        if let Some(new) = &update.new {
+            self.route_change(new, None, Some(new), context);
         }
     }
 
     #[inline]
-    fn extract_key(&self, row: Option<&StoredRow>, context: &mut Context<'_>) -> Option<Key> {
-        self.definition.index_key.extract_key(row?, &mut context.buffers.bytes).map(Key::from_slice)
+    fn has_same_bindings(&self, old: &StoredRow, new: &StoredRow, context: &mut Context<'_>) -> bool {
+        let buffer = &mut context.buffers.bytes;
+        self.definition.index_key.is_unchanged(old, new)
+            && self.compute_point(old, buffer) == self.compute_point(new, buffer)
     }
 
+    /// Emits a change for each binding that selects `row`.
     #[inline]
     fn route_change(
         &self,
-        key: Option<Key>,
+        row: &StoredRow,
         old: Option<&StoredRow>,
         new: Option<&StoredRow>,
         context: &mut Context<'_>,
     ) {
-        let (Some(key), Some(row)) = (key, old.or(new)) else { return };
-        for binding in self.bindings_by_key.iter(context.hasher.hash_bytes(&key) as u32) {
-            if self.keys[binding as usize].as_ref() == Some(&key) {
-                let old = old.and_then(|row| self.filter_row(binding, row.clone(), RETRACT, context));
-                let new = new.and_then(|row| self.filter_row(binding, row.clone(), INSERT, context));
-                context.emit_counted(binding, context.hasher.hash_bytes(row.get_key()), old, new);
+        let mut buffer = mem::take(&mut context.buffers.other_bytes);
+        let point = self.compute_point(row, &mut buffer);
+        if let Some(key) = self.definition.index_key.extract_key(row, &mut buffer) {
+            let hash = context.hasher.hash_bytes(key) as u32;
+            let emit_change = |binding: Slot| {
+                if self.keys[binding as usize].as_deref() == Some(key) {
+                    let old = old.and_then(|row| self.filter_row(binding, row.clone(), RETRACT, context));
+                    let new = new.and_then(|row| self.filter_row(binding, row.clone(), INSERT, context));
+                    context.emit_counted(binding, context.hasher.hash_bytes(row.get_key()), old, new);
+                }
+            };
+            match &self.bindings {
+                BindingIndex::Keys(index) => index.iter(hash).for_each(emit_change),
+                BindingIndex::Ranges(index, _) => index.iter_containing(hash, point).for_each(emit_change),
             }
         }
+        context.buffers.other_bytes = buffer;
     }
 
-    fn compute_key(&self, binding: Slot, context: &mut Context<'_>) -> Option<Key> {
+    #[inline]
+    fn compute_point(&self, row: &StoredRow, buffer: &mut Vec<u8>) -> u128 {
+        self.definition.range_condition.as_ref().map_or(0, |condition| condition.compute_point(row, buffer))
+    }
+
+    /// Returns the key and the interval of `binding`, unless no row can match.
+    #[inline]
+    fn compute_lookup(&self, binding: Slot, context: &mut Context<'_>) -> Option<(Key, Interval)> {
         context.try_compute(binding, &[], INSERT, |environment, buffers| {
             buffers.bytes.clear();
             for scalar in &self.definition.key {
@@ -137,7 +179,12 @@ impl Scan {
                     datum => append_key(&mut buffers.bytes, datum),
                 }
             }
-            Ok(Some(Key::from_slice(&buffers.bytes)))
+            let key = Key::from_slice(&buffers.bytes);
+            let interval = match self.definition.range_condition.as_ref().zip(self.definition.filter.as_ref()) {
+                Some((condition, filter)) => condition.compute_interval(&filter.predicate, environment, buffers),
+                None => Some(0..=0),
+            };
+            Ok(interval.map(|interval| (key, interval)))
         })?
     }
 
@@ -146,16 +193,21 @@ impl Scan {
         &self,
         binding: Slot,
         key: &[u8],
+        interval: &Interval,
         rows: impl Iterator<Item = StoredRow>,
         context: &mut Context<'_>,
     ) -> bool {
         let limit = self.definition.row_count_max;
         let length_max = context.output.len().saturating_add(limit);
         for row in rows {
-            if self.definition.index_key.extract_key(&row, &mut context.buffers.bytes) == Some(key) {
-                let id = context.hasher.hash_bytes(row.get_key());
-                let tuple = self.filter_row(binding, row, INSERT, context);
-                context.emit_counted(binding, id, None, tuple);
+            // The filter must see the same rows as in `route_change`, or its errors would not cancel.
+            let buffer = &mut context.buffers.bytes;
+            if interval.contains(&self.compute_point(&row, buffer))
+                && self.definition.index_key.extract_key(&row, buffer) == Some(key)
+                && let id = context.hasher.hash_bytes(row.get_key())
+                && let Some(tuple) = self.filter_row(binding, row, INSERT, context)
+            {
+                context.emit_counted(binding, id, None, Some(tuple));
             }
             if context.output.len() > length_max {
                 context.add_error(binding, ViewError::TooManyIntermediateRows { limit }, INSERT);
@@ -170,5 +222,12 @@ impl Scan {
         let tuple = create_tuple(row);
         let filter = self.definition.filter.as_ref();
         filter.is_none_or(|filter| filter.test_row(binding, &tuple, weight, context)).then_some(tuple)
+    }
+
+    #[inline]
+    fn update_watcher(&self, hash: u32, weight: i64, arrangement: &mut Arrangement) {
+        if let Some(instance) = self.watcher {
+            arrangement.update_watcher(hash, instance, weight);
+        }
     }
 }

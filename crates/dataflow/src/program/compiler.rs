@@ -18,6 +18,7 @@ use crate::operator::filter::Filter;
 use crate::operator::join::{Join, Shape};
 use crate::operator::max_one_row::MaxOneRow;
 use crate::operator::project::Project;
+use crate::operator::range_condition::RangeCondition;
 use crate::operator::reduce::{Reduce, ReduceDefinition};
 use crate::operator::scan::ScanDefinition;
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
@@ -150,11 +151,13 @@ impl<'a> Compiler<'a> {
         let input = self.ensure_input(InputKind { table: scan.table, is_confined: scan.is_confined });
         self.program.inputs[input].scans.push((scan_index, step));
         self.program.inputs[input].layout.add_scan(scan.columns.iter().map(|(column, _)| *column), &index_key);
+        let predicate = scan.filter.as_ref().map(|filter| relation.resolve(filter));
         self.program.scans.push(Rc::new(ScanDefinition {
             input,
             index_key,
             key: key.into_iter().map(|(_, scalar)| scalar).collect(),
-            filter: scan.filter.as_ref().map(|filter| Filter { predicate: Rc::new(relation.resolve(filter)) }),
+            range_condition: predicate.as_ref().filter(|_| !is_primary).and_then(RangeCondition::from_filter),
+            filter: predicate.map(|predicate| Filter { predicate: Rc::new(predicate) }),
             row_count_max: self.program.output.limits.intermediate_rows_max,
         }));
         relation

@@ -49,8 +49,11 @@ impl ClientResult {
         }
         self.rows.retain(|(key, _)| !delta.deleted_keys.contains(key));
         self.rows.extend(delta.iter_inserted().map(|(key, row)| (key, row.iter().map(Value::new).collect())));
-        let indexed_rows: Vec<_> =
-            delta.indexes.iter().map(|&(key, index)| (index, self.rows.remove(self.find_index(key).unwrap()))).collect();
+        let indexed_rows: Vec<_> = delta
+            .indexes
+            .iter()
+            .map(|&(key, index)| (index, self.rows.remove(self.find_index(key).unwrap())))
+            .collect();
         indexed_rows.into_iter().for_each(|(index, row)| self.rows.insert(index as usize, row));
         if !self.is_ordered {
             self.rows.sort();

@@ -194,7 +194,12 @@ impl Fixture {
             // The client fetches its first result after this step.
             ViewEvent::Changed { .. } if hydrated_views.contains_key(&view) => {}
             ViewEvent::Changed { version, previous_checksum, delta } => {
-                self.subscriptions.get_mut(&view).unwrap().apply_delta(version, previous_checksum, delta, &self.database);
+                self.subscriptions.get_mut(&view).unwrap().apply_delta(
+                    version,
+                    previous_checksum,
+                    delta,
+                    &self.database,
+                );
             }
             ViewEvent::Failed { version, error } => {
                 self.subscriptions.remove(&view).unwrap().check_failure(version, &error, &self.database);
@@ -241,7 +246,8 @@ impl Fixture {
             return;
         }
         let newest_record = self.database.get_newest_record();
-        let changes: Vec<_> = (0..=newest_record).flat_map(|record| self.database.list_changes(record, input)).collect();
+        let changes: Vec<_> =
+            (0..=newest_record).flat_map(|record| self.database.list_changes(record, input)).collect();
         let last_change_position = changes.last().map_or(0, |change| change.position);
         self.dataflow.load_rows(input, changes);
         self.dataflow.finish_load(input, get_record_version(newest_record), last_change_position);
@@ -251,7 +257,8 @@ impl Fixture {
     /// Checks the version and the stored result of every view, and the progress that the dataflow reports.
     fn check_views(&mut self, hydrated_views: &BTreeMap<ViewId, Version>) {
         let frontiers = create_frontiers(&self.delivered_records);
-        let pending_plans: BTreeMap<_, _> = self.dataflow.list_pending_plans(&frontiers).map(|it| (it.plan, it)).collect();
+        let pending_plans: BTreeMap<_, _> =
+            self.dataflow.list_pending_plans(&frontiers).map(|it| (it.plan, it)).collect();
         for (&view, subscription) in &mut self.subscriptions {
             let Some(version) = self.dataflow.get_view_version(view, &frontiers) else { continue };
             let plan = subscription.get_plan();

@@ -5,7 +5,8 @@ use livejoin_progress::{Frontier, Version};
 use super::fixture::{Fixture, compile_application};
 use crate::{DataflowError, Limits, ViewEvent};
 
-const STATUSES: &str = "-- name: statuses\nSELECT id, status FROM issues WHERE team_id = :team AND project_id = :project;\n";
+const STATUSES: &str =
+    "-- name: statuses\nSELECT id, status FROM issues WHERE team_id = :team AND project_id = :project;\n";
 
 fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new(compile_application(STATUSES), Limits::default());
@@ -23,7 +24,8 @@ fn deploy_queries(fixture: &mut Fixture, queries_sql: &str) -> usize {
 #[test]
 fn share_a_view_between_equal_parameters() {
     let mut fixture = create_fixture();
-    let views = ["project=1", "project=1", "project=2"].map(|it| fixture.subscribe("statuses", &format!("team=1 {it}")));
+    let views =
+        ["project=1", "project=1", "project=2"].map(|it| fixture.subscribe("statuses", &format!("team=1 {it}")));
     assert!(views[0] == views[1] && views[0] != views[2]);
 }
 
@@ -55,7 +57,10 @@ fn build_a_new_index_from_stored_rows() {
 fn keep_old_queries_running_on_an_input_that_lacks_a_new_column() {
     let mut fixture = create_fixture();
     let unchanged = fixture.subscribe("statuses", "team=1 project=1");
-    deploy_queries(&mut fixture, &format!("{STATUSES}-- name: titles\nSELECT title FROM issues WHERE team_id = :team;"));
+    deploy_queries(
+        &mut fixture,
+        &format!("{STATUSES}-- name: titles\nSELECT title FROM issues WHERE team_id = :team;"),
+    );
     let input = fixture.list_inputs("issues")[0];
     assert_eq!(fixture.dataflow.list_stale_inputs(), [input]);
     let mut plan = fixture.subscriptions[&unchanged].get_plan();

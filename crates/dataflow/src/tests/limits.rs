@@ -56,12 +56,20 @@ const TITLES: &str = "SELECT title FROM issues WHERE project_id = :project";
 
 #[test]
 fn fail_a_result_with_too_many_rows() {
-    check_limit(TITLES, Limits { result_rows_max: 199, ..Limits::default() }, ViewError::TooManyResultRows { limit: 199 });
+    check_limit(
+        TITLES,
+        Limits { result_rows_max: 199, ..Limits::default() },
+        ViewError::TooManyResultRows { limit: 199 },
+    );
 }
 
 #[test]
 fn fail_a_result_with_too_many_bytes() {
-    check_limit(TITLES, Limits { result_bytes_max: 500, ..Limits::default() }, ViewError::ResultTooLarge { limit: 500 });
+    check_limit(
+        TITLES,
+        Limits { result_bytes_max: 500, ..Limits::default() },
+        ViewError::ResultTooLarge { limit: 500 },
+    );
 }
 
 #[test]

@@ -31,7 +31,8 @@ fn commit_while_users_lag(fixture: &mut Fixture, record_count: usize) {
 #[test]
 fn emit_nothing_while_one_frontier_is_withheld() {
     let mut fixture = create_fixture();
-    let (joined, count) = (fixture.subscribe("assignees", "team=1 project=1"), fixture.subscribe("issue_count", "team=1"));
+    let (joined, count) =
+        (fixture.subscribe("assignees", "team=1 project=1"), fixture.subscribe("issue_count", "team=1"));
     commit_while_users_lag(&mut fixture, 200);
     assert!((0..1000).all(|_| !fixture.step(usize::MAX)));
     assert!(fixture.subscriptions[&joined].deltas.is_empty());
@@ -60,7 +61,8 @@ fn store_pending_updates_once_for_any_number_of_views() {
 #[test]
 fn invalidate_only_the_plan_that_lags_beyond_the_history_budget() {
     let mut fixture = create_fixture();
-    let (joined, count) = (fixture.subscribe("assignees", "team=1 project=1"), fixture.subscribe("issue_count", "team=1"));
+    let (joined, count) =
+        (fixture.subscribe("assignees", "team=1 project=1"), fixture.subscribe("issue_count", "team=1"));
     commit_while_users_lag(&mut fixture, 100);
     fixture.dataflow.compact(get_record_version(0), 1000);
     assert!(fixture.dataflow.get_history_bytes() <= 1000);

@@ -23,7 +23,8 @@ fn generate_statement(rng: &mut StdRng) -> String {
     const TEAMS: &str = "1 1 1 2 3";
     const USERS: &str = "1 2 3 NULL";
     const TITLES: &str = "a b NULL longer_than_the_sort_prefix_1 longer_than_the_sort_prefix_2";
-    const ISSUES: &[&str] = &[IDS, TEAMS, "1 2", USERS, "open open done NULL", "0 1 2 3 NULL", TITLES, "1 1.0 2.50 NULL"];
+    const ISSUES: &[&str] =
+        &[IDS, TEAMS, "1 2", USERS, "open open done NULL", "0 1 2 3 NULL", TITLES, "1 1.0 2.50 NULL"];
     let tables: [(&str, usize, &[&str]); 5] = [
         ("users", 1, &["1 2 3", TEAMS, "a b NULL", USERS]),
         ("issues", 1, ISSUES),
@@ -46,6 +47,7 @@ fn generate_argument(name: &str, rng: &mut StdRng) -> String {
         "team" => "1 1 1 2 3",
         "limit" | "offset" => "0 1 2 3 5 NULL -1",
         "low" | "high" => "0 1 2 3 NULL",
+        "title" => "a b NULL longer_than_the_sort_prefix_1",
         "ids" => "{} {1,2,2,NULL} {3,4,5,6,7} NULL",
         _ => "1 2 1 2 3 NULL",
     };

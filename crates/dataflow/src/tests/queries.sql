@@ -41,6 +41,11 @@ SELECT id FROM issues WHERE :low <= priority AND status <> 'done' ORDER BY id;
 -- name: optional_filters
 SELECT id FROM issues WHERE team_id = :team AND (:low::integer IS NULL OR priority >= :low) AND id = ANY(:ids);
 
+-- name: cursor
+SELECT id, title FROM issues
+WHERE team_id = :team AND (title > :title OR (title = :title AND id > :id) OR (:title IS NULL AND priority = 1))
+ORDER BY title, id LIMIT 3;
+
 -- name: inequality_join
 SELECT a.id, b.id AS other_id FROM issues a LEFT JOIN issues b ON b.project_id = a.project_id AND b.priority < a.priority
 WHERE a.team_id = :team;

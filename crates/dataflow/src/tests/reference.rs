@@ -65,7 +65,8 @@ impl Evaluator<'_> {
             Operator::Filter { input, predicate } => filter_rows(evaluate_input(input)?, Some(predicate)),
             Operator::Map { input, columns } => {
                 let map_row = |row: Assignment| {
-                    let values = columns.iter().map(|(variable, scalar)| Ok((*variable, evaluate_scalar(scalar, &row)?)));
+                    let values =
+                        columns.iter().map(|(variable, scalar)| Ok((*variable, evaluate_scalar(scalar, &row)?)));
                     Ok(extend_row(&row, values.collect::<Result<Vec<_>, _>>()?))
                 };
                 evaluate_input(input)?.into_iter().map(map_row).collect()
@@ -160,11 +161,16 @@ impl Evaluator<'_> {
         let compare_column = |key: &SortKey, left: Datum<'_>, right: Datum<'_>| {
             let is_null = left.is_null() || right.is_null();
             let ordering = left.compare_as(right, self.plan.get_type(key.column));
-            if (is_null && key.is_nulls_first) || (!is_null && key.is_descending) { ordering.reverse() } else { ordering }
+            if (is_null && key.is_nulls_first) || (!is_null && key.is_descending) {
+                ordering.reverse()
+            } else {
+                ordering
+            }
         };
         rows.sort_by(|left, right| {
-            let orderings =
-                order.iter().map(|key| compare_column(key, left[&key.column].as_datum(), right[&key.column].as_datum()));
+            let orderings = order
+                .iter()
+                .map(|key| compare_column(key, left[&key.column].as_datum(), right[&key.column].as_datum()));
             orderings.fold(Ordering::Equal, Ordering::then)
         });
     }

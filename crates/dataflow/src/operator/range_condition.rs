@@ -1,0 +1,118 @@
+//! The part of a scan's filter that compares one column with the binding.
+//!
+//! It gives each binding an interval outside which the filter cannot be true. Indexing these intervals keeps an update
+//! from visiting views that share its key and differ in a range, a cursor or an optional filter. Points are the first
+//! 16 bytes of sort keys, so an interval may be too wide, and the filter still decides.
+
+use std::collections::BTreeMap;
+
+use livejoin_data::{Comparison, DataType, Datum, Function, SortOrder, append_sort_key};
+
+use super::Buffers;
+use crate::collections::Interval;
+use crate::stored_row::StoredRow;
+use crate::tuple::{Environment, Location, Scalar};
+
+const ALL_POINTS: Interval = 0..=u128::MAX;
+
+pub(crate) struct RangeCondition {
+    column: u32,
+    data_type: DataType,
+}
+
+/// Returns whether `scalar` reads the binding, and whether it reads the scanned row.
+fn classify_columns(scalar: &Scalar) -> (bool, bool) {
+    let (mut reads_binding, mut reads_row) = (false, false);
+    scalar.visit_columns(&mut |location, _| match location.is_in_binding() {
+        true => reads_binding = true,
+        false => reads_row = true,
+    });
+    (reads_binding, reads_row)
+}
+
+/// A comparison of a scanned column with an expression that does not read the row.
+struct Bound<'a> {
+    column: &'a Scalar,
+    location: Location,
+    value: &'a Scalar,
+    is_lower: bool,
+    is_upper: bool,
+}
+
+fn match_bound(predicate: &Scalar) -> Option<Bound<'_>> {
+    use Comparison::*;
+    let (Function::Compare(comparison), [left, right]) = predicate.as_call()? else { return None };
+    let is_reversed = classify_columns(right).1;
+    let (column, value) = if is_reversed { (right, left) } else { (left, right) };
+    let location = *column.as_column().filter(|it| !it.is_in_binding() && !classify_columns(value).1)?;
+    let (is_lower, is_upper) = match comparison {
+        Equal => (true, true),
+        NotEqual => return None,
+        Greater | GreaterOrEqual => (!is_reversed, is_reversed),
+        Less | LessOrEqual => (is_reversed, !is_reversed),
+    };
+    Some(Bound { column, location, value, is_lower, is_upper })
+}
+
+fn count_bounds<'a>(predicate: &'a Scalar, counts: &mut BTreeMap<(u32, &'a DataType), usize>) {
+    if let Some((Function::And | Function::Or, operands)) = predicate.as_call() {
+        operands.iter().for_each(|operand| count_bounds(operand, counts));
+    } else if let Some(bound) = match_bound(predicate).filter(|bound| classify_columns(bound.value).0) {
+        *counts.entry((bound.location.column, &bound.column.data_type)).or_default() += 1;
+    }
+}
+
+impl RangeCondition {
+    /// Chooses the column that `filter` compares with the binding most often, if any.
+    pub fn from_filter(filter: &Scalar) -> Option<Self> {
+        let mut counts = BTreeMap::new();
+        count_bounds(filter, &mut counts);
+        let ((column, data_type), _) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        Some(Self { column, data_type: data_type.clone() })
+    }
+
+    pub fn compute_point(&self, row: &StoredRow, buffer: &mut Vec<u8>) -> u128 {
+        self.encode_point(row.get_values().get(self.column as usize), buffer)
+    }
+
+    /// Returns an interval that contains every row for which `predicate` is true, or `None` if there is no such row.
+    pub fn compute_interval(
+        &self,
+        predicate: &Scalar,
+        environment: Environment<'_>,
+        buffers: &mut Buffers,
+    ) -> Option<Interval> {
+        if let Some((connective @ (Function::And | Function::Or), operands)) = predicate.as_call() {
+            let mut intervals = operands.iter().map(|operand| self.compute_interval(operand, environment, buffers));
+            return match connective {
+                Function::And => intervals.try_fold(ALL_POINTS, |left, right| intersect_intervals(&left, &right?)),
+                _ => intervals.flatten().reduce(|left, right| span_intervals(&left, &right)),
+            };
+        }
+        // An error is left to the filter, which raises it only if a row reaches the expression.
+        if !classify_columns(predicate).1 {
+            return (environment.evaluate_predicate(predicate, &buffers.arena) != Ok(false)).then_some(ALL_POINTS);
+        }
+        let Some(bound) = match_bound(predicate).filter(|bound| bound.location.column == self.column) else {
+            return Some(ALL_POINTS);
+        };
+        let Ok(value) = environment.evaluate(bound.value, &buffers.arena) else { return Some(ALL_POINTS) };
+        let point = self.encode_point(Some(value).filter(|value| !value.is_null())?, &mut buffers.bytes);
+        Some(if bound.is_lower { point } else { 0 }..=if bound.is_upper { point } else { u128::MAX })
+    }
+
+    fn encode_point(&self, value: Datum<'_>, buffer: &mut Vec<u8>) -> u128 {
+        buffer.clear();
+        append_sort_key(buffer, value, &self.data_type, SortOrder::ASCENDING);
+        buffer.extend_from_slice(&[0; 16]);
+        u128::from_be_bytes(*buffer.first_chunk().expect("the key is padded"))
+    }
+}
+
+fn intersect_intervals(left: &Interval, right: &Interval) -> Option<Interval> {
+    Some(*left.start().max(right.start())..=*left.end().min(right.end())).filter(|interval| !interval.is_empty())
+}
+
+fn span_intervals(left: &Interval, right: &Interval) -> Interval {
+    *left.start().min(right.start())..=*left.end().max(right.end())
+}
