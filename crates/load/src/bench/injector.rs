@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
+use livejoin_progress::Version;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -26,6 +27,8 @@ pub struct Injector<'a> {
     pub http: &'a reqwest::Client,
     /// Converts the duration of a rewind into positions.
     pub commit_rate: f64,
+    /// No rewind goes below this position, because the model cannot undo the bulk load.
+    pub load_position: u64,
 }
 
 /// Sends SIGCONT when dropped, also if the run is interrupted.
@@ -61,18 +64,25 @@ impl Injector<'_> {
     }
 
     async fn inject_fault(&self, action: &FaultAction) -> anyhow::Result<Option<String>> {
-        let count_positions = |duration: &Duration| (duration.as_secs_f64() * self.commit_rate) as u64;
         let (path, body) = match action {
             FaultAction::Rewind { distance } => {
-                let version = self.primary.fetch_status().await?.version;
-                let position = version.position.saturating_sub(count_positions(distance));
-                ("/v1/admin/rewind", json!({"timeline": version.timeline, "position": position}))
+                let (version, lag) = self.count_recent_positions(*distance).await?;
+                ("/v1/admin/rewind", json!({"timeline": version.timeline, "position": version.position - lag}))
             }
-            FaultAction::Failover { lag } => ("/v1/admin/failover", json!({"lag": count_positions(lag)})),
+            FaultAction::Failover { lag } => {
+                ("/v1/admin/failover", json!({"lag": self.count_recent_positions(*lag).await?.1}))
+            }
             FaultAction::RollingRestart { role } => return self.restart_nodes(role.as_deref()).await.map(Some),
             _ => return self.signal_node(action).await,
         };
         Ok(Some(format!("continued at {}", self.primary.post_request(path, body.to_string().into()).await?)))
+    }
+
+    /// Returns the newest version, and the approximate number of positions committed within `duration` before it.
+    async fn count_recent_positions(&self, duration: Duration) -> anyhow::Result<(Version, u64)> {
+        let version = self.primary.fetch_status().await?.version;
+        let position_count = (duration.as_secs_f64() * self.commit_rate) as u64;
+        Ok((version, position_count.min(version.position.saturating_sub(self.load_position))))
     }
 
     async fn signal_node(&self, action: &FaultAction) -> anyhow::Result<Option<String>> {

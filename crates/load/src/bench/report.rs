@@ -88,7 +88,7 @@ pub struct FaultReport {
 }
 
 /// A maximal period with disconnects, resets, or slow deliveries or acknowledgements, whatever its cause.
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct Incident {
     pub start_s: usize,
     pub end_s: usize,

@@ -112,7 +112,8 @@ impl SessionHandle {
     pub async fn open_tabs(&self, tasks: &mut JoinSet<()>, mut report_tab: impl FnMut()) -> anyhow::Result<()> {
         let load_version = self.borrow_session().checker.get_acknowledged_version();
         let mut unopened_indexes = 0..self.borrow_session().viewers.tabs.len();
-        let (mut opening_indexes, mut last_progress_time) = (Vec::new(), Instant::now());
+        let (mut opening_indexes, mut last_progress_time, mut last_sync_time) =
+            (Vec::new(), Instant::now(), Instant::now());
         while !(unopened_indexes.is_empty() && opening_indexes.is_empty()) {
             tokio::time::sleep(TICK_INTERVAL).await;
             let Session { checker, viewers, last_connect_error, .. } = &mut *self.borrow_session();
@@ -124,9 +125,16 @@ impl SessionHandle {
             for index in unopened_indexes.by_ref().take(OPENING_TAB_COUNT_MAX - opening_indexes.len()) {
                 let tab = &mut viewers.tabs[index];
                 tab.replace_subscriptions(View::QUERY_NAMES.len(), checker, &mut viewers.random, 0);
-                tab.pending_sync = Some(load_version);
                 tasks.spawn_local(self.clone().run_tab(index));
                 opening_indexes.push(index);
+            }
+            // A first result may predate the end of the load, and the silent log causes no later update.
+            if last_sync_time.elapsed() > POLL_INTERVAL {
+                last_sync_time = Instant::now();
+                let is_subscribed = |index: &&usize| viewers.tabs[**index].client.get_current_version().is_some();
+                for index in opening_indexes.iter().filter(is_subscribed).collect::<Vec<_>>() {
+                    viewers.tabs[*index].request_sync(load_version);
+                }
             }
             if let Some(message) = checker.recorder.statistics.error_messages.0.first() {
                 return Err(anyhow!("a check failed while the tabs were opening: {message}"));
@@ -235,8 +243,7 @@ impl Session {
     fn sync_tabs(&mut self, version: Version) -> bool {
         let mut is_synced = !self.checker.has_pending_events();
         for tab in self.viewers.tabs.iter_mut().filter(|tab| !tab.has_reached(version)) {
-            tab.pending_sync = Some(version);
-            tab.wakeup.notify_one();
+            tab.request_sync(version);
             is_synced = false;
         }
         is_synced

@@ -65,6 +65,11 @@ impl Tab {
         self.wakeup.notify_one();
     }
 
+    pub fn request_sync(&mut self, version: Version) {
+        self.pending_sync = Some(version);
+        self.wakeup.notify_one();
+    }
+
     /// Replaces the subscriptions of the first `query_count` of: issue detail, board, status counts, my issues, inbox.
     pub fn replace_subscriptions(
         &mut self,
