@@ -1,6 +1,7 @@
 //! The subcommands. A role's options and entry point live in its own crate; each tool has a file here.
 
 mod completions;
+mod demo;
 mod subscribe;
 mod token;
 mod up;
@@ -11,6 +12,8 @@ use crate::logging::LoggingOptions;
 #[derive(Debug, clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
 pub enum Command {
+    /// Start a temporary cluster with data and traffic, and watch a board change
+    Demo(demo::DemoOptions),
     /// Run a replicated cluster on this machine, one process per node
     Up(ClusterOptions),
     /// Show a query's result and keep it current
@@ -28,6 +31,7 @@ pub enum Command {
 /// Runs on a single-threaded runtime. A command that needs more threads starts them itself.
 pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::Result<()> {
     match command {
+        Command::Demo(options) => demo::run_demo(&options, logging).await,
         Command::Up(options) => up::run_up(&options, logging).await,
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Bench(options) => livejoin_load::run_bench(options).await,

@@ -13,7 +13,7 @@ use super::token::{parse_assignment, sign_development_token};
 use crate::local::{DEFAULT_DATA_DIRECTORY, Manifest};
 use crate::terminal::{LiveTable, REDRAW_INTERVAL, Screen};
 
-const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Debug, clap::Args)]
 pub struct SubscribeOptions {

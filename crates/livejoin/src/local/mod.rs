@@ -15,7 +15,7 @@ pub use layout::ClusterOptions;
 use livejoin_sql::{Application, ApplicationSource};
 pub use manifest::Manifest;
 use process::{Launcher, NodeEvent};
-pub use secrets::{JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
+pub use secrets::{ADMIN_TOKEN_VARIABLE, JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -103,8 +103,7 @@ impl LocalCluster {
 }
 
 fn check_application(directory: &Path) -> anyhow::Result<()> {
-    let source = ApplicationSource::read_directory(directory)
-        .with_context(|| format!("cannot read the application in {}", directory.display()))?;
+    let source = ApplicationSource::read_directory(directory)?;
     match Application::compile(&source, None) {
         Ok(_) => Ok(()),
         // The error starts with the file's name, so this forms a path that terminals and editors can open.
