@@ -24,6 +24,8 @@ pub enum Command {
     Token(token::TokenOptions),
     /// Run one log server
     Log(livejoin_log::LogOptions),
+    /// Run one engine
+    Engine(livejoin_engine::EngineOptions),
     /// Print a shell completion script
     Completions(completions::CompletionsOptions),
 }
@@ -37,6 +39,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Log(options) => livejoin_log::run_log_server(options).await,
+        Command::Engine(options) => livejoin_engine::run_engine(options).await,
         Command::Completions(options) => completions::print_completions(&options),
     }
 }

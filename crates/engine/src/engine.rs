@@ -1,0 +1,290 @@
+//! The engine's state machine: dispatches messages and the reader's events, and runs one round of work per poll.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId, Member, Node, Placement};
+use livejoin_data::{ChangeReader, StreamId};
+use livejoin_dataflow::{Limits, ViewId};
+use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
+use livejoin_protocol::{Address, Message};
+use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
+use livejoin_sql::Application;
+
+use crate::fetches::{FetchContext, Fetches};
+use crate::frontier::PublishedFrontier;
+use crate::gateways::{Gateways, Subscriber};
+use crate::metrics::EngineMetrics;
+use crate::replica::Replica;
+use crate::views::end_subscription;
+
+/// The views of a closed link stay this long, because its tabs are about to resume through other gateways.
+const CLOSED_LINK_VIEW_DURATION: Duration = Duration::from_secs(10);
+/// Bounds the time that one poll spends dropping views.
+const RELEASED_VIEW_COUNT_MAX: usize = 128;
+const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    /// The engine's name in the member list.
+    pub name: String,
+    pub log_servers: Vec<Address>,
+    pub seed: u64,
+    /// Bounds old row versions: those kept for resumes, and those that a stalled plan has not processed.
+    pub history_bytes_max: usize,
+    /// Bounds the parts that wait for an earlier part of their input, or for its rows.
+    pub pending_bytes_max: usize,
+    pub limits: Limits,
+}
+
+pub struct Engine {
+    pub(crate) config: EngineConfig,
+    pub(crate) reader: LogReader,
+    /// Present once the log has an application.
+    pub(crate) replica: Option<Replica>,
+    pub(crate) gateways: Gateways,
+    pub(crate) fetches: Fetches,
+    pub(crate) published: PublishedFrontier,
+    pub(crate) metrics: EngineMetrics,
+    placement: Option<Placement>,
+    /// Subscribers to remove from their views, in time order: closed by their gateway, and on closed links.
+    closed_views: VecDeque<(ViewId, Subscriber)>,
+    orphaned_views: VecDeque<(Instant, ViewId, Subscriber)>,
+    gauges_due_at: Option<Instant>,
+}
+
+impl Engine {
+    pub fn new(config: EngineConfig, metrics: EngineMetrics) -> Self {
+        let EngineConfig { log_servers, seed, pending_bytes_max, .. } = config.clone();
+        Self {
+            reader: LogReader::new(ReaderConfig { log_servers, seed, pending_bytes_max }, metrics.reader.clone()),
+            replica: None,
+            gateways: Gateways::default(),
+            fetches: Fetches::default(),
+            published: PublishedFrontier::new(),
+            placement: None,
+            closed_views: VecDeque::new(),
+            orphaned_views: VecDeque::new(),
+            gauges_due_at: None,
+            config,
+            metrics,
+        }
+    }
+
+    pub fn get_application(&self) -> Option<&Arc<Application>> {
+        self.replica.as_ref().map(|replica| &replica.application)
+    }
+
+    /// Injects a fault: the data of `streams` stops arriving, as if their shard were unreachable.
+    pub fn set_withheld_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
+        self.reader.set_withheld_streams(streams);
+    }
+
+    fn handle_request(&mut self, environment: &mut dyn Environment, link: LinkId, request: ViewRequest) {
+        let gateway = self.gateways.links.entry(link).or_default();
+        match request {
+            ViewRequest::Hello => {}
+            ViewRequest::Fetch(fetches) => {
+                let now = environment.get_time();
+                fetches.into_iter().for_each(|fetch| self.fetches.add_fetch(&mut self.gateways, link, fetch, now));
+            }
+            ViewRequest::Close(views) => {
+                for view in views {
+                    let id = gateway.views.remove(&view).and_then(|link_view| link_view.view);
+                    self.closed_views.extend(id.map(|id| (id, Subscriber { link, view })));
+                }
+            }
+            ViewRequest::AwaitFrontier(version) => gateway.await_version(version),
+            ViewRequest::AdvanceLog(version) => self.reader.request_advance(environment, version),
+        }
+    }
+
+    fn apply_reader_events(&mut self, environment: &mut dyn Environment) {
+        while let Some(event) = self.reader.poll_event() {
+            match (event, &mut self.replica) {
+                (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
+                (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
+                (ReaderEvent::Forked { .. }, _) => self.gateways.invalidate_contexts(),
+                (ReaderEvent::HeadConfirmed { request_id, head }, _) => {
+                    self.fetches.handle_head_confirmed(request_id, head.version);
+                }
+                (_, None) => unreachable!("only a replica follows inputs"),
+                (ReaderEvent::Rows { input, rows }, Some(replica)) => {
+                    replica.dataflow.load_rows(input, ChangeReader::new(&rows));
+                }
+                (ReaderEvent::Loaded { input, version, last_change_position }, Some(replica)) => {
+                    replica.dataflow.finish_load(input, version, last_change_position);
+                    replica.supply.handle_input_loaded(input);
+                }
+                (ReaderEvent::Changes { input, previous, version, parts }, Some(replica)) => {
+                    replica.apply_changes(&mut self.reader, input, (previous, version), &parts);
+                }
+                (ReaderEvent::Invalidated { input, cause }, Some(replica)) => {
+                    replica.drop_input(&mut self.gateways, input, cause);
+                }
+                (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
+                    replica.past_results.handle_rows(snapshot, input, &rows);
+                }
+                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired }, Some(replica)) => {
+                    self.fetches.requeue_fetches(replica.past_results.handle_input_ended(snapshot, input, is_expired));
+                }
+            }
+        }
+    }
+
+    /// Discards everything derived from the log, which the reader now follows from a new point.
+    fn restart(&mut self, environment: &mut dyn Environment, cause: RestartCause) {
+        if self.replica.take().is_some() {
+            tracing::warn!(?cause, "reloading all inputs");
+            self.fetches = Fetches::default();
+            self.closed_views.clear();
+            self.orphaned_views.clear();
+            if cause == RestartCause::NewLog {
+                // Versions of another log are not comparable with those that the links have carried.
+                self.gateways.links.drain().for_each(|(link, _)| environment.close_link(link));
+                self.published = PublishedFrontier::new();
+            }
+            let list_subscribers = |(link, gateway): (&LinkId, &crate::gateways::GatewayLink)| {
+                gateway.views.keys().map(|view| Subscriber { link: *link, view: *view }).collect::<Vec<_>>()
+            };
+            for subscriber in self.gateways.links.iter().flat_map(list_subscribers).collect::<Vec<_>>() {
+                end_subscription(&mut self.gateways, subscriber, EndCause::Invalidated);
+            }
+        }
+        if let Some(application) = self.reader.get_log_state().and_then(|state| state.application.clone()) {
+            self.deploy_application(environment, &application);
+        }
+    }
+
+    fn deploy_application(&mut self, environment: &mut dyn Environment, encoded: &[u8]) {
+        // Serving the previous application instead would give wrong answers for the changed queries.
+        let application = Application::decode(encoded).expect("this release cannot run the log's application");
+        let application = Arc::new(application);
+        let log_id = self.reader.get_log_state().expect("a deploy comes from a log").log_id;
+        match &mut self.replica {
+            Some(replica) => replica.set_application(&mut self.gateways, application),
+            None => self.replica = Some(Replica::new(application, log_id, &self.config, self.metrics.clone())),
+        }
+        self.gateways.invalidate_contexts();
+        self.update_owned_partitions(environment.get_time());
+    }
+
+    fn update_owned_partitions(&mut self, now: Instant) {
+        let (Some(placement), Some(replica)) = (&self.placement, &mut self.replica) else { return };
+        let partition_count = replica.application.get_schema().partition_count;
+        let partitions = placement.compute_loaded_partitions(&self.config.name, partition_count);
+        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, now);
+    }
+
+    /// Removes a bounded number of closed subscribers, and returns when to call again.
+    fn release_views(&mut self, now: Instant) -> Option<Instant> {
+        let replica = self.replica.as_mut()?;
+        let orphaned = std::iter::from_fn(|| self.orphaned_views.pop_front_if(|(time, ..)| *time <= now));
+        let closed = std::iter::from_fn(|| self.closed_views.pop_front());
+        for (id, subscriber) in
+            closed.chain(orphaned.map(|(_, id, subscriber)| (id, subscriber))).take(RELEASED_VIEW_COUNT_MAX)
+        {
+            replica.remove_subscriber(id, subscriber);
+        }
+        if self.closed_views.is_empty() { self.orphaned_views.front().map(|(time, ..)| *time) } else { Some(now) }
+    }
+
+    /// Processes complete records, then answers fetches. Returns when to call again.
+    fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let now = environment.get_time();
+        let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
+        let step_deadline = replica.step(reader, gateways).then_some(now);
+        let fetch_deadline = self.fetches.poll(&mut FetchContext { environment, reader, replica, gateways, metrics });
+        replica.past_results.start_reads(reader, &replica.application);
+        let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, now);
+        let committed = reader.get_committed_frontier().get_complete_version();
+        replica.compact_history(now, committed, self.config.history_bytes_max);
+        [step_deadline, fetch_deadline, supply_deadline].into_iter().flatten().min()
+    }
+
+    /// Sends the batches that are due, and returns when to call again.
+    fn publish(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let Self { reader, replica: Some(replica), gateways, published, .. } = self else { return None };
+        published.advance(
+            environment.get_time(),
+            reader.get_committed_frontier(),
+            replica.list_lagging_frontiers(reader),
+        );
+        let exceptions = replica.list_exceptions(reader, published.frontier);
+        if exceptions != published.exceptions {
+            published.exceptions = exceptions;
+            gateways.request_batches();
+        }
+        let state = reader.get_log_state()?;
+        let create_context = || LogContext {
+            log_tag: replica.log_tag,
+            version: state.head.version,
+            timelines: state.timelines.clone(),
+            application: state.application.clone().expect("a replica has an application"),
+        };
+        let is_following_log = reader.get_current_feed().is_some();
+        let (batch_count, heartbeat_deadline) =
+            gateways.send_batches(environment, published, is_following_log, create_context);
+        self.metrics.batches.inc_by(batch_count);
+        heartbeat_deadline.into_iter().chain(published.get_deadline()).min()
+    }
+}
+
+impl Node for Engine {
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        match message {
+            Message::ReaderResponse(response) => {
+                self.reader.handle_response(environment, link, response);
+                self.apply_reader_events(environment);
+            }
+            Message::ViewRequest(request) => self.handle_request(environment, link, request),
+            _ => {
+                tracing::warn!(?link, "closing a link that carries messages for another role");
+                environment.close_link(link);
+                self.handle_link_closed(environment, link);
+            }
+        }
+    }
+
+    fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        self.reader.handle_link_closed(environment, link);
+        let release_at = environment.get_time() + CLOSED_LINK_VIEW_DURATION;
+        for (view, link_view) in self.gateways.links.remove(&link).into_iter().flat_map(|gateway| gateway.views) {
+            self.orphaned_views.extend(link_view.view.map(|id| (release_at, id, Subscriber { link, view })));
+        }
+    }
+
+    fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
+        self.placement = Some(Placement::new(members));
+        self.update_owned_partitions(environment.get_time());
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        let now = environment.get_time();
+        let release_deadline = self.release_views(now);
+        let replica_deadline = self.run_replica(environment);
+        let reader_deadline = self.reader.poll(environment);
+        // Inputs that were reloaded above end their views before any frontier is promised for them.
+        self.apply_reader_events(environment);
+        let publish_deadline = self.publish(environment);
+        if self.gauges_due_at.is_none_or(|time| time <= now) {
+            self.gauges_due_at = Some(now + GAUGE_INTERVAL);
+            self.update_gauges(now);
+        }
+        [release_deadline, replica_deadline, publish_deadline].into_iter().flatten().fold(reader_deadline, Instant::min)
+    }
+
+    fn is_ready(&self) -> bool {
+        let is_loaded = self.replica.as_ref().is_some_and(|replica| replica.supply.get_loading_count() == 0);
+        self.placement.is_some() && is_loaded && self.reader.get_current_feed().is_some()
+    }
+
+    fn is_drained(&self) -> bool {
+        self.gateways.links.values().all(|link| link.views.is_empty())
+    }
+
+    fn get_status(&self, environment: &dyn Environment) -> serde_json::Value {
+        self.describe_status(environment.get_time())
+    }
+}

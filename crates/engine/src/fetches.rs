@@ -1,0 +1,279 @@
+//! Answers fetches with a whole result, the exact difference from a resume point, or a reset.
+//!
+//! A resume point is a handle and a version. The engine recomputes the view at the part of that version that survives
+//! all rewinds, and honors the resume only if the checksum equals the handle's. So a difference is never applied to
+//! other rows than it was computed from, whatever happened to the log, and a subscription is reset after a rewind
+//! exactly when it showed a discarded change.
+//!
+//! Each poll admits a bounded number of fetches, so that a reconnect storm cannot starve live updates.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
+use livejoin_progress::Version;
+use livejoin_protocol::view::{EndCause, Fetch, FetchKind, Handle, ResetReason, ViewEvent};
+use livejoin_reader::LogReader;
+
+use crate::gateways::{Gateways, LinkView, Subscriber};
+use crate::metrics::EngineMetrics;
+use crate::past_results::PastResult;
+use crate::replica::Replica;
+use crate::views::end_subscription;
+
+const ADMITTED_COUNT_MAX: usize = 32;
+/// No result is added to a link that has this many bytes queued, which leaves room for its deltas.
+const LINK_QUEUE_BYTES_MAX: usize = 8 << 20;
+/// A blocked fetch is tried after every input while it is younger than this, and then at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A fetch that has waited this long for its resume version asks the log whether that version exists.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct PendingFetch {
+    pub request: Fetch,
+    subscriber: Subscriber,
+    generation: u64,
+    received_at: Instant,
+    /// The result at a position, read from the log.
+    pub past_result: Option<Box<(u64, PastResult)>>,
+}
+
+enum Progress<Value> {
+    Ready(Value),
+    Blocked,
+    /// The fetch was cancelled, or its view has ended.
+    Ended,
+}
+
+/// A confirmed head covers every record committed before it was requested.
+#[derive(Default)]
+struct HeadConfirmation {
+    request: Option<(u64, Instant)>,
+    confirmed: Option<(Version, Instant)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Fetches {
+    queue: VecDeque<PendingFetch>,
+    /// Blocked fetches by age: below and above `RETRY_INTERVAL`.
+    recently_blocked: Vec<PendingFetch>,
+    long_blocked: Vec<PendingFetch>,
+    retry_at: Option<Instant>,
+    confirmation: HeadConfirmation,
+    next_generation: u64,
+}
+
+/// The parts of the engine that answering a fetch uses.
+pub(crate) struct FetchContext<'a> {
+    pub environment: &'a mut dyn Environment,
+    pub reader: &'a mut LogReader,
+    pub replica: &'a mut Replica,
+    pub gateways: &'a mut Gateways,
+    pub metrics: &'a EngineMetrics,
+}
+
+impl Fetches {
+    pub fn add_fetch(&mut self, gateways: &mut Gateways, link: LinkId, request: Fetch, now: Instant) {
+        let Some(views) = gateways.links.get_mut(&link).map(|link| &mut link.views) else { return };
+        self.next_generation += 1;
+        let create_view = || LinkView { generation: self.next_generation, view: None };
+        let generation = views.entry(request.view).or_insert_with(create_view).generation;
+        let subscriber = Subscriber { link, view: request.view };
+        self.queue.push_back(PendingFetch { request, subscriber, generation, received_at: now, past_result: None });
+    }
+
+    pub fn requeue_fetches(&mut self, fetches: Vec<PendingFetch>) {
+        self.queue.extend(fetches);
+    }
+
+    pub fn get_waiting_count(&self) -> usize {
+        self.queue.len() + self.recently_blocked.len() + self.long_blocked.len()
+    }
+
+    pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version) {
+        if let Some((_, requested_at)) = self.confirmation.request.filter(|(id, _)| *id == request_id) {
+            self.confirmation.confirmed = Some((head, requested_at));
+        }
+    }
+
+    /// Answers a bounded number of fetches, and returns when to call again.
+    pub fn poll(&mut self, context: &mut FetchContext<'_>) -> Option<Instant> {
+        let now = context.environment.get_time();
+        let mut candidates = std::mem::take(&mut self.recently_blocked);
+        if self.retry_at.take_if(|time| *time <= now).is_some() {
+            candidates.append(&mut self.long_blocked);
+        }
+        candidates.into_iter().rev().for_each(|fetch| self.queue.push_front(fetch));
+
+        let mut admitted = Vec::new();
+        while admitted.len() < ADMITTED_COUNT_MAX
+            && let Some(fetch) = self.queue.pop_front()
+        {
+            match self.open_view(context, &fetch) {
+                Progress::Ready(plan) => admitted.push((plan, fetch)),
+                Progress::Blocked => self.block_fetch(fetch, now),
+                Progress::Ended => {}
+            }
+        }
+        let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways);
+        for (plan, fetch) in admitted {
+            if let Some(blocked) = self.answer_fetch(context, plan, fetch) {
+                self.block_fetch(blocked, now);
+            }
+        }
+        if has_work || !self.queue.is_empty() { Some(now) } else { self.retry_at }
+    }
+
+    fn block_fetch(&mut self, fetch: PendingFetch, now: Instant) {
+        self.retry_at.get_or_insert(now + RETRY_INTERVAL);
+        let is_recent = now < fetch.received_at + RETRY_INTERVAL;
+        if is_recent { &mut self.recently_blocked } else { &mut self.long_blocked }.push(fetch);
+    }
+
+    /// Returns the resume point, unless it belongs to another history.
+    fn get_known_resume(&self, fetch: &PendingFetch, log_tag: u32) -> Option<(Handle, Version)> {
+        let (handle, version) = fetch.request.resume?;
+        let is_beyond = |(head, requested_at): (Version, Instant)| fetch.received_at < requested_at && head < version;
+        (handle.log_tag == log_tag && !self.confirmation.confirmed.is_some_and(is_beyond)).then_some((handle, version))
+    }
+
+    fn get_required_version(&self, fetch: &PendingFetch, log_tag: u32) -> Version {
+        let resume_version = self.get_known_resume(fetch, log_tag).map(|(_, version)| version);
+        resume_version.unwrap_or(Version::INITIAL).max(fetch.request.minimum_version)
+    }
+
+    /// Creates the fetch's view in the dataflow, once the engine has reached its version and loaded its inputs.
+    fn open_view(&mut self, context: &mut FetchContext<'_>, fetch: &PendingFetch) -> Progress<PlanId> {
+        let FetchContext { environment, reader, replica, gateways, .. } = context;
+        let now = environment.get_time();
+        let Some(link_view) = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation)
+        else {
+            return Progress::Ended;
+        };
+        if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica.log_tag)) {
+            let newest_attempt =
+                self.confirmation.request.map_or(fetch.received_at, |(_, time)| time.max(fetch.received_at));
+            if fetch.request.resume.is_some() && newest_attempt + CONFIRMATION_INTERVAL <= now {
+                self.confirmation.request = Some((reader.confirm_head(*environment), now));
+            }
+            return Progress::Blocked;
+        }
+        let Fetch { query_fingerprint: fingerprint, parameters, .. } = &fetch.request;
+        let Some(query) = replica.application.get_query_by_fingerprint(*fingerprint) else {
+            end_subscription(gateways, fetch.subscriber, EndCause::QueryChanged);
+            return Progress::Ended;
+        };
+        let plan = PlanId { fingerprint: *fingerprint, partition: query.get_partition(parameters) };
+        if link_view.view.is_none() {
+            let schema = replica.application.get_schema();
+            let inputs = query.get_inputs(plan.partition).into_iter();
+            if inputs.filter(|input| !replica.supply.require_input(reader, schema, *input, now)).count() > 0 {
+                return Progress::Blocked;
+            }
+            let view = match replica.dataflow.create_view(plan, parameters) {
+                Err(DataflowError::StaleInput { input }) => {
+                    replica.supply.expedite_reload(input);
+                    return Progress::Blocked;
+                }
+                result => result.expect("the query exists and its inputs are loaded"),
+            };
+            replica.views.add_subscriber(view, plan, fetch.subscriber);
+            link_view.view = Some(view);
+        }
+        let has_room = environment.get_queued_bytes(fetch.subscriber.link) < LINK_QUEUE_BYTES_MAX;
+        if has_room { Progress::Ready(plan) } else { Progress::Blocked }
+    }
+
+    /// Returns the fetch if it has to wait.
+    fn answer_fetch(
+        &self,
+        context: &mut FetchContext<'_>,
+        plan: PlanId,
+        mut fetch: PendingFetch,
+    ) -> Option<PendingFetch> {
+        let FetchContext { reader, replica, gateways, metrics, .. } = context;
+        let view = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation)?.view?;
+        let required_version = self.get_required_version(&fetch, replica.log_tag);
+        let Some(version) = replica.get_view_version(reader, plan, view).filter(|version| *version >= required_version)
+        else {
+            return Some(fetch);
+        };
+        let (kind, delta) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
+            (None, _) => (FetchKind::Initial, replica.dataflow.get_result(view)),
+            (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), replica.dataflow.get_result(view)),
+            (Some(_), Some((handle, resume_version))) => {
+                let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
+                let position = timelines.get_surviving_position(resume_version, version.timeline);
+                let resume = Resume { plan, view, version, handle, resume_version, position };
+                let Some(answer) = resume.compute_answer(replica, &mut fetch) else {
+                    metrics.log_resumes.inc();
+                    let inputs = replica.views.get_query(plan.fingerprint).query.get_inputs(plan.partition);
+                    replica.past_results.add_fetch(
+                        fetch,
+                        plan,
+                        inputs,
+                        Version::new(resume_version.timeline, position),
+                    );
+                    return None;
+                };
+                answer
+            }
+        };
+        match kind {
+            FetchKind::Initial => metrics.first_results.inc(),
+            FetchKind::Resumed => metrics.resumes.inc(),
+            FetchKind::Reset(_) => metrics.resets.inc(),
+        };
+        let change = replica.views.get_query(plan.fingerprint).encoder.encode_change(&delta);
+        replica.views.start_deltas(view, fetch.subscriber);
+        let Fetch { view, request_id, .. } = fetch.request;
+        gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });
+        None
+    }
+}
+
+/// A resume point of this log, for a view that is at `version`.
+struct Resume {
+    plan: PlanId,
+    view: ViewId,
+    version: Version,
+    handle: Handle,
+    resume_version: Version,
+    /// The newest position of `resume_version` that `version` still contains.
+    position: u64,
+}
+
+impl Resume {
+    /// Returns `None` if the result at `self.position` has to be read from the log first.
+    fn compute_answer(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<(FetchKind, Delta)> {
+        let checksum = replica.dataflow.get_checksum(self.view);
+        let current_handle = replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum);
+        let dataflow = &mut replica.dataflow;
+        if self.handle.query_tag != current_handle.query_tag {
+            return Some((FetchKind::Reset(ResetReason::QueryChanged), dataflow.get_result(self.view)));
+        }
+        if self.handle == current_handle && self.position == self.resume_version.position {
+            return Some((FetchKind::Resumed, dataflow.get_empty_delta(self.view)));
+        }
+        let past_result = match fetch.past_result.take().filter(|past| past.0 == self.position) {
+            Some(past) => past.1,
+            None => match dataflow.evaluate_at(self.plan, &fetch.request.parameters, self.position) {
+                Ok(rows) => PastResult::Rows(rows),
+                Err(DataflowError::NotRetained { .. }) => return None,
+                Err(_) => PastResult::Failed,
+            },
+        };
+        let result = dataflow.get_result(self.view);
+        let reason = match past_result {
+            PastResult::Rows(rows) if rows.checksum == self.handle.checksum => {
+                return Some((FetchKind::Resumed, Delta::between(&rows, &result)));
+            }
+            PastResult::Expired => ResetReason::Expired,
+            _ if self.resume_version.timeline < self.version.timeline => ResetReason::Rewind,
+            // The client's rows are not this view's at its version: it sent another view's handle, or other claims.
+            _ => ResetReason::QueryChanged,
+        };
+        Some((FetchKind::Reset(reason), result))
+    }
+}

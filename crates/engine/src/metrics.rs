@@ -1,0 +1,55 @@
+use livejoin_reader::ReaderMetrics;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+#[derive(Clone, Debug, Default)]
+pub struct EngineMetrics {
+    pub reader: ReaderMetrics,
+    pub deltas: Counter,
+    pub batches: Counter,
+    pub first_results: Counter,
+    pub resumes: Counter,
+    pub log_resumes: Counter,
+    pub resets: Counter,
+    pub invalidated_views: Counter,
+    pub failed_views: Counter,
+    pub views: Gauge,
+    pub waiting_fetches: Gauge,
+    pub loading_inputs: Gauge,
+    pub delayed_plans: Gauge,
+    pub position: Gauge,
+    pub history_bytes: Gauge,
+    pub frontier_lag_seconds: Gauge<f64, std::sync::atomic::AtomicU64>,
+}
+
+impl EngineMetrics {
+    pub fn register(&self, registry: &mut Registry) {
+        self.reader.register(registry);
+        let registry = registry.sub_registry_with_prefix("livejoin_engine");
+        for (name, help, counter) in [
+            ("deltas", "Changes of a view at one commit record", &self.deltas),
+            ("batches", "Messages to gateways, each with a frontier", &self.batches),
+            ("first_results", "Whole results sent to new subscriptions", &self.first_results),
+            ("resumes", "Exact differences sent for resume points", &self.resumes),
+            ("log_resumes", "Resume points older than the history in memory, read from the log", &self.log_resumes),
+            ("resets", "Resume points answered with a reset", &self.resets),
+            ("invalidated_views", "Views whose state was dropped, to be fetched again", &self.invalidated_views),
+            ("failed_views", "Views ended by an evaluation error or a limit", &self.failed_views),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, gauge) in [
+            ("views", "Maintained views", &self.views),
+            ("waiting_fetches", "Fetches that have not been answered", &self.waiting_fetches),
+            ("loading_inputs", "Inputs of owned partitions that are not loaded", &self.loading_inputs),
+            ("delayed_plans", "Plans that are exceptions to the frontier sent to gateways", &self.delayed_plans),
+            ("position", "Position of the newest commit record", &self.position),
+            ("history_bytes", "Bytes of old row versions, kept for resumes and lagging plans", &self.history_bytes),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        let help = "Age of the oldest commit record with a part that has not arrived";
+        registry.register("frontier_lag_seconds", help, self.frontier_lag_seconds.clone());
+    }
+}

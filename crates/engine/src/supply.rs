@@ -1,0 +1,154 @@
+//! Decides which inputs the engine keeps loaded.
+//!
+//! The inputs of owned partitions are loaded in the background, so that a failover rebuilds views from memory. Any
+//! other input is loaded when a fetch asks for it, because the gateway's placement may differ from the engine's.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use livejoin_data::{InputId, PartitionId, Schema};
+use livejoin_dataflow::Dataflow;
+use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority};
+use livejoin_sql::{Application, Query};
+
+/// An input that is not owned is released once it has had no plan for this long. A restarting engine is back sooner.
+const RELEASE_DELAY: Duration = Duration::from_secs(30);
+/// Bounds the time that one poll spends freeing rows.
+const RELEASE_COUNT_MAX: usize = 16;
+/// The number of inputs that are reloaded at a time after a deploy has added columns to them.
+const RELOAD_COUNT_MAX: usize = 4;
+
+pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
+    let is_partitioned = schema.get_table(input.get_table()).is_some_and(|table| table.partition_column.is_some());
+    InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 } }
+}
+
+/// All views of a query without a confined scan are routed to one partition.
+fn has_views_in(query: &Query, partition: PartitionId) -> bool {
+    query.partition_value.is_some() || query.get_partition(&[]) == partition
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Owned,
+    Until(Instant),
+}
+
+#[derive(Default)]
+pub(crate) struct Supply {
+    followed: BTreeMap<InputId, Tenure>,
+    /// The `Tenure::Until` entries in time order. One that no longer matches `followed` is skipped.
+    expirations: VecDeque<(InputId, Instant)>,
+    /// The owned inputs that are not loaded.
+    loading: BTreeSet<InputId>,
+    /// Inputs that lack columns of the current application: waiting, needed by a fetch, and being reloaded.
+    stale: BTreeSet<InputId>,
+    urgently_stale: Vec<InputId>,
+    reloading: BTreeSet<InputId>,
+}
+
+impl Supply {
+    pub fn get_loading_count(&self) -> usize {
+        self.loading.len()
+    }
+
+    pub fn get_followed_count(&self) -> usize {
+        self.followed.len()
+    }
+
+    pub fn set_owned_partitions(
+        &mut self,
+        reader: &mut LogReader,
+        application: &Application,
+        partitions: &[PartitionId],
+        now: Instant,
+    ) {
+        let mut owned = BTreeSet::new();
+        for &partition in partitions {
+            let queries = application.list_queries().iter().filter(|query| has_views_in(query, partition));
+            for input in queries.flat_map(|query| query.get_inputs(partition)) {
+                if owned.insert(input) && self.followed.insert(input, Tenure::Owned).is_none() {
+                    reader.follow_input(create_source(application.get_schema(), input), Priority::Background);
+                }
+            }
+        }
+        let is_disowned = |(input, tenure): &(&InputId, &Tenure)| **tenure == Tenure::Owned && !owned.contains(*input);
+        for input in self.followed.iter().filter(is_disowned).map(|(input, _)| *input).collect::<Vec<_>>() {
+            self.extend_tenure(input, now);
+        }
+        self.loading = owned.into_iter().filter(|input| !reader.is_input_loaded(*input)).collect();
+    }
+
+    /// Returns whether `input` is loaded, and otherwise loads it ahead of the background inputs.
+    pub fn require_input(&mut self, reader: &mut LogReader, schema: &Schema, input: InputId, now: Instant) -> bool {
+        if reader.is_input_loaded(input) {
+            return true;
+        }
+        if !self.followed.contains_key(&input) {
+            self.extend_tenure(input, now);
+        }
+        reader.follow_input(create_source(schema, input), Priority::Urgent);
+        false
+    }
+
+    pub fn handle_input_loaded(&mut self, input: InputId) {
+        self.loading.remove(&input);
+        self.reloading.remove(&input);
+    }
+
+    pub fn handle_input_invalidated(&mut self, input: InputId) {
+        self.stale.remove(&input);
+        if self.followed.get(&input) == Some(&Tenure::Owned) {
+            self.loading.insert(input);
+        }
+    }
+
+    pub fn set_stale_inputs(&mut self, inputs: impl IntoIterator<Item = InputId>) {
+        self.stale = inputs.into_iter().collect();
+    }
+
+    pub fn expedite_reload(&mut self, input: InputId) {
+        self.urgently_stale.extend(self.stale.take(&input));
+    }
+
+    /// Releases expired inputs and reloads stale ones, a few per call. Returns when to call again.
+    ///
+    /// A reload discards the input's frontier, so the reader's events must be applied before the dataflow runs again.
+    pub fn poll(&mut self, reader: &mut LogReader, dataflow: &mut Dataflow, now: Instant) -> Option<Instant> {
+        while let Some(input) = self.urgently_stale.pop() {
+            self.start_reload(reader, input);
+        }
+        while self.reloading.len() < RELOAD_COUNT_MAX
+            && let Some(input) = self.stale.pop_first()
+        {
+            self.start_reload(reader, input);
+        }
+        for _ in 0..RELEASE_COUNT_MAX {
+            let Some((input, time)) = self.expirations.pop_front_if(|(_, time)| *time <= now) else { break };
+            if self.followed.get(&input) != Some(&Tenure::Until(time)) {
+                continue;
+            }
+            if dataflow.list_readers(input).is_empty() {
+                self.followed.remove(&input);
+                self.stale.remove(&input);
+                self.reloading.remove(&input);
+                reader.unfollow_input(input);
+                let ended_views = dataflow.drop_input(input);
+                assert!(ended_views.is_empty(), "input {input:?} has views but no plan");
+            } else {
+                self.extend_tenure(input, now);
+            }
+        }
+        self.expirations.front().map(|(_, time)| *time)
+    }
+
+    fn start_reload(&mut self, reader: &mut LogReader, input: InputId) {
+        self.reloading.insert(input);
+        reader.reload_input(input, InvalidationCause::Requested);
+    }
+
+    fn extend_tenure(&mut self, input: InputId, now: Instant) {
+        self.followed.insert(input, Tenure::Until(now + RELEASE_DELAY));
+        self.expirations.push_back((input, now + RELEASE_DELAY));
+    }
+}

@@ -1,0 +1,123 @@
+//! Connects the dataflow's views to the gateways that have opened them.
+
+use std::sync::Arc;
+
+use livejoin_dataflow::{Delta, PlanId, ViewId};
+use livejoin_progress::Version;
+use livejoin_protocol::view::{EndCause, ViewEvent};
+use livejoin_sql::{Application, Query};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::encoding::ChangeEncoder;
+use crate::gateways::{Gateways, Subscriber};
+
+struct View {
+    fingerprint: u64,
+    /// Each with whether a fetch has been answered for it, from which point it gets deltas.
+    subscribers: SmallVec<[(Subscriber, bool); 1]>,
+}
+
+pub(crate) struct QueryState {
+    pub query: Arc<Query>,
+    pub encoder: ChangeEncoder,
+    pub view_count: usize,
+    pub delta_count: u64,
+    pub encoded_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Views {
+    /// Indexed by the dataflow's dense view id.
+    views: Vec<Option<View>>,
+    pub queries: FxHashMap<u64, QueryState>,
+}
+
+impl Views {
+    /// Replaces the queries. The views of those that `application` lacks must have ended.
+    pub fn set_queries(&mut self, application: &Application, log_tag: u32) {
+        let mut previous = std::mem::take(&mut self.queries);
+        for query in application.list_queries() {
+            let state = previous.remove(&query.fingerprint).unwrap_or_else(|| QueryState {
+                query: query.clone(),
+                encoder: ChangeEncoder::new(log_tag, query),
+                view_count: 0,
+                delta_count: 0,
+                encoded_bytes: 0,
+            });
+            self.queries.insert(query.fingerprint, QueryState { query: query.clone(), ..state });
+        }
+    }
+
+    pub fn get_query(&mut self, fingerprint: u64) -> &mut QueryState {
+        self.queries.get_mut(&fingerprint).expect("a view ends before its query is removed")
+    }
+
+    pub fn get_view_count(&self) -> usize {
+        self.queries.values().map(|state| state.view_count).sum()
+    }
+
+    pub fn add_subscriber(&mut self, id: ViewId, plan: PlanId, subscriber: Subscriber) {
+        if self.views.len() <= id.0 as usize {
+            self.views.resize_with(id.0 as usize + 1, || None);
+        }
+        if self.views[id.0 as usize].is_none() {
+            self.get_query(plan.fingerprint).view_count += 1;
+        }
+        let create_view = || View { fingerprint: plan.fingerprint, subscribers: SmallVec::new() };
+        self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
+    }
+
+    pub fn start_deltas(&mut self, id: ViewId, subscriber: Subscriber) {
+        let subscribers = self.views[id.0 as usize].iter_mut().flat_map(|view| &mut view.subscribers);
+        subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|(_, is_started)| *is_started = true);
+    }
+
+    /// Returns whether that was the view's last subscriber, so that the caller drops the view from the dataflow.
+    pub fn remove_subscriber(&mut self, id: ViewId, subscriber: Subscriber) -> bool {
+        let Some(view) = &mut self.views[id.0 as usize] else { return false };
+        view.subscribers.retain(|(candidate, _)| *candidate != subscriber);
+        view.subscribers.is_empty() && self.take_view(id).is_some()
+    }
+
+    fn take_view(&mut self, id: ViewId) -> Option<View> {
+        let view = self.views.get_mut(id.0 as usize)?.take()?;
+        self.get_query(view.fingerprint).view_count -= 1;
+        Some(view)
+    }
+
+    pub fn send_delta(
+        &mut self,
+        gateways: &mut Gateways,
+        id: ViewId,
+        version: Version,
+        previous_checksum: u64,
+        delta: &Delta,
+    ) {
+        let view = self.views[id.0 as usize].as_ref().expect("a view without subscribers is dropped");
+        let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+        let started_count = view.subscribers.iter().filter(|(_, is_started)| *is_started).count();
+        let change = state.encoder.encode_change(delta);
+        state.delta_count += 1;
+        state.encoded_bytes += change.members.len() as u64;
+        let subscribers = view.subscribers.iter().filter(|(_, is_started)| *is_started);
+        for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, started_count)) {
+            gateways.add_event(*link, ViewEvent::Delta { view: *view, version, previous_checksum, change });
+        }
+    }
+
+    /// Tells the subscribers of a view that the dataflow has dropped.
+    pub fn end_view(&mut self, gateways: &mut Gateways, id: ViewId, cause: &EndCause) {
+        for (subscriber, _) in self.take_view(id).into_iter().flat_map(|view| view.subscribers) {
+            end_subscription(gateways, subscriber, cause.clone());
+        }
+    }
+}
+
+/// Closes a view on one link, which also cancels its unanswered fetches.
+pub(crate) fn end_subscription(gateways: &mut Gateways, subscriber: Subscriber, cause: EndCause) {
+    if let Some(link) = gateways.links.get_mut(&subscriber.link) {
+        link.views.remove(&subscriber.view);
+        link.add_event(ViewEvent::Ended { view: subscriber.view, cause });
+    }
+}
