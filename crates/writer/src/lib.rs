@@ -3,9 +3,11 @@
 //! Positions may be sparse: the owner of a [`LogWriter`] assigns them.
 
 mod log_writer;
+mod replica;
 mod store;
 mod undo;
 
 pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
-pub use store::{RowStore, StoredRow};
+pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
+pub use store::{RowCodec, RowStore, StoredRow};
 pub use undo::UndoLog;

@@ -1,6 +1,6 @@
 //! The client of the writer protocol: acquires an epoch, groups commits into records, and replicates them.
 //!
-//! Guarantees: a version at or below [`LogWriter::get_committed_point`] is durable, and a commit's changes are in one
+//! Guarantees: a version at or below the head of [`LogWriter::get_committed_state`] is durable, and a commit's changes are in one
 //! record. After [`WriterEvent::Fenced`], the outcome of everything above the last committed point is unknown.
 //!
 //! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
@@ -18,7 +18,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::record::{LogState, RecordBody, RecordPoint};
+use livejoin_protocol::record::{LogState, RecordBody};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
 
 use self::servers::Server;
@@ -40,8 +40,8 @@ pub struct WriterConfig {
 pub enum WriterEvent {
     /// This writer owns the log from `state.head` on.
     EpochGranted(LogState),
-    /// The epoch has ended. `committed` is the newest record that is known to be committed.
-    Fenced { committed: RecordPoint },
+    /// The epoch has ended. The state is that of the newest record that is known to be committed.
+    Fenced(LogState),
     /// The position of a fork is not retained. The fork, and anything that was added after it, is discarded.
     ForkRefused,
     /// A reader needs a version above the newest one. The owner adds a commit, which may be empty.
@@ -89,6 +89,7 @@ impl LogWriter {
     pub fn handle_link_closed(&mut self, link: LinkId) {
         if let Some(server_index) = self.find_server(link) {
             self.servers[server_index].reset_link();
+            self.session.iter_mut().for_each(|session| session.pipeline.discard_copies(server_index));
         }
     }
 
@@ -141,7 +142,7 @@ impl LogWriter {
                 session.discard_fork(record_index);
                 self.events.push_back(WriterEvent::ForkRefused);
             }
-            RefusalCause::ChainMismatch if record.previous == session.pipeline.get_committed_point() => {
+            RefusalCause::ChainMismatch if record.previous == session.pipeline.get_committed_state().head => {
                 self.end_session(environment, "the log does not end at the last committed record");
             }
             // The leader missed an earlier record, for example because it was elected between the two.
@@ -164,7 +165,7 @@ impl LogWriter {
         if let Some(session) = self.session.take() {
             tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
             self.close_links(environment);
-            self.events.push_back(WriterEvent::Fenced { committed: session.pipeline.get_committed_point() });
+            self.events.push_back(WriterEvent::Fenced(session.pipeline.get_committed_state().clone()));
         }
     }
 
@@ -211,13 +212,14 @@ impl LogWriter {
         self.get_session().get_version()
     }
 
-    pub fn get_committed_point(&self) -> RecordPoint {
-        self.get_session().pipeline.get_committed_point()
+    pub fn get_committed_state(&self) -> &LogState {
+        self.get_session().pipeline.get_committed_state()
     }
 
     /// Returns whether everything that was added is committed.
     pub fn is_flushed(&self) -> bool {
-        self.get_session().pipeline.get_record_count() == 0 && self.get_version() == self.get_committed_point().version
+        self.get_session().pipeline.get_record_count() == 0
+            && self.get_version() == self.get_committed_state().head.version
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use livejoin_cluster::Environment;
-use livejoin_protocol::record::{LogTopology, Part, Record, RecordPoint};
+use livejoin_protocol::record::{LogState, LogTopology, Part, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::WriterRequest;
 
 use super::servers::Server;
@@ -20,15 +20,20 @@ struct PendingRecord {
     point: RecordPoint,
     parts: Vec<Part>,
     byte_count: usize,
-    /// The shards on which a write quorum has not stored the parts yet.
-    incomplete_shards: Vec<u32>,
+    shards: Vec<u32>,
     /// Indexed by server.
     is_stored: Vec<bool>,
 }
 
+impl PendingRecord {
+    fn has_write_quorum(&self, topology: &LogTopology) -> bool {
+        let count_copies = |shard| topology.get_replicas(shard).filter(|&index| self.is_stored[index]).count();
+        self.shards.iter().all(|&shard| count_copies(shard) >= topology.get_write_quorum())
+    }
+}
+
 pub(super) struct Pipeline {
-    topology: LogTopology,
-    committed: RecordPoint,
+    committed: LogState,
     /// The records above `committed`, without gaps.
     records: VecDeque<PendingRecord>,
     byte_count: usize,
@@ -37,16 +42,16 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(topology: LogTopology, head: RecordPoint) -> Self {
-        Self { topology, committed: head, records: VecDeque::new(), byte_count: 0, appended_index: head.index }
+    pub fn new(committed: LogState) -> Self {
+        Self { appended_index: committed.head.index, committed, records: VecDeque::new(), byte_count: 0 }
     }
 
-    pub fn get_committed_point(&self) -> RecordPoint {
-        self.committed
+    pub fn get_committed_state(&self) -> &LogState {
+        &self.committed
     }
 
     pub fn get_sealed_point(&self) -> RecordPoint {
-        self.records.back().map_or(self.committed, |pending| pending.point)
+        self.records.back().map_or(self.committed.head, |pending| pending.point)
     }
 
     pub fn get_record_count(&self) -> usize {
@@ -58,17 +63,17 @@ impl Pipeline {
     }
 
     pub fn has_unanswered_appends(&self) -> bool {
-        self.appended_index > self.committed.index
+        self.appended_index > self.committed.head.index
     }
 
     pub fn add_record(&mut self, record: Record, parts: Vec<Part>) {
-        let mut incomplete_shards: Vec<u32> = parts.iter().map(|part| self.topology.get_shard(part.stream)).collect();
-        incomplete_shards.sort_unstable();
-        incomplete_shards.dedup();
+        let mut shards: Vec<u32> = parts.iter().map(|part| self.committed.topology.get_shard(part.stream)).collect();
+        shards.sort_unstable();
+        shards.dedup();
         let byte_count = count_bytes(&parts);
         self.byte_count += byte_count;
-        let (point, is_stored) = (record.compute_point(), vec![false; self.topology.servers.len()]);
-        self.records.push_back(PendingRecord { record, point, parts, byte_count, incomplete_shards, is_stored });
+        let (point, is_stored) = (record.compute_point(), vec![false; self.committed.topology.servers.len()]);
+        self.records.push_back(PendingRecord { record, point, parts, byte_count, shards, is_stored });
     }
 
     /// Discards the records from `record_index` on, which the leader has refused.
@@ -83,7 +88,7 @@ impl Pipeline {
     }
 
     fn get_offset(&self, record_index: u64) -> Option<usize> {
-        record_index.checked_sub(self.committed.index + 1).map(|offset| offset as usize)
+        record_index.checked_sub(self.committed.head.index + 1).map(|offset| offset as usize)
     }
 
     /// Sends one `StoreParts` per record that `server` has not been sent. The batch id is the record's hash, so an
@@ -95,7 +100,10 @@ impl Pipeline {
                 return;
             }
             let is_replica = |part: &&Part| {
-                self.topology.get_replicas(self.topology.get_shard(part.stream)).any(|index| index == server_index)
+                self.committed
+                    .topology
+                    .get_replicas(self.committed.topology.get_shard(part.stream))
+                    .any(|index| index == server_index)
             };
             let parts: Vec<Part> = pending.parts.iter().filter(is_replica).cloned().collect();
             if !parts.is_empty() {
@@ -109,18 +117,20 @@ impl Pipeline {
     }
 
     pub fn handle_parts_stored(&mut self, server_index: usize, batch_id: u64) {
-        let Some(pending) = self.records.iter_mut().find(|pending| pending.point.hash == batch_id) else { return };
-        pending.is_stored[server_index] = true;
-        pending.incomplete_shards.retain(|&shard| {
-            let copy_count = self.topology.get_replicas(shard).filter(|&index| pending.is_stored[index]).count();
-            copy_count < self.topology.get_write_quorum()
-        });
+        if let Some(pending) = self.records.iter_mut().find(|pending| pending.point.hash == batch_id) {
+            pending.is_stored[server_index] = true;
+        }
+    }
+
+    /// Stops counting the copies of a server whose link closed, since it may have lost its disk.
+    pub fn discard_copies(&mut self, server_index: usize) {
+        self.records.iter_mut().for_each(|pending| pending.is_stored[server_index] = false);
     }
 
     /// Appends the records whose parts are durable, in order.
     pub fn send_appends(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
-        let unsent = self.records.iter().skip((self.appended_index - self.committed.index) as usize);
-        for pending in unsent.take_while(|pending| pending.incomplete_shards.is_empty()) {
+        let unsent = self.records.iter().skip((self.appended_index - self.committed.head.index) as usize);
+        for pending in unsent.take_while(|pending| pending.has_write_quorum(&self.committed.topology)) {
             leader.send_request(environment, WriterRequest::Append(pending.record.clone()));
             self.appended_index = pending.point.index;
         }
@@ -128,14 +138,21 @@ impl Pipeline {
 
     /// Makes `send_appends` start again at the oldest uncommitted record.
     pub fn restart_appends(&mut self) {
-        self.appended_index = self.committed.index;
+        self.appended_index = self.committed.head.index;
     }
 
     /// Commits the records up to `head`. Returns false, and changes nothing, if `head` is not a pending record.
     pub fn commit_through(&mut self, head: RecordPoint) -> bool {
         let Some(offset) = self.records.iter().position(|pending| pending.point == head) else { return false };
-        self.byte_count -= self.records.drain(..=offset).map(|pending| pending.byte_count).sum::<usize>();
-        self.committed = head;
+        for PendingRecord { record, byte_count, .. } in self.records.drain(..=offset) {
+            self.byte_count -= byte_count;
+            match record.body {
+                RecordBody::Commits(_) => {}
+                RecordBody::Fork => self.committed.timelines.add_fork(record.version),
+                RecordBody::Deploy(application) => self.committed.application = Some(application),
+            }
+        }
+        self.committed.head = head;
         self.appended_index = self.appended_index.max(head.index);
         true
     }

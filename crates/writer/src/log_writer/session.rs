@@ -55,7 +55,7 @@ impl Session {
             epoch,
             version: state.head.version,
             group: Group::default(),
-            pipeline: Pipeline::new(state.topology.clone(), state.head),
+            pipeline: Pipeline::new(state.clone()),
             confirmations: Confirmations::default(),
             next_seal_at: now,
             leader_index,
@@ -136,7 +136,7 @@ impl Session {
 
     /// Returns false if the log's `head` contradicts this session's records.
     pub fn handle_commit(&mut self, head: RecordPoint) -> bool {
-        if head.index <= self.pipeline.get_committed_point().index {
+        if head.index <= self.pipeline.get_committed_state().head.index {
             return true;
         }
         self.record_progress();

@@ -1,8 +1,12 @@
 //! Compresses each row on its own with an FSST symbol table, so that a point read decompresses only that row.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
 
 use fsst::Compressor;
+use livejoin_data::TableId;
 
 use super::page::Entry;
 
@@ -12,38 +16,48 @@ const ROW_BYTES_MIN: usize = 48;
 /// A table's first rows, up to this many bytes, are stored uncompressed and train its symbol table.
 const SAMPLE_BYTES: usize = 256 << 10;
 
-pub(super) enum Codec {
-    Sampling { rows: Vec<Vec<u8>>, byte_count: usize },
-    Trained(Box<Compressor>),
+/// The symbol tables of a store. A table's symbols never change once it has them. Other threads may hold a copy, and
+/// compress rows ahead of [`RowStore::apply_compressed_change`](super::RowStore::apply_compressed_change).
+#[derive(Clone, Default)]
+pub struct RowCodec {
+    pub(super) compressors: BTreeMap<TableId, Arc<Compressor>>,
 }
 
-impl Codec {
-    pub fn new() -> Self {
-        Self::Sampling { rows: Vec::new(), byte_count: 0 }
+impl RowCodec {
+    /// Returns `None` if `row` is short or `table` has no symbol table yet. The result may be longer than `row`.
+    pub fn compress_row(&self, table: TableId, row: &[u8]) -> Option<Vec<u8>> {
+        self.compressors.get(&table).filter(|_| row.len() >= ROW_BYTES_MIN).map(|compressor| compressor.compress(row))
     }
 
-    /// Returns the compressed form of `row`, if there is one and it is shorter.
-    pub fn compress_row(&mut self, row: &[u8]) -> Option<Vec<u8>> {
-        if row.len() < ROW_BYTES_MIN {
-            return None;
-        }
-        match self {
-            Self::Trained(compressor) => Some(compressor.compress(row)).filter(|bytes| bytes.len() < row.len()),
-            Self::Sampling { rows, byte_count } => {
-                rows.push(row.to_vec());
-                *byte_count += row.len();
-                if *byte_count >= SAMPLE_BYTES {
-                    *self = Self::Trained(Box::new(Compressor::train(&rows.iter().map(Vec::as_slice).collect())));
-                }
-                None
-            }
+    pub(super) fn decompress_row<'a>(&self, table: TableId, entry: Entry<'a>) -> Cow<'a, [u8]> {
+        if entry.is_compressed {
+            self.compressors[&table].decompressor().decompress(entry.row).into()
+        } else {
+            entry.row.into()
         }
     }
+}
 
-    pub fn decompress_row<'a>(&self, entry: Entry<'a>) -> Cow<'a, [u8]> {
-        match self {
-            Self::Trained(compressor) if entry.is_compressed => compressor.decompressor().decompress(entry.row).into(),
-            _ => entry.row.into(),
+impl fmt::Debug for RowCodec {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RowCodec").field("tables", &self.compressors.keys()).finish()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Sample {
+    rows: Vec<Vec<u8>>,
+    byte_count: usize,
+}
+
+impl Sample {
+    /// Returns a compressor once the sample is large enough.
+    pub fn add_row(&mut self, row: &[u8]) -> Option<Compressor> {
+        if row.len() >= ROW_BYTES_MIN {
+            self.rows.push(row.to_vec());
+            self.byte_count += row.len();
         }
+        let sample = (self.byte_count >= SAMPLE_BYTES).then(|| std::mem::take(self))?;
+        Some(Compressor::train(&sample.rows.iter().map(Vec::as_slice).collect()))
     }
 }

@@ -1,20 +1,16 @@
-//! Append-only pages of rows. A page belongs to one stream.
+//! Slotted pages of rows. A page belongs to one stream, and a row keeps its slot for as long as it exists, so updates
+//! and compaction never touch the index.
 //!
-//! An entry is `state varint(key length) varint(row length) key row`.
+//! An entry is `is_compressed varint(key length) varint(row length) key row`. A new entry is appended to the page's
+//! buffer. When the buffer is full or mostly garbage, the live entries are copied to a new one that fits them.
 
 use integer_encoding::{VarInt, VarIntWriter};
 use livejoin_data::PartitionId;
 
-pub(super) const OFFSET_BITS: u32 = 13;
-
-/// Entries start below this offset. Only a page with a single entry is larger.
-const PAGE_BYTES: usize = 1 << OFFSET_BITS;
+pub(super) const SLOT_BITS: u32 = 5;
+const SLOT_COUNT: usize = 1 << SLOT_BITS;
 
 const HEADER_BYTES_MAX: usize = 11;
-
-const STATE_DELETED: u8 = 0;
-const STATE_PLAIN: u8 = 1;
-const STATE_COMPRESSED: u8 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry<'a> {
@@ -23,87 +19,121 @@ pub(super) struct Entry<'a> {
     pub is_compressed: bool,
 }
 
-impl Entry<'_> {
-    fn get_byte_count_max(&self) -> usize {
-        HEADER_BYTES_MAX + self.key.len() + self.row.len()
-    }
-}
-
 pub(super) struct Page {
     pub partition: PartitionId,
-    deleted_bytes: u32,
+    /// Bit `i` is set if slot `i` holds an entry.
+    used_slots: u32,
+    garbage_bytes: usize,
     bytes: Vec<u8>,
+    offsets: [u32; SLOT_COUNT],
 }
 
 impl Page {
-    /// A stream's first page grows on demand, since most streams are small. Later pages have one size, so that the
-    /// allocator can reuse them without fragmentation.
-    pub fn new(partition: PartitionId, is_first: bool) -> Self {
-        Self { partition, deleted_bytes: 0, bytes: Vec::with_capacity(if is_first { 0 } else { PAGE_BYTES }) }
+    pub fn new(partition: PartitionId) -> Self {
+        Self { partition, used_slots: 0, garbage_bytes: 0, bytes: Vec::new(), offsets: [0; SLOT_COUNT] }
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
         self.bytes.capacity()
     }
 
-    pub fn has_capacity(&self, entry: Entry<'_>) -> bool {
-        self.bytes.len() + entry.get_byte_count_max() <= PAGE_BYTES
+    pub fn is_empty(&self) -> bool {
+        self.used_slots == 0
     }
 
-    /// Returns the offset of the new entry. The page must be empty or have capacity.
-    pub fn append_entry(&mut self, entry: Entry<'_>) -> usize {
-        let offset = self.bytes.len();
-        let required_bytes = offset + entry.get_byte_count_max();
-        let capacity = required_bytes.next_power_of_two().min(PAGE_BYTES).max(required_bytes);
-        self.bytes.reserve_exact(capacity - offset);
-        self.bytes.push(if entry.is_compressed { STATE_COMPRESSED } else { STATE_PLAIN });
+    pub fn is_full(&self) -> bool {
+        self.used_slots == u32::MAX
+    }
+
+    pub fn iterate_slots(&self) -> impl Iterator<Item = usize> + use<> {
+        let used_slots = self.used_slots;
+        (0..SLOT_COUNT).filter(move |slot| used_slots & (1 << slot) != 0)
+    }
+
+    #[inline]
+    pub fn get_entry(&self, slot: usize) -> Entry<'_> {
+        self.decode_entry(slot).0
+    }
+
+    /// Returns the entry in `slot` and its encoding.
+    #[inline]
+    fn decode_entry(&self, slot: usize) -> (Entry<'_>, &[u8]) {
+        let bytes = &self.bytes[self.offsets[slot] as usize..];
+        let mut cursor = 1;
+        let [key_length, row_length] = [(); 2].map(|()| {
+            let (length, byte_count) = usize::decode_var(&bytes[cursor..]).expect("an entry has a header");
+            cursor += byte_count;
+            length
+        });
+        let encoded = &bytes[..cursor + key_length + row_length];
+        let (key, row) = encoded[cursor..].split_at(key_length);
+        (Entry { key, row, is_compressed: bytes[0] != 0 }, encoded)
+    }
+
+    /// Returns the slot of the new entry. The page must not be full.
+    pub fn insert_entry(&mut self, entry: Entry<'_>) -> usize {
+        let slot = self.used_slots.trailing_ones() as usize;
+        // A page that is being filled doubles, and is trimmed once it is full, since most pages never change again.
+        let is_filling = self.garbage_bytes == 0;
+        self.write_entry(slot, entry, if is_filling { 1 } else { 4 });
+        if is_filling && self.is_full() {
+            self.compact_entries(0);
+        }
+        slot
+    }
+
+    pub fn replace_entry(&mut self, slot: usize, entry: Entry<'_>) {
+        self.release_slot(slot);
+        self.write_entry(slot, entry, 4);
+    }
+
+    pub fn remove_entry(&mut self, slot: usize) {
+        self.release_slot(slot);
+        self.shrink_if_sparse();
+    }
+
+    fn release_slot(&mut self, slot: usize) {
+        self.garbage_bytes += self.decode_entry(slot).1.len();
+        self.used_slots &= !(1 << slot);
+    }
+
+    fn get_live_bytes(&self) -> usize {
+        self.bytes.len() - self.garbage_bytes
+    }
+
+    fn shrink_if_sparse(&mut self) {
+        if self.garbage_bytes * 3 > self.bytes.len() {
+            self.compact_entries(self.get_live_bytes() / 8);
+        }
+    }
+
+    /// If `entry` does not fit, the new buffer has `1 / slack_divisor` of the live bytes to spare.
+    fn write_entry(&mut self, slot: usize, entry: Entry<'_>, slack_divisor: usize) {
+        let required_bytes = HEADER_BYTES_MAX + entry.key.len() + entry.row.len();
+        if self.bytes.capacity() - self.bytes.len() < required_bytes {
+            self.compact_entries(required_bytes + self.get_live_bytes() / slack_divisor);
+        }
+        self.offsets[slot] = u32::try_from(self.bytes.len()).expect("the rows of a page are smaller than 4 GiB");
+        self.used_slots |= 1 << slot;
+        self.bytes.push(entry.is_compressed.into());
         for length in [entry.key.len(), entry.row.len()] {
             self.bytes.write_varint(length).expect("writing to a vector cannot fail");
         }
         self.bytes.extend_from_slice(entry.key);
         self.bytes.extend_from_slice(entry.row);
-        offset
     }
 
-    #[inline]
-    pub fn get_entry(&self, offset: usize) -> Entry<'_> {
-        self.decode_entry(offset).0
-    }
-
-    /// Returns the entry at `offset` and the offset of the next one.
-    #[inline]
-    fn decode_entry(&self, offset: usize) -> (Entry<'_>, usize) {
-        let mut cursor = offset + 1;
-        let [key_length, row_length] = [(); 2].map(|()| {
-            let (length, byte_count) = usize::decode_var(&self.bytes[cursor..]).expect("an entry has a header");
-            cursor += byte_count;
-            length
-        });
-        let end = cursor + key_length + row_length;
-        let (key, row) = self.bytes[cursor..end].split_at(key_length);
-        (Entry { key, row, is_compressed: self.bytes[offset] == STATE_COMPRESSED }, end)
-    }
-
-    pub fn delete_entry(&mut self, offset: usize) {
-        self.deleted_bytes += (self.decode_entry(offset).1 - offset) as u32;
-        self.bytes[offset] = STATE_DELETED;
-    }
-
-    /// Returns whether more than a quarter of the page is deleted. This bounds garbage to a third of the live bytes,
-    /// and compaction to three copied bytes per deleted byte.
-    pub fn needs_compaction(&self) -> bool {
-        self.deleted_bytes as usize * 4 > self.bytes.len()
-    }
-
-    /// Iterates over the entries that are not deleted, with their offsets.
-    pub fn iterate_entries(&self) -> impl Iterator<Item = (usize, Entry<'_>)> {
-        let mut next_offset = 0;
-        let entries = std::iter::from_fn(move || {
-            let offset = next_offset;
-            let (entry, end) = (offset < self.bytes.len()).then(|| self.decode_entry(offset))?;
-            next_offset = end;
-            Some((offset, entry))
-        });
-        entries.filter(|(offset, _)| self.bytes[*offset] != STATE_DELETED)
+    fn compact_entries(&mut self, spare_bytes: usize) {
+        let mut bytes = Vec::with_capacity(self.get_live_bytes() + spare_bytes);
+        if self.garbage_bytes == 0 {
+            bytes.extend_from_slice(&self.bytes);
+        } else {
+            for slot in self.iterate_slots() {
+                let offset = bytes.len() as u32;
+                bytes.extend_from_slice(self.decode_entry(slot).1);
+                self.offsets[slot] = offset;
+            }
+        }
+        (self.bytes, self.garbage_bytes) = (bytes, 0);
     }
 }

@@ -1,0 +1,201 @@
+//! A writer's copy of the database: the application and every row.
+//!
+//! A replica either follows the log (a standby, or a writer that is catching up) or is detached and changed by the
+//! active writer. It can resume following from any committed record that its rows reflect, so fencing reloads nothing
+//! and a rewind reloads only the streams that the discarded commits touched.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId, TableId};
+use livejoin_protocol::reader::ReaderResponse;
+use livejoin_protocol::record::{LogState, RecordPoint};
+use livejoin_reader::{InputSource, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
+use livejoin_sql::Application;
+
+use crate::RowStore;
+
+/// The table in which a writer commits its own state together with transactions. No engine reads it.
+pub const SYSTEM_TABLE: TableId = TableId(0);
+
+/// The number of streams of `SYSTEM_TABLE`. It is part of the log's format.
+pub const SYSTEM_PARTITION_COUNT: u32 = 256;
+
+/// A replica is current while its feed has at most this many records left to deliver.
+const CURRENT_RECORD_LAG_MAX: u64 = 100;
+
+pub struct Replica {
+    reader_config: ReaderConfig,
+    reader_metrics: ReaderMetrics,
+    /// `None` while detached.
+    reader: Option<LogReader>,
+    store: RowStore,
+    application: Option<Arc<Application>>,
+    /// Set while the log's application cannot be decoded. The replica is then never loaded.
+    is_application_unreadable: bool,
+    unloaded_streams: BTreeSet<StreamId>,
+}
+
+impl Replica {
+    /// Creates an empty replica that follows the log.
+    pub fn new(reader_config: ReaderConfig, reader_metrics: ReaderMetrics) -> Self {
+        Self {
+            reader: Some(LogReader::new(reader_config.clone(), reader_metrics.clone())),
+            store: RowStore::new(reader_config.seed),
+            reader_config,
+            reader_metrics,
+            application: None,
+            is_application_unreadable: false,
+            unloaded_streams: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_store(&self) -> &RowStore {
+        &self.store
+    }
+
+    /// Only the owner of a detached replica may change its rows.
+    pub fn get_store_mut(&mut self) -> &mut RowStore {
+        assert!(self.reader.is_none(), "the rows of a replica that follows the log are read-only");
+        &mut self.store
+    }
+
+    pub fn get_application(&self) -> Option<&Arc<Application>> {
+        self.application.as_ref()
+    }
+
+    pub fn get_unloaded_stream_count(&self) -> usize {
+        self.unloaded_streams.len()
+    }
+
+    /// Returns the newest record that the feed has delivered, or `None` before the first contact and while detached.
+    pub fn get_followed_head(&self) -> Option<RecordPoint> {
+        Some(self.reader.as_ref()?.get_log_state()?.head)
+    }
+
+    /// Returns whether the replica follows the log and has loaded every stream. It may still be behind.
+    pub fn is_loaded(&self) -> bool {
+        self.get_followed_head().is_some() && self.unloaded_streams.is_empty() && !self.is_application_unreadable
+    }
+
+    /// Returns whether the replica is loaded and close to the head of a server that is in contact with the leader.
+    pub fn is_current(&self) -> bool {
+        self.is_loaded()
+            && self.reader.as_ref().is_some_and(|reader| {
+                reader.get_current_feed().is_some()
+                    && reader.get_undelivered_record_count().is_some_and(|count| count <= CURRENT_RECORD_LAG_MAX)
+            })
+    }
+
+    /// Stops following if every row is exactly as of `head`. Returns whether it did.
+    pub fn detach_at(&mut self, environment: &mut dyn Environment, head: RecordPoint) -> bool {
+        let is_at_head = self.is_loaded() && self.get_followed_head() == Some(head);
+        let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
+        reader.map(|mut reader| reader.close_links(environment)).is_some()
+    }
+
+    /// Follows the log after `state.head`. The replica must be detached, with the rows and application of that record.
+    pub fn resume_following(&mut self, state: LogState) {
+        let head_position = state.head.version.position;
+        let get_input = |stream| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
+        let inputs: Vec<_> = self.list_streams().into_iter().map(get_input).collect();
+        self.reader = Some(LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs));
+    }
+
+    /// Creates the new tables of `application`, and drops the rows of the tables that it lacks.
+    pub fn set_application(&mut self, application: Option<Arc<Application>>) {
+        let tables = application.iter().flat_map(|application| &application.get_schema().tables);
+        self.store.set_tables(&tables.map(|table| table.id).chain([SYSTEM_TABLE]).collect::<Vec<_>>());
+        self.application = application;
+    }
+
+    fn list_streams(&self) -> BTreeSet<StreamId> {
+        let schemas = self.application.iter().map(|application| application.get_schema());
+        let user_streams = schemas.flat_map(|schema| schema.tables.iter().flat_map(|table| schema.list_streams(table)));
+        let get_system_stream = |partition| StreamId { table: SYSTEM_TABLE, partition: PartitionId(partition) };
+        (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain(user_streams).collect()
+    }
+
+    pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: ReaderResponse) {
+        if let Some(reader) = &mut self.reader {
+            reader.handle_response(environment, link, response);
+            self.apply_events();
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        if let Some(reader) = &mut self.reader {
+            reader.handle_link_closed(environment, link);
+        }
+    }
+
+    /// Returns the next deadline, or `None` while detached.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let deadline = self.reader.as_mut()?.poll(environment);
+        self.apply_events();
+        Some(deadline)
+    }
+
+    fn apply_events(&mut self) {
+        while let Some(event) = self.reader.as_mut().and_then(LogReader::poll_event) {
+            match event {
+                ReaderEvent::Restarted(cause) => {
+                    tracing::info!(?cause, "loading all rows from the log");
+                    let state = self.reader.as_ref().and_then(LogReader::get_log_state);
+                    let application = state.and_then(|state| state.application.clone());
+                    self.store.set_tables(&[]);
+                    self.unloaded_streams.clear();
+                    self.follow_application(application, &BTreeSet::new());
+                }
+                ReaderEvent::Deployed { application, .. } => {
+                    self.follow_application(Some(application), &self.list_streams());
+                }
+                ReaderEvent::Rows { input: InputId::Stream(stream), rows } => self.apply_changes(stream, &rows),
+                ReaderEvent::Changes { input: InputId::Stream(stream), parts, .. } => {
+                    parts.iter().for_each(|part| self.apply_changes(stream, part));
+                }
+                ReaderEvent::Loaded { input: InputId::Stream(stream), last_change_position, .. } => {
+                    self.store.set_last_change_position(stream, last_change_position);
+                    self.unloaded_streams.remove(&stream);
+                }
+                // An event that was queued before its table was dropped is ignored.
+                ReaderEvent::Invalidated { input: InputId::Stream(stream), .. }
+                    if self.store.has_table(stream.table) =>
+                {
+                    self.store.clear_stream(stream);
+                    self.unloaded_streams.insert(stream);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn apply_changes(&mut self, stream: StreamId, changes: &[u8]) {
+        ChangeReader::new(changes).for_each(|change| self.store.apply_change(stream, change));
+    }
+
+    /// Switches to the encoded application, and makes the reader follow its streams instead of `old_streams`.
+    fn follow_application(&mut self, encoded: Option<Bytes>, old_streams: &BTreeSet<StreamId>) {
+        let decoded = encoded.map(|bytes| Application::decode(&bytes)).transpose();
+        self.is_application_unreadable = decoded.is_err();
+        let decoded = decoded.inspect_err(|error| tracing::error!(%error, "cannot decode the log's application"));
+        self.set_application(decoded.ok().flatten().map(Arc::new));
+        let new_streams = self.list_streams();
+        let reader = self.reader.as_mut().expect("events come from the reader");
+        for stream in old_streams.difference(&new_streams) {
+            reader.unfollow_input(InputId::Stream(*stream));
+            self.unloaded_streams.remove(stream);
+        }
+        for &stream in new_streams.difference(old_streams) {
+            reader.follow_input(get_source(stream), Priority::Background);
+            self.unloaded_streams.insert(stream);
+        }
+    }
+}
+
+fn get_source(stream: StreamId) -> InputSource {
+    InputSource { input: InputId::Stream(stream), partition_count: 1 }
+}
