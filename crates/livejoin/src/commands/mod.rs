@@ -1,5 +1,6 @@
 //! The subcommands. A role's options and entry point live in its own crate; each tool has a file here.
 
+mod admin;
 mod completions;
 mod demo;
 mod subscribe;
@@ -20,6 +21,14 @@ pub enum Command {
     Subscribe(subscribe::SubscribeOptions),
     /// Run the peak workload at any scale, and check every result
     Bench(livejoin_load::BenchOptions),
+    /// Replace the application of a running cluster
+    Deploy(admin::DeployOptions),
+    /// Discard the commits above a position, and start a new timeline
+    Rewind(admin::RewindOptions),
+    /// Promote the standby primary, optionally as a stale replica
+    Failover(admin::FailoverOptions),
+    /// Run a simulated primary, which accepts transactions or stands by
+    Primary(livejoin_primary::PrimaryOptions),
     /// Print a JWT for development
     Token(token::TokenOptions),
     /// Run one log server
@@ -37,6 +46,10 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Up(options) => up::run_up(&options, logging).await,
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Bench(options) => livejoin_load::run_bench(options).await,
+        Command::Deploy(options) => admin::run_deploy(options).await,
+        Command::Rewind(options) => admin::run_rewind(options).await,
+        Command::Failover(options) => admin::run_failover(options).await,
+        Command::Primary(options) => livejoin_primary::run_primary(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Engine(options) => livejoin_engine::run_engine(options).await,

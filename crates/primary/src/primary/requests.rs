@@ -1,0 +1,116 @@
+//! The active primary's loop over its queued requests.
+
+use livejoin_cluster::Environment;
+
+use super::{NO_QUORUM, Primary};
+use crate::executor::{Context, Execution};
+use crate::queue::QueuedRequest;
+use crate::{Reply, Request};
+
+/// A poll ends after about this many operations, so that records are sealed and acknowledged in between.
+const OPERATIONS_PER_POLL: usize = 1024;
+
+impl<Caller> Primary<Caller> {
+    /// Executes queued requests. Returns whether more could be executed at once.
+    pub(super) fn poll_active(&mut self, environment: &mut dyn Environment) -> bool {
+        self.update_stall(environment);
+        let mut operation_budget = OPERATIONS_PER_POLL;
+        while self.get_active_mut().barrier.is_none() && self.writer.has_capacity() {
+            if operation_budget == 0 {
+                return true;
+            }
+            if !self.execute_next_step(environment, &mut operation_budget) {
+                break;
+            }
+        }
+        false
+    }
+
+    fn update_stall(&mut self, environment: &dyn Environment) {
+        let deadline = self.writer.get_waiting_since().map(|since| since + self.config.quorum_timeout);
+        let is_stalled = deadline.is_some_and(|deadline| environment.get_time() >= deadline);
+        let was_stalled = std::mem::replace(&mut self.get_active_mut().is_stalled, is_stalled);
+        if is_stalled && !was_stalled {
+            tracing::warn!(timeout = ?self.config.quorum_timeout, "the log makes no progress; refusing requests");
+            self.queue.fail_requests(NO_QUORUM);
+        }
+    }
+
+    /// Returns false if there is nothing to do, or if the next step must wait for the log.
+    fn execute_next_step(&mut self, environment: &dyn Environment, operation_budget: &mut usize) -> bool {
+        if self.has_internal_control_work() {
+            let is_quiescent = self.is_quiescent();
+            if is_quiescent {
+                self.start_internal_control_work(environment);
+            }
+            return is_quiescent;
+        }
+        if self.get_schema().is_none() {
+            self.queue.fail_requests("the application directory is invalid and the log has no application");
+            return false;
+        }
+        if std::mem::take(&mut self.get_active_mut().is_advance_requested) {
+            self.writer.add_commit(self.writer.get_version().position + 1);
+        }
+        match self.queue.requests.front().map(|queued| &queued.request) {
+            None => return false,
+            Some(Request::Commit { .. }) => self.execute_transactions(environment, operation_budget),
+            Some(Request::GetStatus) => self.answer_status(),
+            Some(_) if !self.is_quiescent() => return false,
+            Some(_) => self.start_control_request(environment),
+        }
+        true
+    }
+
+    pub(super) fn take_request(&mut self) -> QueuedRequest<Caller> {
+        self.queue.requests.pop_front().expect("a request is queued")
+    }
+
+    fn answer_status(&mut self) {
+        // Forks are barriers, so the committed ones are all.
+        let forks = self.writer.get_committed_state().timelines.get_forks().to_vec();
+        let (caller, version) = (self.take_request().caller, self.writer.get_version());
+        self.queue.hold_response(&mut self.writer, caller, Ok(Reply::Status { version, forks }), true);
+    }
+
+    /// Continues the oldest request, a `Request::Commit`, while the budget and the writer's buffer allow.
+    fn execute_transactions(&mut self, environment: &dyn Environment, operation_budget: &mut usize) {
+        let schema = &self.get_schema().expect("an application is deployed").clone();
+        let executor = &mut self.active.as_mut().expect("the primary is active").executor;
+        let Some(QueuedRequest { request: Request::Commit { transactions, precondition }, outcomes, has_read, .. }) =
+            self.queue.requests.front_mut()
+        else {
+            unreachable!("the oldest request is a commit");
+        };
+        let (store, now) = (self.replica.get_store_mut(), environment.get_time());
+        let mut context = Context { schema, store, writer: &mut self.writer, now };
+        for transaction in &mut transactions[outcomes.len()..] {
+            if *operation_budget == 0 || !context.writer.has_capacity() {
+                return;
+            }
+            *operation_budget -= 1;
+            let execution = executor.execute_transaction(&mut context, transaction, precondition.timeline);
+            *has_read |= !matches!(execution, Execution::Applied { .. });
+            outcomes.push(match execution {
+                Execution::Applied { version, operation_count } => {
+                    *operation_budget = operation_budget.saturating_sub(operation_count);
+                    self.metrics.transactions.inc();
+                    self.metrics.operations.inc_by(operation_count as u64);
+                    Ok(version)
+                }
+                Execution::Replayed(version) => {
+                    self.metrics.replays.inc();
+                    Ok(version)
+                }
+                Execution::Rejected(error) => {
+                    self.metrics.rejections.inc();
+                    Err(error)
+                }
+            });
+        }
+        let QueuedRequest { caller, outcomes, has_read, .. } = self.take_request();
+        // A request without transactions adds no record whose commit would release its response.
+        let has_read = has_read || outcomes.is_empty();
+        self.queue.hold_response(&mut self.writer, caller, Ok(Reply::Transactions(outcomes)), has_read);
+    }
+}

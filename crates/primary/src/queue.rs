@@ -1,0 +1,94 @@
+//! Requests from their submission to their response. Both queues are first in, first out.
+//!
+//! A response is held until the log has committed every version that its request saw. If the request did not itself
+//! commit, it is also held until a quorum has confirmed the epoch, since a deposed primary's rows may be stale.
+
+use std::collections::VecDeque;
+
+use livejoin_progress::Version;
+use livejoin_writer::LogWriter;
+use prometheus_client::metrics::counter::Counter;
+
+use crate::{ApiError, Outcome, Request, Response};
+
+pub(crate) struct QueuedRequest<Caller> {
+    pub caller: Caller,
+    pub request: Request,
+    /// The outcomes of the transactions that have been executed so far.
+    pub outcomes: Vec<Outcome>,
+    /// Whether one of them was answered without committing.
+    pub has_read: bool,
+}
+
+struct HeldResponse<Caller> {
+    caller: Caller,
+    response: Response,
+    version: Version,
+    confirmation_id: Option<u64>,
+}
+
+pub(crate) struct RequestQueue<Caller> {
+    pub requests: VecDeque<QueuedRequest<Caller>>,
+    held_responses: VecDeque<HeldResponse<Caller>>,
+    pub responses: VecDeque<(Caller, Response)>,
+    /// Increases whenever the queued requests are dropped.
+    pub generation: u64,
+    unavailable_responses: Counter,
+}
+
+impl<Caller> RequestQueue<Caller> {
+    pub fn new(unavailable_responses: Counter) -> Self {
+        let (requests, held_responses, responses) = Default::default();
+        Self { requests, held_responses, responses, generation: 0, unavailable_responses }
+    }
+
+    pub fn get_held_count(&self) -> usize {
+        self.held_responses.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.held_responses.is_empty() && self.responses.is_empty()
+    }
+
+    pub fn add_request(&mut self, caller: Caller, request: Request) {
+        self.requests.push_back(QueuedRequest { caller, request, outcomes: Vec::new(), has_read: false });
+    }
+
+    pub fn hold_response(&mut self, writer: &mut LogWriter, caller: Caller, response: Response, has_read: bool) {
+        let confirmation_id = has_read.then(|| writer.request_confirmation());
+        self.held_responses.push_back(HeldResponse {
+            caller,
+            response,
+            version: writer.get_version(),
+            confirmation_id,
+        });
+    }
+
+    /// Removes the newest held response, and returns its caller.
+    pub fn withdraw_response(&mut self) -> Option<Caller> {
+        self.held_responses.pop_back().map(|held| held.caller)
+    }
+
+    pub fn release_responses(&mut self, writer: &LogWriter) {
+        let committed = writer.get_committed_state().head;
+        let is_releasable = |held: &mut HeldResponse<Caller>| {
+            held.version <= committed.version && held.confirmation_id.is_none_or(|id| writer.is_confirmed(id))
+        };
+        while let Some(held) = self.held_responses.pop_front_if(is_releasable) {
+            self.responses.push_back((held.caller, held.response));
+        }
+    }
+
+    pub fn refuse_request(&mut self, caller: Caller, cause: &'static str) {
+        self.unavailable_responses.inc();
+        self.responses.push_back((caller, Err(ApiError::Unavailable(cause))));
+    }
+
+    /// Answers every request with `ApiError::Unavailable`. Those that were executed may still commit.
+    pub fn fail_requests(&mut self, cause: &'static str) {
+        self.generation += 1;
+        let held_callers = std::mem::take(&mut self.held_responses).into_iter().map(|held| held.caller);
+        let queued_callers = std::mem::take(&mut self.requests).into_iter().map(|queued| queued.caller);
+        held_callers.chain(queued_callers).for_each(|caller| self.refuse_request(caller, cause));
+    }
+}

@@ -1,0 +1,43 @@
+//! The requests and responses of the primary's state machine.
+
+use livejoin_progress::Version;
+use livejoin_sql::ApplicationSource;
+
+use crate::{ApiError, Transaction};
+
+#[derive(Debug)]
+pub enum Request {
+    /// Applies the transactions in order, each on its own. Answered by `Reply::Transactions`.
+    Commit { transactions: Vec<Transaction>, precondition: Precondition },
+    /// Answered by `Reply::Status`.
+    GetStatus,
+    /// Answered by `Reply::Version`, as are the requests below.
+    Deploy(ApplicationSource),
+    /// Discards the commits above `position`.
+    Rewind { timeline: u32, position: u64 },
+    /// Discards the newest `lag` positions, and then steps down so that a standby takes over.
+    Failover { lag: u64 },
+}
+
+/// Restricts when the transactions of a pipelined connection may be applied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Precondition {
+    /// A transaction gets `timeline_not_current` unless this timeline is current.
+    pub timeline: Option<u32>,
+    /// The request gets `unavailable` unless `Primary::get_generation` still returns this value. No transaction of a
+    /// connection can therefore commit after an earlier one was dropped.
+    pub generation: Option<u64>,
+}
+
+/// The version of a transaction, or why it changed nothing.
+pub type Outcome = Result<Version, ApiError>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Transactions(Vec<Outcome>),
+    Status { version: Version, forks: Vec<Version> },
+    Version(Version),
+}
+
+/// `ApiError::Unavailable` always covers a whole request.
+pub type Response = Result<Reply, ApiError>;

@@ -1,0 +1,143 @@
+//! The HTTP endpoints of the primary's API.
+
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Request as HttpRequest, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response as HttpResponse};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::StreamExt;
+use livejoin_cluster::build_error_response;
+use livejoin_sql::ApplicationSource;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{REQUEST_BYTES_MAX, Service};
+use crate::error::check_limit;
+use crate::{ApiError, Format, Precondition, Reply, Request, Transaction};
+
+type HttpResult = Result<Json<Value>, ApiError>;
+
+pub(super) fn build_router(service: Arc<Service>) -> Router {
+    Router::new()
+        .route("/v1/transactions", post(|state, headers, body| serve_commit(state, headers, body, Format::Operations)))
+        .route("/v1/transactions/stream", get(super::stream::serve_upgrade))
+        .route("/v1/load", post(|state, headers, body| serve_commit(state, headers, body, Format::Load)))
+        .route("/v1/status", get(serve_status))
+        .route("/v1/admin/deploy", post(serve_control::<DeployJson>))
+        .route("/v1/admin/rewind", post(serve_control::<RewindJson>))
+        .route("/v1/admin/failover", post(serve_control::<FailoverJson>))
+        .route_layer(from_fn_with_state(service.clone(), authorize_request))
+        .with_state(service)
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> HttpResponse {
+        let status = StatusCode::from_u16(self.get_status()).expect("every error has a valid status");
+        build_error_response(status, self.get_code(), &self.to_string())
+    }
+}
+
+async fn authorize_request(State(service): State<Arc<Service>>, request: HttpRequest, next: Next) -> HttpResponse {
+    if service.admin_token.as_ref().is_some_and(|token| token.is_bearer_token_in(request.headers())) {
+        next.run(request).await
+    } else {
+        ApiError::Unauthorized.into_response()
+    }
+}
+
+/// Reserves capacity for the declared length, or for the limit if there is none, and then reads the body.
+async fn read_body(service: &Service, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+    let check_size = |byte_count| check_limit("the size of the request in bytes", byte_count, REQUEST_BYTES_MAX);
+    let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
+    check_size(declared_bytes.unwrap_or(0))?;
+    let mut capacity = service.reserve_capacity(declared_bytes.unwrap_or(REQUEST_BYTES_MAX)).await;
+    let (mut bytes, mut chunks) = (Vec::with_capacity(declared_bytes.unwrap_or(0)), body.into_data_stream());
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|error| ApiError::MalformedRequest(format!("cannot read the body: {error}")))?;
+        check_size(bytes.len() + chunk.len())?;
+        bytes.extend_from_slice(&chunk);
+    }
+    drop(capacity.split(declared_bytes.unwrap_or(REQUEST_BYTES_MAX) - bytes.len()));
+    Ok((bytes.into(), capacity))
+}
+
+async fn execute_request(service: &Service, request: Request, capacity: OwnedSemaphorePermit) -> HttpResult {
+    Ok(Json(match service.submit_request(request, capacity).await.await? {
+        Reply::Transactions(mut outcomes) => json!({"version": outcomes.swap_remove(0)?}),
+        Reply::Status { version, forks } => json!({"version": version, "forks": forks}),
+        Reply::Version(version) => json!({"version": version}),
+    }))
+}
+
+async fn serve_commit(
+    State(service): State<Arc<Service>>,
+    headers: HeaderMap,
+    body: Body,
+    format: Format,
+) -> HttpResult {
+    let (json, capacity) = read_body(&service, body).await?;
+    let json_bytes = json.len();
+    let transaction = Transaction::new(format, json, headers.get("idempotency-key").map(|key| key.as_bytes()))?;
+    let transactions = service.prepare_transactions(vec![transaction], json_bytes).await;
+    execute_request(&service, Request::Commit { transactions, precondition: Precondition::default() }, capacity).await
+}
+
+async fn serve_status(State(service): State<Arc<Service>>) -> HttpResult {
+    execute_request(&service, Request::GetStatus, service.reserve_capacity(0).await).await
+}
+
+async fn serve_control<Json: DeserializeOwned + Into<Request>>(
+    State(service): State<Arc<Service>>,
+    body: Body,
+) -> HttpResult {
+    let (json, capacity) = read_body(&service, body).await?;
+    let request = serde_json::from_slice::<Json>(&json)?.into();
+    execute_request(&service, request, capacity).await
+}
+
+/// Unknown fields are refused in all control requests, since a misspelled optional one would change their meaning.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeployJson {
+    schema: String,
+    queries: String,
+    configuration: Option<String>,
+}
+
+impl From<DeployJson> for Request {
+    fn from(DeployJson { schema, queries, configuration }: DeployJson) -> Self {
+        Self::Deploy(ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RewindJson {
+    timeline: u32,
+    position: u64,
+}
+
+impl From<RewindJson> for Request {
+    fn from(RewindJson { timeline, position }: RewindJson) -> Self {
+        Self::Rewind { timeline, position }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FailoverJson {
+    #[serde(default)]
+    lag: u64,
+}
+
+impl From<FailoverJson> for Request {
+    fn from(FailoverJson { lag }: FailoverJson) -> Self {
+        Self::Failover { lag }
+    }
+}

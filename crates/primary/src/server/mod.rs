@@ -1,0 +1,192 @@
+//! The primary's I/O shell. The state machine has one thread to itself; HTTP and JSON run on a pool beside it.
+
+mod http;
+mod stream;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::serve::ListenerExt;
+use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, wait_for_termination};
+use livejoin_data::Schema;
+use livejoin_sql::{Application, ApplicationSource};
+use livejoin_writer::RowCodec;
+use prometheus_client::registry::Registry;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+
+use crate::{ApiError, Primary, PrimaryConfig, PrimaryMetrics, Request, Response, Transaction};
+
+/// The limit on an HTTP body and on a WebSocket message.
+const REQUEST_BYTES_MAX: usize = 64 << 20;
+
+/// Bounds the JSON of all unanswered requests. At the bound, connections are not read until responses free capacity.
+const PENDING_BYTES_MAX: usize = 256 << 20;
+
+/// What a request is charged besides its JSON.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+
+/// Larger requests are prepared on a blocking thread, so that they do not delay other connections.
+const INLINE_PREPARE_BYTES_MAX: usize = 128 << 10;
+
+/// How long the last responses may take to reach their sockets after the state machine has stopped.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PrimaryOptions {
+    /// Application directory; deployed if the log has no application, or if it was edited since it was last deployed
+    #[arg(long, env = "LIVEJOIN_APP", value_name = "DIR")]
+    pub app: PathBuf,
+
+    /// Minimum time between commit records; a longer one adds latency and saves work on every node
+    #[arg(long, env = "LIVEJOIN_COMMIT_INTERVAL", value_name = "DURATION")]
+    #[arg(default_value_t = PrimaryConfig::DEFAULT_COMMIT_INTERVAL.into())]
+    pub commit_interval: humantime::Duration,
+
+    /// Time without progress of the log after which requests get status 503
+    #[arg(long, env = "LIVEJOIN_QUORUM_TIMEOUT", value_name = "DURATION")]
+    #[arg(default_value_t = PrimaryConfig::DEFAULT_QUORUM_TIMEOUT.into())]
+    pub quorum_timeout: humantime::Duration,
+
+    /// Time to wait after start-up before competing for the writer epoch, so that another primary is preferred
+    #[arg(long, env = "LIVEJOIN_STANDBY_DELAY", value_name = "DURATION", default_value = "0s")]
+    pub standby_delay: humantime::Duration,
+
+    /// Memory for undoing recent commits; a rewind beyond it reloads the affected streams from the log
+    #[arg(long, env = "LIVEJOIN_UNDO_BYTES", value_name = "BYTES")]
+    #[arg(default_value_t = PrimaryConfig::DEFAULT_UNDO_BYTES_MAX)]
+    pub undo_bytes: usize,
+
+    /// Threads that serve HTTP and parse transactions
+    #[arg(long, env = "LIVEJOIN_HTTP_THREADS", value_name = "COUNT", default_value = "4")]
+    pub http_threads: NonZeroUsize,
+
+    #[command(flatten)]
+    pub node: NodeOptions,
+}
+
+/// Runs a primary until SIGTERM or SIGINT.
+pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
+    run_primary_until(options, wait_for_termination()?).await
+}
+
+/// Runs a primary until `shutdown` completes.
+pub async fn run_primary_until(options: PrimaryOptions, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let (metrics, mut registry) = (PrimaryMetrics::default(), Registry::default());
+    metrics.register(&mut registry);
+    let primary = Primary::<Caller>::new(create_config(&options)?, metrics);
+    let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
+    let (encoding_sender, encoding) = watch::channel(None);
+    runtime.set_poll_hook(move |primary, _| deliver_output(primary, &encoding_sender));
+    runtime.add_routes(http::build_router(Arc::new(Service {
+        primary: runtime.get_remote_handle(),
+        encoding,
+        capacity: Arc::new(Semaphore::new(PENDING_BYTES_MAX)),
+        admin_token: options.node.admin_token.clone(),
+    })));
+
+    let (listener, router) = runtime.take_http_server();
+    let http_runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(options.http_threads.get())
+        .max_blocking_threads(options.http_threads.get())
+        .thread_name("primary-http")
+        .enable_all()
+        .build()?;
+    let server = http_runtime.spawn(async {
+        let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| _ = stream.set_nodelay(true));
+        axum::serve(listener, router).await
+    });
+    let result = tokio::select! {
+        result = runtime.run_until(shutdown) => result,
+        result = server => Err(anyhow::anyhow!("the HTTP server stopped: {result:?}")),
+    };
+    tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    http_runtime.shutdown_background();
+    result
+}
+
+fn create_config(options: &PrimaryOptions) -> anyhow::Result<PrimaryConfig> {
+    let describe_directory = || format!("invalid application directory {}", options.app.display());
+    let source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
+    Application::compile(&source, None).with_context(describe_directory)?;
+    Ok(PrimaryConfig {
+        commit_interval: options.commit_interval.into(),
+        quorum_timeout: options.quorum_timeout.into(),
+        standby_delay: options.standby_delay.into(),
+        undo_bytes_max: options.undo_bytes,
+        ..PrimaryConfig::new(options.node.name.clone(), options.node.log_servers.clone(), source, rand::random())
+    })
+}
+
+/// What other threads need to prepare transactions.
+#[derive(Clone)]
+struct Encoding {
+    schema: Arc<Schema>,
+    codec: Arc<RowCodec>,
+}
+
+fn deliver_output(primary: &mut Primary<Caller>, encoding_sender: &watch::Sender<Option<Encoding>>) {
+    if let Some(schema) = primary.get_schema() {
+        let codec = primary.get_replica().get_store().get_codec();
+        let is_current = |sent: &Encoding| Arc::ptr_eq(&sent.schema, schema) && Arc::ptr_eq(&sent.codec, codec);
+        if !encoding_sender.borrow().as_ref().is_some_and(is_current) {
+            encoding_sender.send_replace(Some(Encoding { schema: schema.clone(), codec: codec.clone() }));
+        }
+    }
+    while let Some((caller, response)) = primary.poll_response() {
+        // A client that has disconnected needs no response.
+        _ = caller.sender.send(response);
+    }
+}
+
+struct Caller {
+    sender: oneshot::Sender<Response>,
+    _capacity: OwnedSemaphorePermit,
+}
+
+/// The access of HTTP handlers to the state machine.
+struct Service {
+    primary: RemoteHandle<Primary<Caller>>,
+    encoding: watch::Receiver<Option<Encoding>>,
+    capacity: Arc<Semaphore>,
+    admin_token: Option<Secret>,
+}
+
+const STOPPED: ApiError = ApiError::Unavailable("this primary has stopped");
+
+impl Service {
+    async fn reserve_capacity(&self, json_bytes: usize) -> OwnedSemaphorePermit {
+        let permits = self.capacity.clone().acquire_many_owned((json_bytes + REQUEST_OVERHEAD_BYTES) as u32);
+        permits.await.expect("the semaphore is never closed")
+    }
+
+    async fn prepare_transactions(&self, mut transactions: Vec<Transaction>, json_bytes: usize) -> Vec<Transaction> {
+        let Some(Encoding { schema, codec }) = self.encoding.borrow().clone() else { return transactions };
+        let prepare_all = move || {
+            for transaction in &mut transactions {
+                transaction.prepare_operations(&schema);
+                transaction.compress_rows(&codec);
+            }
+            transactions
+        };
+        if json_bytes <= INLINE_PREPARE_BYTES_MAX {
+            return prepare_all();
+        }
+        tokio::task::spawn_blocking(prepare_all).await.expect("preparing a transaction does not panic")
+    }
+
+    /// Queues `request` behind this task's earlier ones, and returns the future of its response.
+    async fn submit_request(
+        &self,
+        request: Request,
+        capacity: OwnedSemaphorePermit,
+    ) -> impl Future<Output = Response> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let caller = Caller { sender, _capacity: capacity };
+        // If the node has stopped, dropping the closure drops `sender`, which `receiver` reports.
+        _ = self.primary.send(move |primary, _| primary.submit_request(caller, request)).await;
+        async { receiver.await.unwrap_or(Err(STOPPED)) }
+    }
+}
