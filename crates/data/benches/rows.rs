@@ -1,6 +1,7 @@
 //! The cost of the innermost row operations, beside the layouts that the tagged encoding was chosen over.
 //!
-//! Run with `cargo bench -p livejoin-data`. Prints the least and greatest of five passes, per row.
+//! Run with `cargo bench -p livejoin-data`. Prints the minimum and the median of many short passes, per row. The rows
+//! fit in the L2 cache, so the figures exclude memory latency.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -9,7 +10,8 @@ use livejoin_data::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-const ROW_COUNT: usize = 100_000;
+const ROW_COUNT: usize = 4000;
+const PASS_COUNT: usize = 501;
 const COLUMN_COUNT: usize = 8;
 const TITLE_INDEX: usize = 4;
 const STATUS_INDEX: usize = 5;
@@ -42,17 +44,17 @@ fn read_with_offset_table(bytes: &[u8], index: usize) -> Datum<'_> {
 
 fn measure_operation<T>(name: &str, inputs: &[T], mut operation: impl FnMut(&T, &mut Vec<u8>)) {
     let mut output = Vec::new();
-    let mut nanoseconds = [0.0; 5].map(|_| {
+    let mut nanoseconds = [0.0; PASS_COUNT].map(|_| {
         let start = Instant::now();
-        for input in inputs.iter().cycle().take(10 * ROW_COUNT) {
+        for input in inputs {
             output.clear();
             operation(black_box(input), &mut output);
             black_box(&output);
         }
-        start.elapsed().as_nanos() as f64 / (10 * ROW_COUNT) as f64
+        start.elapsed().as_nanos() as f64 / ROW_COUNT as f64
     });
     nanoseconds.sort_by(f64::total_cmp);
-    println!("{name:<42}{:>7.1} to {:>6.1} ns", nanoseconds[0], nanoseconds[4]);
+    println!("{name:<42}{:>7.1} ns, median {:>6.1} ns", nanoseconds[0], nanoseconds[PASS_COUNT / 2]);
 }
 
 fn measure_encodings(rows: &[Row<'_>]) {

@@ -1,6 +1,5 @@
 //! Dates and timestamps: the proleptic Gregorian calendar in UTC, and ISO 8601 input and output.
 
-use std::io::Write;
 use std::ops::RangeInclusive;
 
 use chrono::{Datelike, NaiveDate};
@@ -192,7 +191,8 @@ pub(crate) fn append_timestamp(output: &mut Vec<u8>, timestamp: i64, separator: 
         output.push(separator);
         append_time(output, time as u64);
     }
-    write!(output, "{suffix}{}", if is_common_era { "" } else { " BC" }).expect("writing to memory cannot fail");
+    output.extend_from_slice(suffix.as_bytes());
+    output.extend_from_slice(if is_common_era { b"" } else { b" BC" });
 }
 
 /// Appends `HH:MM:SS`, and the fraction without trailing zeros.
@@ -210,7 +210,11 @@ pub(crate) fn append_time(output: &mut Vec<u8>, microseconds: u64) {
     }
 }
 
+#[inline]
 fn append_padded(output: &mut Vec<u8>, value: u64, width: usize) {
+    if width == 2 && value < 100 {
+        return output.extend_from_slice(&[b'0' + value as u8 / 10, b'0' + value as u8 % 10]);
+    }
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(value).as_bytes();
     output.resize(output.len() + width.saturating_sub(digits.len()), b'0');

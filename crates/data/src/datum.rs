@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::row::{MalformedRow, Row, append_datum};
+use crate::row::{EncodedValue, MalformedRow, Row, append_datum};
 use crate::{DataType, EvaluationError, append_text, numeric, sort_key};
 
 /// A borrowed SQL value.
@@ -209,7 +209,7 @@ impl Value {
 
     #[inline]
     pub fn as_datum(&self) -> Datum<'_> {
-        Row::new(&self.0).get(0)
+        EncodedValue(&self.0).decode()
     }
 
     pub fn as_bytes(&self) -> &[u8] {

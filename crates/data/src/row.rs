@@ -165,7 +165,7 @@ fn read_variable_length(bytes: &[u8]) -> Option<usize> {
 
 /// The bytes of exactly one value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct EncodedValue<'a>(&'a [u8]);
+pub struct EncodedValue<'a>(pub(crate) &'a [u8]);
 
 impl<'a> EncodedValue<'a> {
     pub const NULL: Self = Self(&[NULL]);
@@ -189,7 +189,7 @@ impl<'a> EncodedValue<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode(self) -> Datum<'a> {
         let payload = &self.0[1..];
         match self.0[0] {

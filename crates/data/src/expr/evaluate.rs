@@ -16,7 +16,7 @@ type Truth = Option<bool>;
 
 impl<C> Expr<C> {
     /// Evaluates the expression. `get_column` returns values of the columns' types; computed values live in `arena`.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Datum<'a>> {
         match &self.kind {
             ExprKind::Column(column) => Ok(get_column(column)),
@@ -139,7 +139,7 @@ fn combine_truths(truths: impl Iterator<Item = Result<Truth>>, decisive_value: b
 }
 
 impl Comparison {
-    #[inline]
+    #[inline(always)]
     fn apply(self, left: Datum<'_>, right: Datum<'_>, data_type: &DataType) -> Truth {
         let ordering = match (left, right) {
             (Datum::Integer(left), Datum::Integer(right)) => left.cmp(&right),

@@ -81,7 +81,7 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
         return;
     }
     let expected = oracle.evaluate_expression(&sql, "");
-    if !is_documented_difference(operands, &actual, &expected) {
+    if !is_documented_difference(&sql, operands, &actual, &expected) {
         oracle.compare_results(
             &construct.template,
             &format!("{sql} {}", message.unwrap_or_default()),
@@ -91,18 +91,26 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
     }
 }
 
-/// PostgreSQL has more types, so an untyped operand is more often ambiguous, or is read as one of those types. It also
-/// refuses to compare arrays whose element types differ.
-fn is_documented_difference(operands: &[Operand], actual: &Outcome, expected: &Outcome) -> bool {
-    let has_untyped_operand = operands.iter().any(|operand| operand.data_type == DataType::Unknown);
-    let has_array_of =
-        |element_type| operands.iter().any(|operand| operand.data_type.get_element_type() == Some(&element_type));
-    match expected {
-        Outcome::TypeError => {
-            has_untyped_operand || (has_array_of(DataType::Integer) && has_array_of(DataType::Numeric(None)))
+/// The differences that docs/types.md lists.
+fn is_documented_difference(sql: &str, operands: &[Operand], actual: &Outcome, expected: &Outcome) -> bool {
+    let has_operand = |data_type: DataType| operands.iter().any(|operand| operand.data_type == data_type);
+    let has_untyped_operand = has_operand(DataType::Unknown);
+    match (actual, expected) {
+        // PostgreSQL has more types, so an untyped operand is more often ambiguous, or is read as one of those types.
+        (_, Outcome::TypeError) | (Outcome::TypeError, Outcome::EvaluationError) if has_untyped_operand => true,
+        (_, Outcome::TypeError) => {
+            has_operand(DataType::Integer.into_array()) && has_operand(DataType::Numeric(None).into_array())
         }
-        Outcome::EvaluationError => has_untyped_operand && *actual == Outcome::TypeError,
-        Outcome::Value { .. } => false,
+        // A pattern that ends with the escape character.
+        (Outcome::Value { .. }, Outcome::EvaluationError) => sql.contains("~~") && sql.contains("_\\'"),
+        (Outcome::EvaluationError, Outcome::Value { type_name, text: Some(text) }) => {
+            let year = text.split('-').next().and_then(|year| year.parse::<u32>().ok());
+            // PostgreSQL ignores punctuation in an interval, and so reads the array literal `{"1"}` as one.
+            let reads_array_as_interval =
+                has_untyped_operand && has_operand(DataType::Interval) && sql.starts_with("'{");
+            reads_array_as_interval || (type_name.starts_with("timestamp") && year > Some(200_000))
+        }
+        _ => false,
     }
 }
 
