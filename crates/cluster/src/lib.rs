@@ -16,4 +16,4 @@ pub use options::{LinkEncryption, NodeOptions, Role};
 pub use placement::Placement;
 pub use runtime::{LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, wait_for_termination};
 pub use secret::Secret;
-pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort};
+pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort, bind_listener};

@@ -3,6 +3,7 @@
 //! Nodes talk over links: ordered connections that either deliver every message once or close. The node that opens a
 //! link sends the `*Request` messages, and the node that accepts it sends the `*Response` messages.
 
+pub mod client;
 pub mod frame;
 pub mod reader;
 pub mod record;

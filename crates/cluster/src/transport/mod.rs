@@ -27,7 +27,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> ByteStream for T {}
 pub(crate) type Connection = Box<dyn ByteStream>;
 
 /// Returns a non-blocking listener. On Linux, the connections that it accepts inherit `TCP_NODELAY`.
-pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind_socket = || -> std::io::Result<TcpListener> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;

@@ -35,6 +35,8 @@ pub enum Command {
     Log(livejoin_log::LogOptions),
     /// Run one engine
     Engine(livejoin_engine::EngineOptions),
+    /// Run a gateway, which serves clients
+    Gateway(livejoin_gateway::GatewayOptions),
     /// Print a shell completion script
     Completions(completions::CompletionsOptions),
 }
@@ -53,6 +55,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Token(options) => token::print_token(options),
         Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Engine(options) => livejoin_engine::run_engine(options).await,
+        Command::Gateway(options) => livejoin_gateway::run_gateway(options).await,
         Command::Completions(options) => completions::print_completions(&options),
     }
 }

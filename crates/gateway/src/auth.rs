@@ -1,0 +1,185 @@
+//! Verification of JSON Web Tokens. The caller supplies the time, so verification is deterministic.
+//!
+//! A key verifies only algorithms of its own family, so a public key is never used as an HMAC secret.
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+/// RFC 7518 requires an HS256 key of at least the hash's size.
+const SECRET_BYTES_MIN: usize = 32;
+
+/// Bounds the memory that a connection's claims take.
+const TOKEN_BYTES_MAX: usize = 16 << 10;
+
+/// How far the issuer's clock may be ahead when `nbf` is checked. `exp` has no tolerance.
+const NOT_BEFORE_TOLERANCE_S: u64 = 60;
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("the JWT secret has {0} bytes; at least {SECRET_BYTES_MIN} are required")]
+    ShortSecret(usize),
+    #[error("the key is not an RSA, ECDSA or Ed25519 public key in PEM format")]
+    InvalidPem,
+    #[error("the key set is not a JSON object with a \"keys\" array: {0}")]
+    InvalidKeySet(#[from] serde_json::Error),
+    #[error("the key set holds no usable public signature key")]
+    EmptyKeySet,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    #[error("the token has {0} bytes; the limit is {TOKEN_BYTES_MAX}")]
+    TooLong(usize),
+    #[error("the token is not a valid JWT: {0}")]
+    Malformed(String),
+    #[error("no key is configured for algorithm {algorithm} and key id {key_id:?}")]
+    UnknownKey { algorithm: String, key_id: Option<String> },
+    #[error("the token's signature is invalid")]
+    InvalidSignature,
+    #[error("the token lacks a valid {0:?} claim")]
+    MissingClaim(String),
+    #[error("the token's \"iss\" claim is not an accepted issuer")]
+    WrongIssuer,
+    #[error("the token's \"aud\" claim is not an accepted audience")]
+    WrongAudience,
+    #[error("the token expired at Unix time {0}")]
+    Expired(u64),
+    #[error("the token is not valid before Unix time {0}")]
+    NotYetValid(u64),
+}
+
+/// The content of a verified token.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Identity {
+    pub claims: Map<String, Value>,
+    pub expires_at_s: u64,
+}
+
+#[derive(Default)]
+pub struct Authenticator {
+    static_keys: Vec<DecodingKey>,
+    /// The keys of the JSON Web Key Set, each with its key id.
+    key_set: Vec<(Option<String>, DecodingKey)>,
+    issuers: Vec<String>,
+    audiences: Vec<String>,
+    has_seen_unknown_key: bool,
+}
+
+impl Authenticator {
+    /// Creates an authenticator without keys. An empty `issuers` accepts any issuer. An empty `audiences` accepts
+    /// only tokens without an audience, as RFC 7519 requires.
+    pub fn new(issuers: Vec<String>, audiences: Vec<String>) -> Self {
+        Self { issuers, audiences, ..Self::default() }
+    }
+
+    pub fn add_secret(&mut self, secret: &[u8]) -> Result<(), KeyError> {
+        let key = DecodingKey::from_secret(secret).ok().filter(|_| secret.len() >= SECRET_BYTES_MIN);
+        self.static_keys.push(key.ok_or(KeyError::ShortSecret(secret.len()))?);
+        Ok(())
+    }
+
+    pub fn add_public_key(&mut self, pem: &[u8]) -> Result<(), KeyError> {
+        let parsers = [DecodingKey::from_rsa_pem, DecodingKey::from_ec_pem, DecodingKey::from_ed_pem];
+        self.static_keys.push(parsers.iter().find_map(|parse| parse(pem).ok()).ok_or(KeyError::InvalidPem)?);
+        Ok(())
+    }
+
+    /// Replaces the JSON Web Key Set, and returns its number of usable keys. On an error the old set stays.
+    pub fn replace_key_set(&mut self, json: &[u8]) -> Result<usize, KeyError> {
+        #[derive(Deserialize)]
+        struct KeySet {
+            keys: Vec<Value>,
+        }
+        let keys: Vec<_> = serde_json::from_slice::<KeySet>(json)?.keys.into_iter().filter_map(parse_key).collect();
+        if keys.is_empty() {
+            return Err(KeyError::EmptyKeySet);
+        }
+        self.key_set = keys;
+        Ok(self.key_set.len())
+    }
+
+    pub fn has_keys(&self) -> bool {
+        !self.static_keys.is_empty() || !self.key_set.is_empty()
+    }
+
+    /// Returns whether a token named an unknown key since the last call, which suggests that the keys were rotated.
+    pub fn take_unknown_key_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_seen_unknown_key)
+    }
+
+    pub fn verify_token(&mut self, token: &str, unix_time_s: u64) -> Result<Identity, TokenError> {
+        if token.len() > TOKEN_BYTES_MAX {
+            return Err(TokenError::TooLong(token.len()));
+        }
+        let claims = self.verify_signature(token)?;
+        let get_time = |name: &str| {
+            let time_s = claims.get(name).and_then(Value::as_f64).map(|time_s| time_s as u64);
+            time_s.ok_or_else(|| TokenError::MissingClaim(name.to_owned()))
+        };
+        let expires_at_s = get_time("exp")?;
+        if expires_at_s <= unix_time_s {
+            return Err(TokenError::Expired(expires_at_s));
+        }
+        let not_before_s = if claims.contains_key("nbf") { get_time("nbf")? } else { 0 };
+        if not_before_s > unix_time_s + NOT_BEFORE_TOLERANCE_S {
+            return Err(TokenError::NotYetValid(not_before_s));
+        }
+        Ok(Identity { claims, expires_at_s })
+    }
+
+    /// Also checks the issuer and the audience.
+    fn verify_signature(&mut self, token: &str) -> Result<Map<String, Value>, TokenError> {
+        let header = jsonwebtoken::decode_header(token).map_err(convert_error)?;
+        let validation = self.create_validation(header.alg);
+        let named_keys = self.key_set.iter().filter(|(key_id, _)| header.kid.is_none() || *key_id == header.kid);
+        self.has_seen_unknown_key |= header.kid.is_some() && named_keys.clone().next().is_none();
+        let keys = named_keys.map(|(_, key)| key).chain(&self.static_keys);
+        let mut error = None;
+        for key in keys.filter(|key| key.family() == header.alg.family()) {
+            match jsonwebtoken::decode(token, key, &validation).map_err(convert_error) {
+                Err(TokenError::InvalidSignature) => error = Some(TokenError::InvalidSignature),
+                result => return result.map(|token| token.claims),
+            }
+        }
+        Err(error.unwrap_or_else(|| TokenError::UnknownKey {
+            algorithm: format!("{:?}", header.alg),
+            key_id: header.kid.clone(),
+        }))
+    }
+
+    fn create_validation(&self, algorithm: jsonwebtoken::Algorithm) -> Validation {
+        let mut validation = Validation::new(algorithm);
+        // The library would read the system clock.
+        validation.validate_exp = false;
+        if !self.issuers.is_empty() {
+            validation.set_issuer(&self.issuers);
+            validation.required_spec_claims.insert("iss".to_owned());
+        }
+        if !self.audiences.is_empty() {
+            validation.set_audience(&self.audiences);
+            validation.required_spec_claims.insert("aud".to_owned());
+        }
+        validation
+    }
+}
+
+/// Skips keys of unknown types, encryption keys, and symmetric keys, which a published set must not hold.
+fn parse_key(value: Value) -> Option<(Option<String>, DecodingKey)> {
+    let jwk: Jwk = serde_json::from_value(value).ok()?;
+    let key = DecodingKey::from_jwk(&jwk).ok()?;
+    let is_for_signatures = matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature));
+    (is_for_signatures && key.family() != AlgorithmFamily::Hmac).then_some((jwk.common.key_id, key))
+}
+
+fn convert_error(error: jsonwebtoken::errors::Error) -> TokenError {
+    match error.kind() {
+        ErrorKind::InvalidSignature => TokenError::InvalidSignature,
+        ErrorKind::InvalidIssuer => TokenError::WrongIssuer,
+        ErrorKind::InvalidAudience => TokenError::WrongAudience,
+        ErrorKind::MissingRequiredClaim(name) => TokenError::MissingClaim(name.clone()),
+        _ => TokenError::Malformed(error.to_string()),
+    }
+}

@@ -1,0 +1,65 @@
+//! The limits and pacing of a gateway.
+
+use std::time::Duration;
+
+use clap::Args;
+
+const DEFAULT: GatewayConfig = GatewayConfig {
+    max_connections: 16_384,
+    max_subscriptions: 256,
+    max_message_bytes: 256 << 10,
+    max_request_rate: 200,
+    min_update_interval_ms: 4,
+    max_fetches_in_flight: 128,
+    max_view_buffer_bytes: 1 << 20,
+    max_buffer_bytes: 256 << 20,
+};
+
+#[derive(Args, Clone, Copy, Debug)]
+#[command(next_help_heading = "Limits")]
+pub struct GatewayConfig {
+    /// WebSockets and one-shot queries at a time; further ones get status 503
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_connections)]
+    pub max_connections: usize,
+
+    /// Subscriptions per connection
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_subscriptions)]
+    pub max_subscriptions: usize,
+
+    /// Size of a client's message or request body
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_message_bytes)]
+    pub max_message_bytes: usize,
+
+    /// Requests per second and connection, averaged over 5 s; each entry of a `subscribe` counts as one
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_request_rate)]
+    pub max_request_rate: u32,
+
+    /// Shortest time between two updates of one connection; a change on a quiet connection is sent at once
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT.min_update_interval_ms)]
+    pub min_update_interval_ms: u16,
+
+    /// First results and resumes that one engine computes at a time; further ones wait in the gateway
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_fetches_in_flight)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub max_fetches_in_flight: u16,
+
+    /// Deltas of one view held for stalled connections; beyond it they later fetch one difference
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_view_buffer_bytes)]
+    pub max_view_buffer_bytes: usize,
+
+    /// The same limit over all views
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_buffer_bytes)]
+    pub max_buffer_bytes: usize,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        DEFAULT
+    }
+}
+
+impl GatewayConfig {
+    pub(crate) fn get_update_interval(&self) -> Duration {
+        Duration::from_millis(self.min_update_interval_ms.into())
+    }
+}

@@ -1,0 +1,271 @@
+//! Moves a connection to a higher version.
+//!
+//! Each cursor is readable in a range of versions: from its fetch answer to its view's frontier. A connection goes
+//! only to a version in the intersection of the ranges of its active subscriptions and their guards, so everything in
+//! one message is exact at that message's version. Every version chosen here is a bound of some range or a fork, and
+//! therefore the end of a commit record, at which all engines' deltas agree.
+
+use std::time::Duration;
+
+use livejoin_progress::Version;
+use livejoin_protocol::client::{ServerMessage, error_code};
+
+use super::subscription::Subscription;
+use super::{Connection, ConnectionKind, Services};
+use crate::merge::MergeError;
+use crate::upstream::{CursorStatus, Upstream, VERSION_MAX, Wait};
+use crate::{ClientError, Termination};
+
+/// A busy connection would outrun for ever a new subscription whose engine is slightly behind. So it waits for one
+/// whose first result has arrived, but only this long in each period: that view's input may be stalled.
+const CATCH_UP_WAIT: Duration = Duration::from_millis(100);
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
+
+/// The versions at which a set of cursors can all be read. Empty if `lower > upper`.
+#[derive(Clone, Copy)]
+struct ReadableRange {
+    lower: Version,
+    upper: Version,
+    next_change: Option<Version>,
+}
+
+impl From<MergeError> for Termination {
+    fn from(error: MergeError) -> Self {
+        tracing::error!(%error, "cannot merge the changes of a result");
+        ClientError::new(error_code::INTERNAL, "the gateway cannot merge the changes of a result").into()
+    }
+}
+
+impl Connection {
+    /// Appends every message that is due to `Services::output`, and registers what the connection waits for.
+    pub fn advance_version(&mut self, services: &mut Services) -> Result<(), Termination> {
+        self.check_expiry(services.unix_time_s)?;
+        if self.blocked_since.is_some() {
+            return Ok(());
+        }
+        loop {
+            self.cancel_waits(&mut services.upstream);
+            self.answer_syncs(services);
+            if !self.take_step(services)? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether another step may be possible.
+    fn take_step(&mut self, services: &mut Services) -> Result<bool, Termination> {
+        let upstream = &mut services.upstream;
+        let Some(active) = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)? else {
+            return Ok(false);
+        };
+        let mut version_limit = VERSION_MAX;
+        for group_index in 0..self.pending_groups.len() {
+            if self.try_answer_group(services, group_index, active, &mut version_limit)? {
+                return Ok(true);
+            }
+        }
+        self.try_update(services, active, version_limit)
+    }
+
+    fn answer_syncs(&mut self, services: &mut Services) {
+        self.sync_versions.retain(|&version| {
+            let is_discarded = services.timelines.is_discarded(version);
+            if is_discarded {
+                services.output.append_message(&ServerMessage::Rewound { version });
+            }
+            !is_discarded && Some(version) > self.version
+        });
+    }
+
+    /// Answers a `subscribe` at the lowest possible version, at which its first results usually need no merge.
+    /// Otherwise waits, and may lower `version_limit` to let the group catch up.
+    fn try_answer_group(
+        &mut self,
+        services: &mut Services,
+        group_index: usize,
+        active: ReadableRange,
+        version_limit: &mut Version,
+    ) -> Result<bool, Termination> {
+        let group = &mut self.pending_groups[group_index];
+        if let Some(version) = group.minimum_version.filter(|&version| services.timelines.is_discarded(version)) {
+            return Err(ClientError::new(error_code::REWOUND, format!("a rewind discarded version {version}")).into());
+        }
+        let Some(range) = find_readable_range(&mut services.upstream, &group.subscriptions, &mut self.waits)? else {
+            return Ok(false);
+        };
+        let mut version = range.lower.max(active.lower).max(self.version.unwrap_or(Version::INITIAL));
+        if let Some(minimum_version) = group.minimum_version.filter(|&minimum_version| minimum_version > version) {
+            // The client's version need not be the end of a record. A failed view has no frontier.
+            version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(range.upper) };
+        }
+        let version = services.skip_discarded(version);
+        if version <= range.upper.min(active.upper) {
+            self.answer_group(services, group_index, version)?;
+            return Ok(true);
+        }
+        wait_for_cursors(&mut services.upstream, &group.subscriptions, version, &mut self.waits);
+        wait_for_cursors(&mut services.upstream, &self.active_subscriptions, version, &mut self.waits);
+        if range.upper < version {
+            let behind_since = group.behind_since.get_or_insert(services.now);
+            if services.now >= *behind_since + CATCH_UP_PERIOD {
+                *behind_since = services.now;
+            }
+            if services.now < *behind_since + CATCH_UP_WAIT {
+                *version_limit = version.min(*version_limit);
+                services.timers.insert((*behind_since + CATCH_UP_WAIT, self.id));
+            }
+        }
+        Ok(false)
+    }
+
+    fn answer_group(
+        &mut self,
+        services: &mut Services,
+        group_index: usize,
+        version: Version,
+    ) -> Result<(), Termination> {
+        if self.kind == ConnectionKind::Query {
+            let subscription = &self.pending_groups[group_index].subscriptions[0];
+            return Err(match subscription.find_error(&services.upstream, version) {
+                Some(error) => Termination::Error(error),
+                None => Termination::Answered(subscription.encode_rows(&services.upstream, version)?),
+            });
+        }
+        if !self.active_subscriptions.is_empty() {
+            self.send_update(services, version)?;
+        }
+        let mut group = self.pending_groups.remove(group_index);
+        self.pending_groups.shrink_to_fit();
+        end_failed_subscriptions(services, &mut group.subscriptions, version);
+        if group.subscriptions.is_empty() {
+            return Ok(());
+        }
+        services.metrics.first_result_seconds.observe((services.now - group.requested_at).as_secs_f64());
+        let first_index = self.active_subscriptions.len();
+        self.active_subscriptions.append(&mut group.subscriptions);
+        self.version = Some(version);
+        Ok(append_results(services, "subscribed", &mut self.active_subscriptions[first_index..], version)?)
+    }
+
+    /// Sends an update if there is a reason for one and the frontiers allow it, and otherwise waits for them.
+    fn try_update(
+        &mut self,
+        services: &mut Services,
+        active: ReadableRange,
+        version_limit: Version,
+    ) -> Result<bool, Termination> {
+        let has_subscriptions = !self.active_subscriptions.is_empty();
+        let frontier = if has_subscriptions { Some(active.upper) } else { services.upstream.get_highest_frontier() };
+        // If every view has failed, there is no frontier.
+        let frontier =
+            frontier.map(|upper| if upper == VERSION_MAX { services.skip_discarded(active.lower) } else { upper });
+        let reachable = frontier.map(|frontier| frontier.min(version_limit));
+        let is_empty_update_due = std::mem::take(&mut self.is_empty_update_due) && reachable > self.version;
+        let fork =
+            self.version.map(|version| services.skip_discarded(version)).filter(|&fork| Some(fork) > self.version);
+        let urgent_goal = [self.sync_versions.first().copied(), fork].into_iter().flatten().min();
+        let is_due = |goal: Option<Version>| goal.is_some() && goal <= reachable;
+
+        if let Some(version) = reachable.filter(|&version| version >= active.lower)
+            && services.skip_discarded(version) == version
+        {
+            if is_due(urgent_goal)
+                || (is_due(active.next_change) && services.now >= self.next_update_at)
+                || is_empty_update_due
+            {
+                self.send_update(services, version)?;
+                return Ok(true);
+            }
+            if is_due(active.next_change) {
+                services.timers.insert((self.next_update_at, self.id));
+                return Ok(false);
+            }
+        }
+        if let Some(goal) = [urgent_goal, active.next_change].into_iter().flatten().min() {
+            let goal = services.skip_discarded(goal.max(active.lower).max(reachable.unwrap_or(goal)));
+            if has_subscriptions {
+                wait_for_cursors(&mut services.upstream, &self.active_subscriptions, goal, &mut self.waits);
+            } else if Some(goal) > frontier {
+                self.waits.extend(services.upstream.wait_for_any_link(self.id, goal));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Brings the active subscriptions to `version`. At the connection's own version it can only end subscriptions.
+    fn send_update(&mut self, services: &mut Services, version: Version) -> Result<(), Termination> {
+        end_failed_subscriptions(services, &mut self.active_subscriptions, version);
+        if Some(version) <= self.version {
+            for subscription in &mut self.active_subscriptions {
+                subscription.consume_changes(&mut services.upstream, version);
+            }
+            return Ok(());
+        }
+        self.version = Some(version);
+        self.next_update_at = services.now + services.config.get_update_interval();
+        self.schedule_empty_update(services.now);
+        Ok(append_results(services, "update", &mut self.active_subscriptions, version)?)
+    }
+}
+
+/// Returns `None` while some cursor is detached. Suspended cursors fetch again once the others have caught up with
+/// the version at which they were suspended; any earlier, their deltas would only accumulate again.
+fn find_readable_range(
+    upstream: &mut Upstream,
+    subscriptions: &[Subscription],
+    waits: &mut Vec<Wait>,
+) -> Result<Option<ReadableRange>, Termination> {
+    let mut range = ReadableRange { lower: Version::INITIAL, upper: VERSION_MAX, next_change: None };
+    let (mut is_fetching, mut suspended_since) = (false, None);
+    for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
+        match upstream.get_cursor_status(cursor) {
+            CursorStatus::Readable { lower, upper, next_change } => {
+                range.lower = range.lower.max(lower);
+                range.upper = range.upper.min(upper);
+                range.next_change = [range.next_change, next_change].into_iter().flatten().min();
+            }
+            CursorStatus::Fetching => is_fetching = true,
+            CursorStatus::Suspended { since } => suspended_since = suspended_since.max(Some(since)),
+            CursorStatus::Diverged => return Err(Termination::Reconnect("the log lacks the connection's version")),
+        }
+    }
+    match suspended_since {
+        _ if is_fetching => {}
+        None => return Ok(Some(range)),
+        Some(version) if range.upper < version => wait_for_cursors(upstream, subscriptions, version, waits),
+        Some(_) => subscriptions.iter().flat_map(Subscription::list_cursors).for_each(|id| upstream.resume_cursor(id)),
+    }
+    Ok(None)
+}
+
+fn wait_for_cursors(upstream: &mut Upstream, subscriptions: &[Subscription], version: Version, waits: &mut Vec<Wait>) {
+    for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
+        if matches!(upstream.get_cursor_status(cursor), CursorStatus::Readable { upper, .. } if upper < version) {
+            waits.extend(upstream.wait_for_cursor(cursor, version));
+        }
+    }
+}
+
+fn end_failed_subscriptions(services: &mut Services, subscriptions: &mut Vec<Subscription>, version: Version) {
+    subscriptions.retain(|subscription| {
+        let Some(error) = subscription.find_error(&services.upstream, version) else { return true };
+        subscription.close_cursors(&mut services.upstream);
+        services.append_error(Some(subscription.id), error);
+        false
+    });
+}
+
+fn append_results(
+    services: &mut Services,
+    message_type: &str,
+    subscriptions: &mut [Subscription],
+    version: Version,
+) -> Result<(), MergeError> {
+    services.output.start_results(message_type, version);
+    for subscription in subscriptions {
+        subscription.append_result(services, version)?;
+        subscription.consume_changes(&mut services.upstream, version);
+    }
+    services.output.finish_results();
+    Ok(())
+}

@@ -1,0 +1,207 @@
+//! One client connection: its token, its subscriptions, and the version at which they all are.
+
+mod advance;
+mod requests;
+mod subscription;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use livejoin_progress::{TimelineHistory, Version};
+use livejoin_protocol::client::error_code;
+use slotmap::Key;
+
+use self::subscription::Subscription;
+use crate::catalog::Catalog;
+use crate::upstream::{Upstream, Wait};
+use crate::{
+    Authenticator, ClientError, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer, Termination, TokenError,
+};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A quiet connection gets an empty update this often while the log moves, which keeps its resume tokens fresh.
+/// Each connection has its own period in this range, so that those which connected together do not stay in step.
+const EMPTY_UPDATE_INTERVAL_MS: Range<u64> = 18_000..21_000;
+
+/// Below the 60 s after which common proxies close an idle connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(50);
+
+/// A socket that is blocked this long has its subscriptions detached. A shorter wait is the normal effect of a large
+/// first result, and is not worth a fetch.
+const BLOCKED_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The parts of the gateway that connections work with.
+pub(crate) struct Services {
+    pub config: GatewayConfig,
+    pub metrics: GatewayMetrics,
+    pub authenticator: Authenticator,
+    pub upstream: Upstream,
+    /// Present whenever a connection exists.
+    pub catalog: Option<Catalog>,
+    pub timelines: TimelineHistory,
+    /// The messages for the connection that is being served.
+    pub output: MessageBuffer,
+    /// When to wake connections whose next update is postponed.
+    pub timers: BTreeSet<(Instant, ConnectionId)>,
+    pub now: Instant,
+    pub unix_time_s: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConnectionKind {
+    WebSocket,
+    /// Has one subscription, and ends with its first result.
+    Query,
+}
+
+/// A verified token. The claims stay JSON text, which takes a fraction of the memory of a map.
+struct Credentials {
+    claims_json: Box<str>,
+    expires_at_s: u64,
+}
+
+/// The subscriptions of one `subscribe` message that has not been answered.
+struct PendingGroup {
+    subscriptions: Vec<Subscription>,
+    minimum_version: Option<Version>,
+    requested_at: Instant,
+    /// When the group's views were first found to be behind the connection.
+    behind_since: Option<Instant>,
+}
+
+pub(crate) struct Connection {
+    id: ConnectionId,
+    pub kind: ConnectionKind,
+    credentials: Option<Credentials>,
+    /// The version of the last `subscribed` or `update`.
+    version: Option<Version>,
+    active_subscriptions: Vec<Subscription>,
+    pending_groups: Vec<PendingGroup>,
+    /// The versions of the unanswered `sync` messages.
+    sync_versions: BTreeSet<Version>,
+    waits: Vec<Wait>,
+    /// The request rate limit admits requests while this time is less than one burst ahead.
+    request_clock: Instant,
+    opened_at: Instant,
+    /// When pacing allows the next update.
+    next_update_at: Instant,
+    empty_update_at: Instant,
+    is_empty_update_due: bool,
+    pub written_at: Instant,
+    pub blocked_since: Option<Instant>,
+    /// Whether the connection is in the gateway's queue of connections to advance.
+    pub is_queued: bool,
+}
+
+impl Connection {
+    pub fn new(id: ConnectionId, kind: ConnectionKind, now: Instant) -> Self {
+        let mut connection = Self {
+            id,
+            kind,
+            credentials: None,
+            version: None,
+            active_subscriptions: Vec::new(),
+            pending_groups: Vec::new(),
+            sync_versions: BTreeSet::new(),
+            waits: Vec::new(),
+            request_clock: now,
+            opened_at: now,
+            next_update_at: now,
+            empty_update_at: now,
+            is_empty_update_due: false,
+            written_at: now,
+            blocked_since: None,
+            is_queued: false,
+        };
+        connection.schedule_empty_update(now);
+        connection
+    }
+
+    /// Releases the connection's cursors and waits.
+    pub fn close(mut self, upstream: &mut Upstream) {
+        self.cancel_waits(upstream);
+        self.iter_subscriptions().for_each(|subscription| subscription.close_cursors(upstream));
+    }
+
+    /// Applies the timeouts, about once per second. Returns whether the connection should be advanced.
+    pub fn check_timeouts(&mut self, services: &mut Services) -> Result<bool, Termination> {
+        let age = services.now - self.opened_at;
+        if self.credentials.is_none() && age >= HELLO_TIMEOUT {
+            let message = format!("no hello message arrived within {HELLO_TIMEOUT:?}");
+            return Err(ClientError::new(error_code::UNAUTHORIZED, message).into());
+        }
+        if self.kind == ConnectionKind::Query && age >= QUERY_TIMEOUT {
+            let message = format!("the result was not available within {QUERY_TIMEOUT:?}");
+            return Err(ClientError::new(error_code::UNAVAILABLE, message).into());
+        }
+        self.check_expiry(services.unix_time_s)?;
+        if self.blocked_since.is_some_and(|since| services.now >= since + BLOCKED_TIMEOUT) {
+            let cursors = self.iter_subscriptions().flat_map(Subscription::list_cursors);
+            cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
+        }
+        if services.now >= self.empty_update_at {
+            self.schedule_empty_update(services.now);
+            self.is_empty_update_due = !self.active_subscriptions.is_empty();
+        }
+        // A `sync` without subscriptions waits for one link, which may no longer be the best one.
+        Ok(self.is_empty_update_due || !self.sync_versions.is_empty())
+    }
+
+    pub fn is_keepalive_due(&self, now: Instant) -> bool {
+        self.blocked_since.is_none() && now >= self.written_at + KEEPALIVE_INTERVAL
+    }
+
+    fn schedule_empty_update(&mut self, now: Instant) {
+        let Range { start, end } = EMPTY_UPDATE_INTERVAL_MS;
+        self.empty_update_at = now + Duration::from_millis(start + self.id.data().as_ffi() % (end - start));
+    }
+
+    fn check_expiry(&self, unix_time_s: u64) -> Result<(), ClientError> {
+        match self.credentials {
+            Some(Credentials { expires_at_s, .. }) if expires_at_s <= unix_time_s => {
+                Err(ClientError::new(error_code::UNAUTHORIZED, TokenError::Expired(expires_at_s)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn iter_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
+        self.active_subscriptions.iter().chain(self.pending_groups.iter().flat_map(|group| &group.subscriptions))
+    }
+
+    /// Keeps the subscriptions for which `is_kept` holds. The caller closes the cursors of the others.
+    fn retain_subscriptions(&mut self, mut is_kept: impl FnMut(&mut Subscription) -> bool) {
+        self.active_subscriptions.retain_mut(&mut is_kept);
+        self.pending_groups.retain_mut(|group| {
+            group.subscriptions.retain_mut(&mut is_kept);
+            !group.subscriptions.is_empty()
+        });
+    }
+
+    fn cancel_waits(&mut self, upstream: &mut Upstream) {
+        self.waits.drain(..).for_each(|wait| upstream.cancel_wait(wait));
+    }
+}
+
+impl Services {
+    /// Reports the end of the subscription `id`, or of the connection.
+    pub fn append_error(&mut self, id: Option<u64>, error: ClientError) {
+        self.metrics.count_client_error(&error.code);
+        self.output.append_error(id, error);
+    }
+
+    fn get_catalog(&self) -> &Catalog {
+        self.catalog.as_ref().expect("connections are refused until there is a context")
+    }
+
+    /// Returns `version`, or the start of the current timeline if a rewind discarded `version`.
+    fn skip_discarded(&self, version: Version) -> Version {
+        match self.timelines.get_forks().last() {
+            Some(&fork) if version < fork && self.timelines.is_discarded(version) => fork,
+            _ => version,
+        }
+    }
+}

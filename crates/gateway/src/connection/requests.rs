@@ -1,0 +1,169 @@
+//! The handling of a client's messages, and the limits on them.
+
+use std::time::Duration;
+
+use livejoin_progress::Version;
+use livejoin_protocol::client::{ClientMessage, QueryRequest, ServerMessage, SubscriptionRequest, error_code};
+
+use super::subscription::{Subscriber, Subscription};
+use super::{Connection, ConnectionKind, Credentials, PendingGroup, Services};
+use crate::{ClientError, Termination};
+
+/// A connection may send the requests of this period at once.
+const REQUEST_BURST_PERIOD: Duration = Duration::from_secs(5);
+
+const PENDING_SYNC_COUNT_MAX: usize = 1024;
+
+impl Connection {
+    /// An error ends the connection.
+    pub fn handle_message(&mut self, services: &mut Services, text: &str) -> Result<(), ClientError> {
+        if text.len() > services.config.max_message_bytes {
+            return Err(ClientError::for_oversized_message(services.config.max_message_bytes));
+        }
+        let message =
+            serde_json::from_str(text).map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+        let request_count = match &message {
+            ClientMessage::Subscribe { subscriptions } => subscriptions.len().max(1),
+            _ => 1,
+        };
+        self.admit_requests(services, request_count)?;
+        match (message, self.credentials.is_some()) {
+            (ClientMessage::Hello { token }, false) => self.authenticate_token(services, &token).map(drop),
+            (_, false) => Err(ClientError::new(error_code::UNAUTHORIZED, "the first message must be hello")),
+            (ClientMessage::Hello { .. }, true) => Err(ClientError::new(
+                error_code::INVALID_MESSAGE,
+                "hello is repeated; send refresh to replace the token",
+            )),
+            (ClientMessage::Refresh { token }, true) => {
+                let expires_at = self.authenticate_token(services, &token)?;
+                services.output.append_message(&ServerMessage::Refreshed { expires_at });
+                self.rebind_subscriptions(services);
+                Ok(())
+            }
+            (ClientMessage::Subscribe { subscriptions }, true) => self.add_subscriptions(services, subscriptions),
+            (ClientMessage::Unsubscribe { mut ids }, true) => {
+                ids.sort_unstable();
+                self.retain_subscriptions(|subscription| {
+                    let is_removed = ids.binary_search(&subscription.id).is_ok();
+                    is_removed.then(|| subscription.close_cursors(&mut services.upstream)).is_none()
+                });
+                Ok(())
+            }
+            (ClientMessage::Sync { version }, true) => self.add_sync_version(version),
+            (ClientMessage::Unknown, true) => Ok(()),
+        }
+    }
+
+    pub fn start_query(
+        &mut self,
+        services: &mut Services,
+        token: &str,
+        QueryRequest { query, params, minimum_version }: QueryRequest,
+    ) -> Result<(), ClientError> {
+        self.authenticate_token(services, token)?;
+        let request = SubscriptionRequest { id: 0, query, params, resume: None };
+        let subscription = Subscription::open(services, &self.create_subscriber(), request)?;
+        self.add_group(services, vec![subscription], minimum_version);
+        Ok(())
+    }
+
+    pub fn handle_deploy(&mut self, services: &mut Services) -> Result<(), Termination> {
+        self.rebind_subscriptions(services);
+        if self.kind == ConnectionKind::Query && self.pending_groups.is_empty() {
+            return Err(Termination::Reconnect("a deploy changed the query"));
+        }
+        Ok(())
+    }
+
+    /// Binds every subscription again, after a change of the application or of the claims.
+    fn rebind_subscriptions(&mut self, services: &mut Services) {
+        let subscriber = self.create_subscriber();
+        self.retain_subscriptions(|subscription| {
+            let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
+            subscription.close_cursors(&mut services.upstream);
+            services.append_error(Some(subscription.id), error);
+            false
+        });
+    }
+
+    /// The generic cell rate algorithm.
+    fn admit_requests(&mut self, services: &Services, request_count: usize) -> Result<(), ClientError> {
+        let rate = services.config.max_request_rate.max(1);
+        let cost = Duration::from_secs(request_count as u64) / rate;
+        self.request_clock = self.request_clock.max(services.now) + cost;
+        if self.request_clock > services.now + REQUEST_BURST_PERIOD {
+            let message = format!("more than {rate} requests per second over {REQUEST_BURST_PERIOD:?}");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        Ok(())
+    }
+
+    /// Returns the token's expiry.
+    fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
+        let identity = (services.authenticator.verify_token(token, services.unix_time_s))
+            .map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
+        let claims_json = serde_json::Value::Object(identity.claims).to_string().into();
+        self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s });
+        Ok(identity.expires_at_s)
+    }
+
+    fn create_subscriber(&self) -> Subscriber {
+        let claims_json = self.credentials.as_ref().map_or("{}", |credentials| &credentials.claims_json);
+        Subscriber {
+            connection: self.id,
+            claims: serde_json::from_str(claims_json).expect("the text was serialized from an object"),
+            version: self.version.unwrap_or(Version::INITIAL),
+        }
+    }
+
+    fn add_subscriptions(
+        &mut self,
+        services: &mut Services,
+        requests: Vec<SubscriptionRequest>,
+    ) -> Result<(), ClientError> {
+        let mut ids: Vec<u64> = self.iter_subscriptions().map(|subscription| subscription.id).collect();
+        let limit = services.config.max_subscriptions;
+        let free_count = limit.saturating_sub(ids.len());
+        ids.extend(requests.iter().map(|request| request.id));
+        ids.sort_unstable();
+        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(ClientError::new(
+                error_code::INVALID_MESSAGE,
+                format!("subscription id {} is in use", pair[0]),
+            ));
+        }
+        let subscriber = self.create_subscriber();
+        let mut subscriptions = Vec::with_capacity(requests.len().min(free_count));
+        for request in requests {
+            let id = request.id;
+            let outcome = if subscriptions.len() < free_count {
+                Subscription::open(services, &subscriber, request)
+            } else {
+                let message = format!("a connection can have at most {limit} subscriptions");
+                Err(ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message))
+            };
+            match outcome {
+                Ok(subscription) => subscriptions.push(subscription),
+                Err(error) => services.append_error(Some(id), error),
+            }
+        }
+        if !subscriptions.is_empty() {
+            self.add_group(services, subscriptions, None);
+        }
+        Ok(())
+    }
+
+    fn add_group(&mut self, services: &Services, subscriptions: Vec<Subscription>, minimum_version: Option<Version>) {
+        let group = PendingGroup { subscriptions, minimum_version, requested_at: services.now, behind_since: None };
+        self.pending_groups.push(group);
+    }
+
+    fn add_sync_version(&mut self, version: Version) -> Result<(), ClientError> {
+        self.sync_versions.insert(version);
+        if self.sync_versions.len() > PENDING_SYNC_COUNT_MAX {
+            let message = format!("more than {PENDING_SYNC_COUNT_MAX} sync messages are unanswered");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        Ok(())
+    }
+}

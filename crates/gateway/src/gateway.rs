@@ -1,0 +1,381 @@
+//! The gateway's state machine: the inputs from engines and clients, and the order in which connections are served.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId, Member, Node};
+use livejoin_progress::TimelineHistory;
+use livejoin_protocol::Message;
+use livejoin_protocol::client::{QueryRequest, error_code};
+use livejoin_protocol::view::{LogContext, ViewResponse};
+use livejoin_sql::Application;
+use serde_json::json;
+use slotmap::SlotMap;
+
+use crate::catalog::Catalog;
+use crate::connection::{Connection, ConnectionKind, Services};
+use crate::upstream::Upstream;
+use crate::{
+    Authenticator, ClientError, ClientTransport, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer,
+    Termination, Writability,
+};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The timeouts of each connection are checked once in this many ticks.
+const SWEEP_TICK_COUNT: usize = 10;
+
+/// A draining gateway closes its WebSockets evenly over this many ticks, and a few even faster.
+const DRAIN_TICK_COUNT: usize = 100;
+const DRAIN_STEP_CONNECTION_COUNT_MIN: usize = 50;
+
+/// A tick that is this late shows that the process did not run.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
+
+/// The connections served between two checks for input: about 2 ms of writes. Deltas that arrive meanwhile join the
+/// updates of the connections that are still queued, so overload leads to fewer and larger messages.
+const POLL_CONNECTION_COUNT_MAX: usize = 256;
+
+/// A deterministic function of its seed, of the calls of [`Node`], and of the client calls below.
+pub struct Gateway<Transport> {
+    transport: Transport,
+    services: Services,
+    context: Option<LogContext>,
+    connections: SlotMap<ConnectionId, Connection>,
+    /// The connections that may be able to advance.
+    queued_connections: VecDeque<ConnectionId>,
+    /// The connections that the current sweep has yet to check, and how many it checks per tick.
+    sweep: (Vec<ConnectionId>, usize),
+    tick_count: usize,
+    next_tick_at: Instant,
+    /// Present while draining: the number of WebSockets to close per tick.
+    drain_step: Option<usize>,
+    /// Set one tick after the last connection was closed, so that its close frame is written.
+    is_drained: bool,
+}
+
+impl<Transport: ClientTransport> Gateway<Transport> {
+    pub fn new(
+        config: GatewayConfig,
+        authenticator: Authenticator,
+        metrics: GatewayMetrics,
+        transport: Transport,
+        seed: u64,
+        now: Instant,
+    ) -> Self {
+        let services = Services {
+            config,
+            upstream: Upstream::new(config, metrics.clone(), seed),
+            metrics,
+            authenticator,
+            catalog: None,
+            timelines: TimelineHistory::default(),
+            output: MessageBuffer::default(),
+            timers: BTreeSet::new(),
+            now,
+            unix_time_s: 0,
+        };
+        Self {
+            transport,
+            services,
+            context: None,
+            connections: SlotMap::default(),
+            queued_connections: VecDeque::new(),
+            sweep: (Vec::new(), 0),
+            tick_count: 0,
+            next_tick_at: now,
+            drain_step: None,
+            is_drained: false,
+        }
+    }
+
+    pub fn get_transport_mut(&mut self) -> &mut Transport {
+        &mut self.transport
+    }
+
+    pub fn get_authenticator_mut(&mut self) -> &mut Authenticator {
+        &mut self.services.authenticator
+    }
+
+    /// Returns why a new connection would be refused, if it would.
+    pub fn check_admission(&self) -> Result<(), ClientError> {
+        let limit = self.services.config.max_connections;
+        let message = if self.drain_step.is_some() {
+            "the gateway is shutting down".to_owned()
+        } else if !self.is_ready() {
+            "the gateway is starting".to_owned()
+        } else if self.connections.len() >= limit {
+            format!("the gateway is at its limit of {limit} connections")
+        } else {
+            return Ok(());
+        };
+        self.services.metrics.count_client_error(error_code::UNAVAILABLE);
+        Err(ClientError::new(error_code::UNAVAILABLE, message))
+    }
+
+    /// Registers a WebSocket.
+    pub fn open_connection(&mut self, environment: &dyn Environment) -> Result<ConnectionId, ClientError> {
+        self.insert_connection(environment, ConnectionKind::WebSocket)
+    }
+
+    /// Starts a one-shot query. Its outcome arrives as the `Termination` of the returned connection.
+    pub fn start_query(
+        &mut self,
+        environment: &dyn Environment,
+        token: &str,
+        request: QueryRequest,
+    ) -> Result<ConnectionId, ClientError> {
+        let id = self.insert_connection(environment, ConnectionKind::Query)?;
+        self.connections[id].start_query(&mut self.services, token, request).map(|()| id).inspect_err(|error| {
+            self.services.metrics.count_client_error(&error.code);
+            self.connections.remove(id);
+        })
+    }
+
+    /// Applies one text message of a WebSocket.
+    pub fn handle_client_message(&mut self, environment: &dyn Environment, id: ConnectionId, text: &str) {
+        self.read_clocks(environment);
+        self.serve_connection(id, |connection, services| Ok(connection.handle_message(services, text)?));
+        self.enqueue_connection(id);
+    }
+
+    /// Ends a connection whose input the transport could not accept.
+    pub fn handle_client_error(&mut self, id: ConnectionId, error: ClientError) {
+        self.serve_connection(id, |_, _| Err(error.into()));
+    }
+
+    /// Reports that a blocked connection has written everything.
+    pub fn handle_client_writable(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.blocked_since = None;
+            self.enqueue_connection(id);
+        }
+    }
+
+    /// Reports that the client has gone. The transport gets no further call for `id`.
+    pub fn handle_client_closed(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.remove(id) {
+            connection.close(&mut self.services.upstream);
+        }
+    }
+
+    fn insert_connection(
+        &mut self,
+        environment: &dyn Environment,
+        kind: ConnectionKind,
+    ) -> Result<ConnectionId, ClientError> {
+        self.check_admission()?;
+        self.read_clocks(environment);
+        Ok(self.connections.insert_with_key(|id| Connection::new(id, kind, self.services.now)))
+    }
+
+    fn read_clocks(&mut self, environment: &dyn Environment) {
+        self.services.now = environment.get_time();
+        self.services.unix_time_s = environment.get_unix_time_us() / 1_000_000;
+    }
+
+    fn enqueue_connection(&mut self, id: ConnectionId) {
+        enqueue_connection(&mut self.connections, &mut self.queued_connections, id);
+    }
+
+    /// Runs `function`, sends the messages that it produced in one write, and ends the connection on an error.
+    fn serve_connection(
+        &mut self,
+        id: ConnectionId,
+        function: impl FnOnce(&mut Connection, &mut Services) -> Result<(), Termination>,
+    ) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        let services = &mut self.services;
+        let outcome = function(connection, services);
+        if let Err(Termination::Error(error)) = &outcome {
+            services.append_error(None, error.clone());
+        }
+        if services.output.get_message_count() > 0 && connection.kind == ConnectionKind::WebSocket {
+            services.metrics.messages.inc_by(services.output.get_message_count() as u64);
+            services.metrics.sent_bytes.inc_by(services.output.get_byte_count() as u64);
+            connection.written_at = services.now;
+            if self.transport.send_messages(id, &services.output) == Writability::Blocked {
+                connection.blocked_since.get_or_insert(services.now);
+            }
+        }
+        services.output.clear();
+        if let Err(termination) = outcome {
+            self.handle_client_closed(id);
+            self.transport.close_connection(id, termination);
+        }
+    }
+
+    fn close_connections(&mut self, ids: Vec<ConnectionId>, cause: &'static str) {
+        ids.into_iter().for_each(|id| self.serve_connection(id, |_, _| Err(Termination::Reconnect(cause))));
+    }
+
+    fn handle_context(&mut self, environment: &mut dyn Environment, link: LinkId, context: LogContext) {
+        self.read_clocks(environment);
+        if self.context.as_ref().is_some_and(|current| current.log_tag != context.log_tag) {
+            if self.services.upstream.is_log_followed(self.services.now) {
+                tracing::warn!("an engine follows another log than the engines in use");
+                return self.services.upstream.abandon_link(environment, link);
+            }
+            // Versions increase on a connection, so only a new one can start over in another log.
+            tracing::warn!("the log has been replaced; closing all connections");
+            self.close_connections(self.connections.keys().collect(), "the log has been replaced");
+            self.services.upstream.close_links_with_context(environment);
+            self.context = None;
+        }
+        if self.context.as_ref().is_none_or(|current| current.version < context.version)
+            && let Err(error) = self.adopt_context(context)
+        {
+            tracing::error!(%error, "cannot decode the application of an engine");
+            return self.services.upstream.abandon_link(environment, link);
+        }
+        self.services.upstream.accept_context(link, self.services.now);
+    }
+
+    /// Runs before any batch at or above the context's version is applied, so no connection passes a deploy with the
+    /// queries or guards from before it.
+    fn adopt_context(&mut self, context: LogContext) -> anyhow::Result<()> {
+        let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
+        if is_deploy {
+            self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
+        }
+        if is_deploy || self.services.timelines != context.timelines {
+            tracing::info!(version = %context.version, is_deploy, "adopted a context");
+            self.services.timelines = context.timelines.clone();
+            self.services.upstream.set_context_version(context.version);
+            for id in self.connections.keys().collect::<Vec<_>>() {
+                if is_deploy {
+                    self.serve_connection(id, Connection::handle_deploy);
+                }
+                self.enqueue_connection(id);
+            }
+        }
+        self.context = Some(context);
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, environment: &mut dyn Environment) {
+        let now = self.services.now;
+        if now >= self.next_tick_at + PAUSE_THRESHOLD {
+            self.services.upstream.handle_own_pause(now);
+        }
+        self.next_tick_at = now + TICK_INTERVAL;
+        self.services.upstream.handle_tick(environment);
+        self.services.upstream.update_gauges();
+        self.services.metrics.connections.set(self.connections.len() as i64);
+        self.sweep_connections();
+        if let Some(step) = self.drain_step {
+            self.is_drained = self.connections.is_empty();
+            let sockets =
+                self.connections.iter().filter(|(_, connection)| connection.kind == ConnectionKind::WebSocket);
+            self.close_connections(sockets.map(|(id, _)| id).take(step).collect(), "the gateway is shutting down");
+        }
+    }
+
+    fn sweep_connections(&mut self) {
+        if self.tick_count.is_multiple_of(SWEEP_TICK_COUNT) {
+            self.sweep = (self.connections.keys().collect(), self.connections.len().div_ceil(SWEEP_TICK_COUNT));
+        }
+        self.tick_count += 1;
+        for _ in 0..self.sweep.1 {
+            let Some(id) = self.sweep.0.pop() else { return };
+            let mut should_advance = false;
+            self.serve_connection(id, |connection, services| {
+                connection.check_timeouts(services).map(|is_due| should_advance = is_due)
+            });
+            if should_advance {
+                self.enqueue_connection(id);
+            }
+            let now = self.services.now;
+            if let Some(connection) = self.connections.get_mut(id).filter(|entry| entry.is_keepalive_due(now)) {
+                connection.written_at = now;
+                self.transport.send_keepalive(id);
+            }
+        }
+    }
+
+    fn enqueue_woken_connections(&mut self) {
+        while let Some(&(time, id)) = self.services.timers.first()
+            && time <= self.services.now
+        {
+            self.services.timers.pop_first();
+            self.enqueue_connection(id);
+        }
+        for id in self.services.upstream.drain_woken_connections() {
+            enqueue_connection(&mut self.connections, &mut self.queued_connections, id);
+        }
+    }
+}
+
+fn enqueue_connection(
+    connections: &mut SlotMap<ConnectionId, Connection>,
+    queue: &mut VecDeque<ConnectionId>,
+    id: ConnectionId,
+) {
+    if connections.get_mut(id).is_some_and(|connection| !std::mem::replace(&mut connection.is_queued, true)) {
+        queue.push_back(id);
+    }
+}
+
+impl<Transport: ClientTransport> Node for Gateway<Transport> {
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        match message {
+            Message::ViewResponse(response) if self.services.upstream.has_link(link) => match response {
+                ViewResponse::Context(context) => self.handle_context(environment, link, context),
+                ViewResponse::Batch(batch) => self.services.upstream.handle_batch(environment, link, batch),
+            },
+            _ => {
+                tracing::warn!(link = link.0, "closing a link that sent an unexpected message");
+                self.services.upstream.abandon_link(environment, link);
+            }
+        }
+    }
+
+    fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        self.services.upstream.handle_link_closed(link, environment.get_time());
+    }
+
+    fn handle_members(&mut self, _environment: &mut dyn Environment, members: &[Member]) {
+        self.services.upstream.handle_members(members);
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.read_clocks(environment);
+        if self.services.now >= self.next_tick_at {
+            self.handle_tick(environment);
+        }
+        self.enqueue_woken_connections();
+        for _ in 0..POLL_CONNECTION_COUNT_MAX {
+            let Some(id) = self.queued_connections.pop_front() else { break };
+            self.serve_connection(id, |connection, services| {
+                connection.is_queued = false;
+                connection.advance_version(services)
+            });
+        }
+        let move_deadline = self.services.upstream.poll(environment);
+        self.enqueue_woken_connections();
+        if !self.queued_connections.is_empty() {
+            return self.services.now;
+        }
+        let timer_deadline = self.services.timers.first().map(|&(time, _)| time);
+        [move_deadline, timer_deadline].into_iter().flatten().fold(self.next_tick_at, Instant::min)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.context.is_some() && self.services.authenticator.has_keys()
+    }
+
+    fn start_draining(&mut self, _environment: &mut dyn Environment) {
+        self.drain_step = Some(self.connections.len().div_ceil(DRAIN_TICK_COUNT).max(DRAIN_STEP_CONNECTION_COUNT_MIN));
+    }
+
+    fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
+        let mut status = self.services.upstream.get_status();
+        status["connection_count"] = json!(self.connections.len());
+        status["timeline"] = json!(self.services.timelines.get_current_timeline());
+        status
+    }
+}

@@ -1,0 +1,25 @@
+//! The gateway: authenticates clients, shares views among their subscriptions, and moves each connection through
+//! versions at which all its results are exact.
+//!
+//! [`Gateway`] is a state machine without I/O. It talks to engines through `livejoin_cluster::Environment` and to
+//! clients through [`ClientTransport`]. [`run_gateway`] connects both to real sockets.
+
+mod auth;
+mod catalog;
+mod config;
+mod connection;
+mod gateway;
+mod merge;
+mod metrics;
+mod output;
+mod server;
+mod transport;
+mod upstream;
+
+pub use auth::{Authenticator, Identity, KeyError, TokenError};
+pub use config::GatewayConfig;
+pub use gateway::Gateway;
+pub use metrics::GatewayMetrics;
+pub use output::MessageBuffer;
+pub use server::{GatewayOptions, run_gateway};
+pub use transport::{ClientError, ClientTransport, ConnectionId, Termination, Writability};

@@ -1,0 +1,81 @@
+//! The gateway's Prometheus metrics.
+
+use livejoin_protocol::view::ResetReason;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+type LabeledCounter = Family<[(&'static str, String); 1], Counter>;
+
+/// Clones share their values.
+#[derive(Clone, Debug)]
+pub struct GatewayMetrics {
+    pub connections: Gauge,
+    pub subscriptions: Gauge,
+    pub views: Gauge,
+    pub engine_links: Gauge,
+    pub queued_fetches: Gauge,
+    pub buffered_bytes: Gauge,
+    pub deltas: Counter,
+    pub deliveries: Counter,
+    pub merges: Counter,
+    pub messages: Counter,
+    pub sent_bytes: Counter,
+    pub fetches: Counter,
+    pub suspensions: Counter,
+    pub moved_views: Counter,
+    pub engine_failures: Counter,
+    pub broken_chains: Counter,
+    pub frontier_violations: Counter,
+    pub resets: LabeledCounter,
+    pub client_errors: LabeledCounter,
+    pub first_result_seconds: Histogram,
+}
+
+impl GatewayMetrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("livejoin_gateway");
+        macro_rules! register_metrics {
+            ($($name:ident $(= $metric:expr)?, $help:literal;)*) => {{
+                let metrics = Self { $($name: register_metrics!(@create $($metric)?)),* };
+                $(registry.register(stringify!($name), $help, metrics.$name.clone());)*
+                metrics
+            }};
+            (@create) => { Default::default() };
+            (@create $metric:expr) => { $metric };
+        }
+        register_metrics! {
+            connections, "Open WebSockets and one-shot queries";
+            subscriptions, "Subscriptions, including guards";
+            views, "Distinct views that subscriptions read";
+            engine_links, "Open links to engines";
+            queued_fetches, "Fetches that wait for admission";
+            buffered_bytes, "Deltas that some connection has not consumed";
+            deltas, "Deltas received from engines";
+            deliveries, "Results and changes of results sent to clients";
+            merges, "Deliveries that merged several changes";
+            messages, "Messages sent to clients";
+            sent_bytes, "Payload of the messages sent to clients";
+            fetches, "Fetches sent to engines";
+            suspensions, "Subscriptions detached because their connection was blocked or stalled";
+            moved_views, "Views moved between engines that both have a link";
+            engine_failures, "Times that a healthy engine's link closed, went silent or fell behind";
+            broken_chains, "Gaps and duplicates detected in the batches and deltas of engines";
+            frontier_violations, "Changes received at or below a promised frontier";
+            resets, "Resets sent to clients";
+            client_errors, "Errors sent to clients, and refused connections";
+            first_result_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 14)), "Time to answer a subscribe";
+        }
+    }
+
+    pub(crate) fn count_reset(&self, reason: ResetReason) {
+        let name = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+        self.resets.get_or_create(&[("reason", name)]).inc();
+    }
+
+    pub(crate) fn count_client_error(&self, code: &str) {
+        self.client_errors.get_or_create(&[("code", code.to_owned())]).inc();
+    }
+}

@@ -1,0 +1,152 @@
+//! The HTTP endpoints for clients: the WebSocket handshake and one-shot queries.
+//!
+//! Every origin is allowed. Credentials are explicit tokens and never cookies, so a foreign page gains nothing.
+
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use livejoin_protocol::client::error_code;
+use serde_json::json;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+
+use super::Server;
+use super::websocket::serve_websocket;
+use crate::{ClientError, ConnectionId, Termination};
+
+/// Applies to the header and to the body of a request, and to the wait for the next request.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+const HEADER_BYTES_MAX: usize = 64 << 10;
+
+const NOT_FOUND: &str = "not_found";
+const METHOD_NOT_ALLOWED: &str = "method_not_allowed";
+
+type Response = hyper::Response<Full<Bytes>>;
+
+pub(super) async fn serve_http(server: Rc<Server>, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    let service = service_fn(|request| handle_request(server.clone(), request));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(HEADER_BYTES_MAX);
+    if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).with_upgrades().await {
+        tracing::debug!(%error, "a client's HTTP connection failed");
+    }
+}
+
+async fn handle_request(server: Rc<Server>, request: Request<Incoming>) -> Result<Response, Infallible> {
+    let outcome = match (request.method(), request.uri().path()) {
+        (&Method::GET, "/v1/live") => upgrade_connection(server, request),
+        (&Method::POST, "/v1/query") => run_query(&server, request).await,
+        (&Method::OPTIONS, "/v1/query") => Ok(create_preflight_response()),
+        (method, path @ ("/v1/live" | "/v1/query")) => {
+            Err(ClientError::new(METHOD_NOT_ALLOWED, format!("{path} does not accept {method}")))
+        }
+        _ => Err(ClientError::new(NOT_FOUND, "this address serves GET /v1/live and POST /v1/query")),
+    };
+    let mut response = outcome.unwrap_or_else(create_error_response);
+    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    Ok(response)
+}
+
+fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<Response, ClientError> {
+    let response = tungstenite::handshake::server::create_response_with_body(&request, Full::default)
+        .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+    server.gateway.inspect_node(|gateway| gateway.check_admission())?;
+    let upgrade = hyper::upgrade::on(request);
+    tokio::task::spawn_local(async move {
+        if let Ok(stream) = upgrade.await {
+            serve_websocket(server, stream).await;
+        }
+    });
+    Ok(response)
+}
+
+/// Cancels a query when its HTTP connection closes.
+struct RunningQuery<'a> {
+    server: &'a Server,
+    id: ConnectionId,
+}
+
+impl Drop for RunningQuery<'_> {
+    fn drop(&mut self) {
+        self.server.gateway.call(|gateway, _| {
+            gateway.handle_client_closed(self.id);
+            gateway.get_transport_mut().queries.remove(self.id);
+        });
+    }
+}
+
+async fn run_query(server: &Server, request: Request<Incoming>) -> Result<Response, ClientError> {
+    let (head, body) = request.into_parts();
+    let credentials = head.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let (_, token) = credentials
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| ClientError::new(error_code::UNAUTHORIZED, "expected the header Authorization: Bearer JWT"))?;
+    let request = serde_json::from_slice(&read_body(body, server.config.max_message_bytes).await?)
+        .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+    let (sender, receiver) = oneshot::channel();
+    let _query = server.gateway.call(|gateway, environment| {
+        let id = gateway.start_query(environment, token, request)?;
+        gateway.get_transport_mut().queries.insert(id, sender);
+        Ok::<_, ClientError>(RunningQuery { server, id })
+    })?;
+    match receiver.await.unwrap_or(Termination::Reconnect("the gateway has stopped")) {
+        Termination::Answered(body) => Ok(create_json_response(StatusCode::OK, body)),
+        Termination::Error(error) => Err(error),
+        Termination::Reconnect(cause) => Err(ClientError::new(error_code::UNAVAILABLE, cause)),
+    }
+}
+
+async fn read_body(body: Incoming, max_bytes: usize) -> Result<Bytes, ClientError> {
+    match tokio::time::timeout(READ_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(ClientError::for_oversized_message(max_bytes)),
+        Ok(Err(error)) => Err(ClientError::new(error_code::INVALID_MESSAGE, error)),
+        Err(_) => Err(ClientError::new(error_code::INVALID_MESSAGE, format!("the body took over {READ_TIMEOUT:?}"))),
+    }
+}
+
+fn create_preflight_response() -> Response {
+    hyper::Response::builder()
+        .status(StatusCode::NO_CONTENT)
+        .header(header::ACCESS_CONTROL_ALLOW_METHODS, "POST")
+        .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
+        .header(header::ACCESS_CONTROL_MAX_AGE, "86400")
+        .body(Full::default())
+        .expect("the headers are valid")
+}
+
+fn create_error_response(ClientError { code, message }: ClientError) -> Response {
+    let status = match code.as_str() {
+        error_code::INVALID_MESSAGE | error_code::INVALID_PARAMS => StatusCode::BAD_REQUEST,
+        error_code::UNAUTHORIZED => StatusCode::UNAUTHORIZED,
+        error_code::FORBIDDEN => StatusCode::FORBIDDEN,
+        error_code::UNKNOWN_QUERY | NOT_FOUND => StatusCode::NOT_FOUND,
+        METHOD_NOT_ALLOWED => StatusCode::METHOD_NOT_ALLOWED,
+        error_code::REWOUND => StatusCode::CONFLICT,
+        error_code::MESSAGE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
+        error_code::INTERNAL => StatusCode::INTERNAL_SERVER_ERROR,
+        error_code::UNAVAILABLE => StatusCode::SERVICE_UNAVAILABLE,
+        // The query failed at run time.
+        _ => StatusCode::UNPROCESSABLE_ENTITY,
+    };
+    create_json_response(status, json!({"error": {"code": code, "message": message}}).to_string().into())
+}
+
+fn create_json_response(status: StatusCode, body: Vec<u8>) -> Response {
+    hyper::Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, "application/json")
+        .header(header::CACHE_CONTROL, "no-store")
+        .body(body.into())
+        .expect("the headers are valid")
+}

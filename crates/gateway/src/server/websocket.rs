@@ -1,0 +1,123 @@
+//! The task of one WebSocket: reads frames, completes blocked writes, and closes.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{ErrorKind, Read};
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use hyper::upgrade::Upgraded;
+use livejoin_protocol::client::error_code;
+use tungstenite::error::ProtocolError;
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Error, Message};
+
+use super::Server;
+use super::socket::Socket;
+use crate::{ClientError, ConnectionId, Termination};
+
+/// Every connection keeps this much. A larger message grows the buffer.
+const READ_BUFFER_BYTES: usize = 512;
+
+/// How long a closing connection may take to write its last messages.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The frames that one connection may deliver before other tasks run.
+const POLL_FRAME_COUNT_MAX: usize = 16;
+
+struct Session {
+    server: Rc<Server>,
+    socket: Rc<RefCell<Socket>>,
+    protocol: WebSocketContext,
+}
+
+pub(super) async fn serve_websocket(server: Rc<Server>, stream: Upgraded) {
+    let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let size_limit = Some(server.config.max_message_bytes);
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
+    let protocol =
+        WebSocketContext::new(Role::Server, Some(config.max_message_size(size_limit).max_frame_size(size_limit)));
+    let mut session = Session { server, socket: Rc::new(RefCell::new(Socket::new(stream, waker))), protocol };
+
+    let opened = session.server.gateway.call(|gateway, environment| {
+        let id = gateway.open_connection(environment).ok()?;
+        gateway.get_transport_mut().sockets.insert(id, session.socket.clone());
+        Some(id)
+    });
+    let termination = match opened {
+        Some(id) => {
+            let termination = poll_fn(|context| session.poll_socket(context, id)).await;
+            session.server.gateway.call(|gateway, _| {
+                gateway.handle_client_closed(id);
+                gateway.get_transport_mut().sockets.remove(id);
+            });
+            termination
+        }
+        // The gateway admitted the handshake, and has filled up or started to drain since.
+        None => Some(Termination::Reconnect("the gateway accepts no connections")),
+    };
+    // Boxed, so that the timer is not part of every open connection's task.
+    _ = Box::pin(tokio::time::timeout(CLOSE_TIMEOUT, session.close_socket(termination))).await;
+}
+
+impl Session {
+    /// Completes with the gateway's reason for closing, or with `None` if the client has closed or failed.
+    fn poll_socket(&mut self, context: &mut Context<'_>, id: ConnectionId) -> Poll<Option<Termination>> {
+        for _ in 0..POLL_FRAME_COUNT_MAX {
+            if let Some(termination) = self.socket.borrow_mut().termination.take() {
+                return Poll::Ready(Some(termination));
+            }
+            if self.socket.borrow().is_blocked {
+                if ready!(self.socket.borrow_mut().poll_unblock(context)).is_err() {
+                    return Poll::Ready(None);
+                }
+                self.server.gateway.call(|gateway, _| gateway.handle_client_writable(id));
+            }
+            let frame = self.protocol.read(&mut *self.socket.borrow_mut());
+            let error = match frame {
+                Ok(Message::Text(text)) => {
+                    self.server
+                        .gateway
+                        .call(|gateway, environment| gateway.handle_client_message(environment, id, &text));
+                    continue;
+                }
+                Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => continue,
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+                Ok(Message::Close(_))
+                | Err(Error::Io(_) | Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => {
+                    return Poll::Ready(None);
+                }
+                Ok(Message::Binary(_)) => ClientError::new(error_code::INVALID_MESSAGE, "expected a text message"),
+                Err(Error::Capacity(_)) => ClientError::for_oversized_message(self.server.config.max_message_bytes),
+                Err(error) => ClientError::new(error_code::INVALID_MESSAGE, error),
+            };
+            self.server.gateway.call(|gateway, _| gateway.handle_client_error(id, error));
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    async fn close_socket(&mut self, termination: Option<Termination>) -> std::io::Result<()> {
+        let frame = termination.map(|termination| match termination {
+            Termination::Error(error) => CloseFrame { code: CloseCode::Policy, reason: error.code.into() },
+            Termination::Reconnect(cause) => CloseFrame { code: CloseCode::Restart, reason: cause.into() },
+            Termination::Answered(_) => CloseFrame { code: CloseCode::Normal, reason: "".into() },
+        });
+        // Also sends the reply to a client's close frame. An error means that the client has gone.
+        _ = self.protocol.close(&mut *self.socket.borrow_mut(), frame);
+        poll_fn(|context| self.socket.borrow_mut().poll_shutdown(context)).await?;
+        // Closing a socket with unread input resets the connection, which can destroy the last messages.
+        poll_fn(|_| {
+            loop {
+                match self.socket.borrow_mut().read(&mut [0; 4096]) {
+                    Ok(1..) => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+                    outcome => return Poll::Ready(outcome.map(drop)),
+                }
+            }
+        })
+        .await
+    }
+}

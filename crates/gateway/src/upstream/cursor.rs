@@ -1,0 +1,230 @@
+//! A cursor: the position of one subscription, or of its guard, in a view.
+
+use std::sync::Arc;
+
+use livejoin_progress::Version;
+use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
+
+use super::{CursorId, Upstream, ViewKey};
+use crate::catalog::ViewSpec;
+use crate::{ClientError, ConnectionId};
+
+pub(crate) const VERSION_MAX: Version = Version::new(u32::MAX, u64::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CursorRole {
+    /// The client holds the result.
+    Result,
+    /// Only the row count is read, so every fetch asks for the whole result.
+    Guard,
+}
+
+/// What a cursor's fetch starts from.
+#[derive(Clone, Copy)]
+pub(crate) struct CursorStart {
+    /// The result that the client holds, and a version at which that result is right.
+    pub resume: Option<(Handle, Version)>,
+    /// If present, the whole result is fetched and sent as a reset for this reason.
+    pub forced_reset: Option<ResetReason>,
+    /// The connection's version, below which an answer is of no use.
+    pub minimum_version: Version,
+    /// Whether the connection waits for this cursor, because `subscribed` has been sent.
+    pub is_active: bool,
+}
+
+pub(super) struct Cursor {
+    pub connection: ConnectionId,
+    pub view: ViewKey,
+    pub index_in_view: u32,
+    pub role: CursorRole,
+    pub start: CursorStart,
+    pub state: CursorState,
+}
+
+pub(super) enum CursorState {
+    Fetching {
+        request_id: u64,
+    },
+    /// Detached without a fetch, since its connection could not consume the view's changes through `since`.
+    Suspended {
+        since: Version,
+    },
+    /// The result at `version` is what the client holds, after `answer` if there is one. Later deltas are unconsumed.
+    Attached {
+        version: Version,
+        answer: Option<Arc<Answer>>,
+    },
+    Failed(Arc<Failure>),
+    /// The log does not contain the version that the connection is at.
+    Diverged,
+}
+
+pub(super) struct Answer {
+    pub kind: FetchKind,
+    pub change: ResultChange,
+}
+
+/// The evaluation of a view failed at `version`.
+pub(crate) struct Failure {
+    pub version: Version,
+    pub error: ClientError,
+}
+
+pub(crate) enum CursorStatus {
+    Fetching,
+    Suspended {
+        since: Version,
+    },
+    /// The cursor can be read at any record's version in `lower..=upper`. The connection has to act on reaching
+    /// `next_change`.
+    Readable {
+        lower: Version,
+        upper: Version,
+        next_change: Option<Version>,
+    },
+    Diverged,
+}
+
+impl Cursor {
+    /// Returns whether the connection may leave `answer` unconsumed until it advances for another reason.
+    fn is_answer_redundant(&self, answer: &Answer) -> bool {
+        match self.role {
+            CursorRole::Guard => answer.change.row_count > 0,
+            CursorRole::Result => {
+                answer.kind == FetchKind::Resumed
+                    && answer.change.members.is_empty()
+                    && self.start.resume.is_some_and(|(handle, _)| handle == answer.change.handle)
+            }
+        }
+    }
+}
+
+impl Upstream {
+    pub fn open_cursor(
+        &mut self,
+        connection: ConnectionId,
+        spec: ViewSpec,
+        role: CursorRole,
+        start: CursorStart,
+    ) -> CursorId {
+        let view = self.get_or_create_view(spec);
+        let index_in_view = self.views[view].cursors.len() as u32;
+        let state = CursorState::Suspended { since: Version::INITIAL };
+        let id = self.cursors.insert(Cursor { connection, view, index_in_view, role, start, state });
+        self.views[view].cursors.push(id);
+        self.resume_cursor(id);
+        id
+    }
+
+    /// Returns the start from which another cursor can continue.
+    pub fn close_cursor(&mut self, id: CursorId) -> CursorStart {
+        self.detach_cursor(id);
+        let cursor = self.cursors.remove(id).expect("a subscription's cursor exists");
+        let cursors = &mut self.views[cursor.view].cursors;
+        cursors.swap_remove(cursor.index_in_view as usize);
+        if let Some(&moved) = cursors.get(cursor.index_in_view as usize) {
+            self.cursors[moved].index_in_view = cursor.index_in_view;
+        } else if cursors.is_empty() {
+            self.remove_view(cursor.view);
+        }
+        cursor.start
+    }
+
+    pub fn get_view_spec(&self, id: CursorId) -> &ViewSpec {
+        &self.views[self.cursors[id].view].spec
+    }
+
+    pub fn get_cursor_status(&self, id: CursorId) -> CursorStatus {
+        let cursor = &self.cursors[id];
+        match &cursor.state {
+            CursorState::Fetching { .. } => CursorStatus::Fetching,
+            CursorState::Suspended { since } => CursorStatus::Suspended { since: *since },
+            CursorState::Diverged => CursorStatus::Diverged,
+            CursorState::Failed(failure) => CursorStatus::Readable {
+                lower: failure.version,
+                upper: VERSION_MAX,
+                next_change: Some(failure.version),
+            },
+            CursorState::Attached { version, answer } => {
+                let view = &self.views[cursor.view];
+                let next_change = match answer {
+                    Some(answer) if !cursor.is_answer_redundant(answer) => Some(*version),
+                    _ => view.deltas.get(view.find_deltas(*version, *version).start).map(|delta| delta.version),
+                };
+                let upper = self.get_view_frontier(view).map_or(*version, |frontier| frontier.max(*version));
+                CursorStatus::Readable { lower: *version, upper, next_change }
+            }
+        }
+    }
+
+    pub fn get_failure(&self, id: CursorId) -> Option<&Failure> {
+        match &self.cursors[id].state {
+            CursorState::Failed(failure) => Some(failure),
+            _ => None,
+        }
+    }
+
+    /// Returns the unconsumed changes through `through`, and the kind of the first one if it is a fetch answer.
+    pub fn read_changes(
+        &self,
+        id: CursorId,
+        through: Version,
+    ) -> (Option<FetchKind>, impl Iterator<Item = &ResultChange> + Clone) {
+        let cursor = &self.cursors[id];
+        let view = &self.views[cursor.view];
+        let (answer, indexes) = match &cursor.state {
+            CursorState::Attached { version, answer } => (answer.as_deref(), view.find_deltas(*version, through)),
+            _ => (None, 0..0),
+        };
+        let answer = answer.filter(|answer| !(cursor.start.is_active && cursor.is_answer_redundant(answer)));
+        let kind = answer.map(|answer| cursor.start.forced_reset.map_or(answer.kind, FetchKind::Reset));
+        let deltas = view.deltas.range(indexes).map(|delta| &delta.change);
+        (kind, answer.map(|answer| &answer.change).into_iter().chain(deltas))
+    }
+
+    /// Records that the client has the cursor's result at `through`, which is in the cursor's readable range.
+    pub fn consume_changes(&mut self, id: CursorId, through: Version) {
+        let cursor = &mut self.cursors[id];
+        let CursorState::Attached { version, answer } = &mut cursor.state else { return };
+        let view = &mut self.views[cursor.view];
+        let indexes = view.find_deltas(std::mem::replace(version, through), through);
+        let handle = (indexes.clone().next_back().map(|index| view.deltas[index].change.handle))
+            .or(answer.take().map(|answer| answer.change.handle))
+            .or(cursor.start.resume.map(|(handle, _)| handle));
+        let resume = handle.filter(|_| cursor.role == CursorRole::Result).map(|handle| (handle, through));
+        cursor.start = CursorStart { resume, forced_reset: None, minimum_version: through, is_active: true };
+        self.buffered_bytes -= view.release_deltas(indexes);
+    }
+
+    /// Drops the answer and the deltas that are held for the cursor, until `resume_cursor` is called.
+    pub fn suspend_cursor(&mut self, id: CursorId) {
+        if matches!(self.cursors[id].state, CursorState::Attached { .. } | CursorState::Fetching { .. }) {
+            self.metrics.suspensions.inc();
+            self.detach_cursor(id);
+        }
+    }
+
+    /// Leaves the cursor suspended, unless it has failed or diverged, which is final.
+    pub(super) fn detach_cursor(&mut self, id: CursorId) {
+        let cursor = &self.cursors[id];
+        let since = match (&cursor.state, self.get_cursor_status(id)) {
+            (&CursorState::Fetching { request_id }, _) => {
+                self.leave_fetch(id, request_id);
+                Version::INITIAL
+            }
+            (CursorState::Attached { .. }, CursorStatus::Readable { lower, upper, next_change }) => {
+                let cursor = &mut self.cursors[id];
+                if let (Some((_, version)), None) = (&mut cursor.start.resume, next_change) {
+                    // The client's result is still right at the view's frontier. All current cursors of the view
+                    // then have the same resume point, and share one fetch.
+                    *version = upper;
+                }
+                let view = &mut self.views[cursor.view];
+                self.buffered_bytes -= view.release_deltas(view.find_deltas(lower, VERSION_MAX));
+                upper
+            }
+            _ => return,
+        };
+        self.cursors[id].state = CursorState::Suspended { since };
+    }
+}

@@ -1,0 +1,161 @@
+//! Fetches: deduplication, admission control, and the attachment of cursors by their answers.
+//!
+//! A link has a bounded number of fetches in flight. The others wait here, those of active subscriptions first. The
+//! queue needs no bound of its own, because it holds at most one entry per cursor.
+
+use std::sync::Arc;
+
+use livejoin_cluster::Environment;
+use livejoin_progress::Version;
+use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResetReason, ResultChange, ViewRequest};
+
+use super::cursor::{Answer, CursorState};
+use super::{CursorId, Upstream, ViewKey, get_successor};
+
+/// Orders a link's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FetchKey {
+    is_first_result: bool,
+    pub request_id: u64,
+}
+
+pub(super) struct PendingFetch {
+    pub key: FetchKey,
+    resume: Option<(Handle, Version)>,
+    minimum_version: Version,
+    /// The answer is a reset of clients at this version, so the log has to move past it.
+    advance_above: Option<Version>,
+    is_sent: bool,
+    cursors: Vec<CursorId>,
+}
+
+impl Upstream {
+    /// Requests a fetch for the cursor if it is suspended, or adds it to an equivalent fetch.
+    pub fn resume_cursor(&mut self, id: CursorId) {
+        let cursor = &self.cursors[id];
+        if !matches!(cursor.state, CursorState::Suspended { .. }) {
+            return;
+        }
+        let (view_key, start) = (cursor.view, cursor.start);
+        let (resume, advance_above) = match start.forced_reset {
+            Some(_) => (None, start.resume.map(|(_, version)| version)),
+            None => (start.resume, None),
+        };
+        let minimum_version = advance_above.map_or(start.minimum_version, get_successor).max(self.context_version);
+        let key = FetchKey { is_first_result: !start.is_active, request_id: self.allocate_id() };
+        let view = &mut self.views[view_key];
+        let is_equivalent = |fetch: &&mut PendingFetch| {
+            (fetch.resume, fetch.advance_above, fetch.key.is_first_result)
+                == (resume, advance_above, key.is_first_result)
+                && (!fetch.is_sent || fetch.minimum_version >= minimum_version)
+        };
+        if let Some(fetch) = view.fetches.iter_mut().find(is_equivalent) {
+            fetch.minimum_version = fetch.minimum_version.max(minimum_version);
+            fetch.cursors.push(id);
+            self.cursors[id].state = CursorState::Fetching { request_id: fetch.key.request_id };
+            return;
+        }
+        view.fetches.push(PendingFetch {
+            key,
+            resume,
+            minimum_version,
+            advance_above,
+            is_sent: false,
+            cursors: vec![id],
+        });
+        self.cursors[id].state = CursorState::Fetching { request_id: key.request_id };
+        match &view.opening {
+            Some(opening) => drop(self.links[opening.link].queued_fetches.insert(key, view_key)),
+            None => drop(self.unrouted_views.insert(view_key)),
+        }
+    }
+
+    /// Removes the cursor from its fetch, and cancels a fetch that has no other cursor.
+    pub(super) fn leave_fetch(&mut self, id: CursorId, request_id: u64) {
+        let view_key = self.cursors[id].view;
+        let mut fetches = self.views[view_key].fetches.iter_mut();
+        let fetch = fetches.find(|fetch| fetch.key.request_id == request_id).expect("a cursor's fetch exists");
+        fetch.cursors.retain(|&cursor| cursor != id);
+        if fetch.cursors.is_empty() {
+            self.remove_fetch(view_key, request_id);
+        }
+    }
+
+    fn remove_fetch(&mut self, view_key: ViewKey, request_id: u64) -> Option<PendingFetch> {
+        let view = &mut self.views[view_key];
+        let fetch = view.fetches.remove(view.fetches.iter().position(|fetch| fetch.key.request_id == request_id)?);
+        if view.fetches.is_empty() {
+            view.fetches = Vec::new();
+        }
+        if let Some(opening) = &view.opening {
+            let link = &mut self.links[opening.link];
+            link.queued_fetches.remove(&fetch.key);
+            link.fetches_in_flight.remove(&request_id);
+        }
+        Some(fetch)
+    }
+
+    pub(super) fn send_fetches(&mut self, environment: &mut dyn Environment) {
+        for link in self.links.values_mut().filter(|link| link.has_context) {
+            let mut fetches = Vec::new();
+            while link.fetches_in_flight.len() < self.config.max_fetches_in_flight.into()
+                && let Some((key, view_key)) = link.queued_fetches.pop_first()
+            {
+                let view = &mut self.views[view_key];
+                let fetch = view.fetches.iter_mut().find(|fetch| fetch.key == key).expect("a queued fetch exists");
+                fetch.is_sent = true;
+                link.fetches_in_flight.insert(key.request_id, environment.get_time());
+                link.request_log_advance(fetch.advance_above);
+                fetches.push(Fetch {
+                    request_id: key.request_id,
+                    view: view.opening.as_ref().expect("a queued fetch's view has a link").id,
+                    query_fingerprint: view.spec.query_fingerprint,
+                    parameters: view.spec.parameters.clone(),
+                    minimum_version: fetch.minimum_version,
+                    resume: fetch.resume,
+                });
+            }
+            if !fetches.is_empty() {
+                self.metrics.fetches.inc_by(fetches.len() as u64);
+                environment.send_message(link.id, ViewRequest::Fetch(fetches).into());
+            }
+        }
+    }
+
+    /// Attaches the cursors of a fetch at `version`. The answer to a cancelled fetch is dropped.
+    pub(super) fn attach_cursors(
+        &mut self,
+        view_key: ViewKey,
+        request_id: u64,
+        version: Version,
+        kind: FetchKind,
+        change: ResultChange,
+    ) {
+        let Some(fetch) = self.remove_fetch(view_key, request_id) else { return };
+        // A client accepts a changed result only at a higher version. The fetch is then repeated above that version.
+        let is_at_resume_version = fetch.resume.is_some_and(|(_, resume_version)| version <= resume_version);
+        let forced_reset = match kind {
+            FetchKind::Reset(reason) if is_at_resume_version && reason != ResetReason::UnknownHistory => Some(reason),
+            FetchKind::Resumed if is_at_resume_version && !change.members.is_empty() => {
+                tracing::error!(%version, "an engine changed a result without a higher version");
+                self.metrics.frontier_violations.inc();
+                Some(ResetReason::FrontierViolation)
+            }
+            _ => None,
+        };
+        let answer = Arc::new(Answer { kind, change });
+        for id in fetch.cursors {
+            let cursor = &mut self.cursors[id];
+            self.woken_connections.push(cursor.connection);
+            if forced_reset.is_some() {
+                cursor.start.forced_reset = forced_reset;
+                cursor.state = CursorState::Suspended { since: version };
+                self.resume_cursor(id);
+            } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {
+                cursor.state = CursorState::Diverged;
+            } else {
+                cursor.state = CursorState::Attached { version, answer: Some(answer.clone()) };
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The engine side of a gateway: links, views, and the cursors through which subscriptions read views.
+//!
+//! There is one view per query and parameter values, open on one link. A view holds no rows, only the deltas that
+//! some cursor has not consumed. A cursor is detached, and then holds only the handle and version that its client
+//! has, or it is attached at the version of a fetch answer. Every kind of recovery detaches cursors and fetches again.
+//!
+//! A batch costs time for its events and for the connections that it wakes. Idle views cost nothing: their frontier is
+//! the link's, computed on demand.
+
+mod batch;
+mod cursor;
+mod fetch;
+mod link;
+mod routing;
+mod view;
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Instant;
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_progress::Version;
+use rustc_hash::FxHashMap;
+use serde_json::json;
+use slotmap::SlotMap;
+
+use self::cursor::Cursor;
+pub(crate) use self::cursor::{CursorRole, CursorStart, CursorStatus, VERSION_MAX};
+use self::link::{Link, Waiter};
+use self::routing::Router;
+use self::view::View;
+use crate::catalog::ViewSpec;
+use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
+
+slotmap::new_key_type! {
+    pub(crate) struct CursorId;
+    struct ViewKey;
+    struct LinkKey;
+}
+
+/// A connection's registration to be woken when a frontier passes a version.
+pub(crate) struct Wait {
+    link: LinkKey,
+    waiter: Waiter,
+}
+
+pub(crate) struct Upstream {
+    config: GatewayConfig,
+    metrics: GatewayMetrics,
+    cursors: SlotMap<CursorId, Cursor>,
+    views: SlotMap<ViewKey, View>,
+    /// Randomly seeded, because clients choose the parameters. Never iterated.
+    views_by_spec: HashMap<ViewSpec, ViewKey>,
+    /// Views that have fetches and no link.
+    unrouted_views: BTreeSet<ViewKey>,
+    links: SlotMap<LinkKey, Link>,
+    links_by_id: FxHashMap<LinkId, LinkKey>,
+    router: Router,
+    /// The source of view ids and request ids.
+    next_id: u64,
+    buffered_bytes: usize,
+    /// The version of the gateway's application and timelines. No fetch is answered below it.
+    context_version: Version,
+    woken_connections: Vec<ConnectionId>,
+}
+
+impl Upstream {
+    pub fn new(config: GatewayConfig, metrics: GatewayMetrics, seed: u64) -> Self {
+        Self {
+            config,
+            metrics,
+            cursors: SlotMap::default(),
+            views: SlotMap::default(),
+            views_by_spec: HashMap::new(),
+            unrouted_views: BTreeSet::new(),
+            links: SlotMap::default(),
+            links_by_id: FxHashMap::default(),
+            router: Router::new(seed),
+            next_id: 0,
+            buffered_bytes: 0,
+            context_version: Version::INITIAL,
+            woken_connections: Vec::new(),
+        }
+    }
+
+    pub fn set_context_version(&mut self, version: Version) {
+        self.context_version = version;
+    }
+
+    /// Yields the connections that may be able to advance, possibly more than once each.
+    pub fn drain_woken_connections(&mut self) -> impl Iterator<Item = ConnectionId> {
+        self.woken_connections.drain(..)
+    }
+
+    /// Returns the highest frontier of any link, which is where a connection without subscriptions can advance to.
+    pub fn get_highest_frontier(&self) -> Option<Version> {
+        self.links.values().filter_map(Link::get_complete_version).max()
+    }
+
+    /// Wakes the connection of `cursor` once the cursor's view is complete through `version`.
+    pub fn wait_for_cursor(&mut self, cursor: CursorId, version: Version) -> Option<Wait> {
+        let cursor = &self.cursors[cursor];
+        let view = &self.views[cursor.view];
+        let link = view.opening.as_ref()?.link;
+        Some(Wait { link, waiter: self.links[link].add_waiter(cursor.connection, version, Some(&view.spec)) })
+    }
+
+    /// Wakes `connection` once the link with the highest frontier has passed `version`.
+    pub fn wait_for_any_link(&mut self, connection: ConnectionId, version: Version) -> Option<Wait> {
+        let (key, link) = self.links.iter_mut().max_by_key(|(_, link)| link.get_complete_version())?;
+        Some(Wait { link: key, waiter: link.add_waiter(connection, version, None) })
+    }
+
+    pub fn cancel_wait(&mut self, wait: Wait) {
+        if let Some(link) = self.links.get_mut(wait.link) {
+            link.remove_waiter(&wait.waiter);
+        }
+    }
+
+    /// Routes views and sends requests. Returns a deadline while views are being moved.
+    pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        let deadline = self.route_views(environment);
+        self.send_fetches(environment);
+        self.links.values_mut().for_each(|link| link.send_requests(environment));
+        deadline
+    }
+
+    pub fn update_gauges(&self) {
+        self.metrics.subscriptions.set(self.cursors.len() as i64);
+        self.metrics.views.set(self.views.len() as i64);
+        self.metrics.engine_links.set(self.links.len() as i64);
+        self.metrics.queued_fetches.set(self.links.values().map(|link| link.queued_fetches.len() as i64).sum());
+        self.metrics.buffered_bytes.set(self.buffered_bytes as i64);
+    }
+
+    pub fn get_status(&self) -> serde_json::Value {
+        let describe_link = |link: &Link| {
+            json!({
+                "address": link.address,
+                "health": self.router.get_health(&link.address),
+                "frontier": link.get_complete_version(),
+                "exception_count": link.exceptions.len(),
+                "view_count": link.views.len(),
+                "queued_fetch_count": link.queued_fetches.len(),
+            })
+        };
+        json!({
+            "subscription_count": self.cursors.len(),
+            "view_count": self.views.len(),
+            "buffered_bytes": self.buffered_bytes,
+            "frontier": self.get_highest_frontier(),
+            "engines": self.links.values().map(describe_link).collect::<Vec<_>>(),
+        })
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+}
+
+/// Returns the lowest version above `version`. It need not be the end of a record.
+fn get_successor(version: Version) -> Version {
+    Version::new(version.timeline, version.position.saturating_add(1))
+}

@@ -1,0 +1,116 @@
+//! A view: its cursors, its unanswered fetches, and the deltas that some cursor has not consumed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use livejoin_progress::Version;
+use livejoin_protocol::view::{ResultChange, ViewId};
+
+use super::fetch::PendingFetch;
+use super::{CursorId, LinkKey, Upstream, ViewKey};
+use crate::catalog::ViewSpec;
+
+/// The capacity that an empty delta list keeps, so that the common case of one delta does not allocate.
+const RETAINED_DELTA_COUNT: usize = 4;
+
+pub(super) struct View {
+    pub spec: ViewSpec,
+    pub opening: Option<Opening>,
+    /// In version order. Invariant: `Delta::reader_count` counts the attached cursors below the delta's version.
+    pub deltas: VecDeque<Delta>,
+    pub buffered_bytes: usize,
+    pub cursors: Vec<CursorId>,
+    pub fetches: Vec<PendingFetch>,
+}
+
+/// The state of a view on its link.
+pub(super) struct Opening {
+    pub link: LinkKey,
+    pub id: ViewId,
+    /// `None` until the first fetch is answered.
+    pub head: Option<Head>,
+}
+
+/// A view's newest event.
+#[derive(Clone, Copy)]
+pub(super) struct Head {
+    pub version: Version,
+    pub checksum: u64,
+    /// The index of the link's batch that held the view's first event. Earlier frontiers do not hold for the view.
+    pub first_batch_index: u64,
+}
+
+pub(super) struct Delta {
+    pub version: Version,
+    pub change: ResultChange,
+    pub reader_count: u32,
+}
+
+impl Delta {
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + self.change.members.len() + size_of_val(self.change.removed_indexes.as_slice())
+    }
+}
+
+impl View {
+    /// Returns the indexes of the deltas in `(after, through]`.
+    pub fn find_deltas(&self, after: Version, through: Version) -> Range<usize> {
+        let start = self.deltas.partition_point(|delta| delta.version <= after);
+        start..self.deltas.partition_point(|delta| delta.version <= through).max(start)
+    }
+
+    /// Records that one cursor no longer needs the deltas at `indexes`, and returns the number of bytes freed.
+    pub fn release_deltas(&mut self, indexes: Range<usize>) -> usize {
+        if indexes.is_empty() {
+            return 0;
+        }
+        self.deltas.range_mut(indexes).for_each(|delta| delta.reader_count -= 1);
+        let mut freed_bytes = 0;
+        while let Some(delta) = self.deltas.pop_front_if(|delta| delta.reader_count == 0) {
+            freed_bytes += delta.get_size_bytes();
+        }
+        if self.deltas.is_empty() {
+            self.deltas.shrink_to(RETAINED_DELTA_COUNT);
+        }
+        self.buffered_bytes -= freed_bytes;
+        freed_bytes
+    }
+}
+
+impl Upstream {
+    pub(super) fn get_or_create_view(&mut self, spec: ViewSpec) -> ViewKey {
+        *self.views_by_spec.entry(spec).or_insert_with_key(|spec| {
+            self.views.insert(View {
+                spec: spec.clone(),
+                opening: None,
+                deltas: VecDeque::new(),
+                buffered_bytes: 0,
+                cursors: Vec::with_capacity(1),
+                fetches: Vec::new(),
+            })
+        })
+    }
+
+    /// Removes a view that has no cursors.
+    pub(super) fn remove_view(&mut self, key: ViewKey) {
+        self.close_view(key);
+        self.unrouted_views.remove(&key);
+        let view = self.views.remove(key).expect("a cursor's view exists");
+        self.views_by_spec.remove(&view.spec);
+    }
+
+    /// Closes a view that has no attached cursors and no fetches on its link.
+    pub(super) fn close_view(&mut self, key: ViewKey) {
+        if let Some(opening) = self.views[key].opening.take() {
+            self.links[opening.link].close_view(opening.id);
+        }
+    }
+
+    /// Returns the version through which every delta of `view` has arrived, or `None` if the view is not open.
+    pub(super) fn get_view_frontier(&self, view: &View) -> Option<Version> {
+        let opening = view.opening.as_ref()?;
+        let (head, link) = (opening.head?, &self.links[opening.link]);
+        let link_frontier = link.get_view_frontier(&view.spec).filter(|_| head.first_batch_index < link.batch_count);
+        link_frontier.max(Some(head.version))
+    }
+}

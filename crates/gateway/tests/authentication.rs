@@ -1,0 +1,109 @@
+//! Token verification, with keys that the tests generate.
+
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use livejoin_gateway::{Authenticator, KeyError, TokenError};
+use rcgen::KeyPair;
+use serde_json::{Value, json};
+
+const SECRET: &[u8] = b"a secret of at least thirty-two bytes";
+const NOW_S: u64 = 1000;
+
+fn sign_token(algorithm: Algorithm, key: &EncodingKey, key_id: Option<&str>, claims: Value) -> String {
+    let mut header = Header::new(algorithm);
+    header.kid = key_id.map(str::to_owned);
+    jsonwebtoken::encode(&header, &claims, key).unwrap()
+}
+
+fn sign_with_secret(secret: &[u8], claims: Value) -> String {
+    sign_token(Algorithm::HS256, &EncodingKey::from_secret(secret).unwrap(), None, claims)
+}
+
+/// Returns the private key, and the public key in PEM format.
+fn generate_key(algorithm: Algorithm) -> (EncodingKey, String) {
+    let (parameters, parse_key): (_, fn(&[u8]) -> _) = match algorithm {
+        Algorithm::ES256 => (&rcgen::PKCS_ECDSA_P256_SHA256, EncodingKey::from_ec_pem),
+        Algorithm::ES384 => (&rcgen::PKCS_ECDSA_P384_SHA384, EncodingKey::from_ec_pem),
+        Algorithm::EdDSA => (&rcgen::PKCS_ED25519, EncodingKey::from_ed_pem),
+        _ => (&rcgen::PKCS_RSA_SHA256, EncodingKey::from_rsa_pem),
+    };
+    let pair = KeyPair::generate_for(parameters).unwrap();
+    (parse_key(pair.serialize_pem().as_bytes()).unwrap(), pair.public_key_pem())
+}
+
+#[test]
+fn check_the_registered_claims() {
+    let mut authenticator = Authenticator::new(vec!["issuer".into()], vec!["livejoin".into()]);
+    authenticator.add_secret(SECRET).unwrap();
+    let create_missing_claim = |name: &str| Err(TokenError::MissingClaim(name.to_owned()));
+    for (name, value, expected) in [
+        ("sub", json!(7), Ok(())),
+        ("aud", json!(["other", "livejoin"]), Ok(())),
+        ("nbf", json!(NOW_S + 60), Ok(())),
+        ("nbf", json!(NOW_S + 61), Err(TokenError::NotYetValid(NOW_S + 61))),
+        ("exp", json!(NOW_S), Err(TokenError::Expired(NOW_S))),
+        ("exp", json!(null), create_missing_claim("exp")),
+        ("exp", json!("2000"), create_missing_claim("exp")),
+        ("iss", json!("other"), Err(TokenError::WrongIssuer)),
+        ("iss", json!(null), create_missing_claim("iss")),
+        ("aud", json!("other"), Err(TokenError::WrongAudience)),
+        ("aud", json!(null), create_missing_claim("aud")),
+    ] {
+        let mut claims = json!({"exp": NOW_S + 1, "iss": "issuer", "aud": "livejoin"});
+        claims[name] = value;
+        let outcome = authenticator.verify_token(&sign_with_secret(SECRET, claims.clone()), NOW_S);
+        assert_eq!(outcome.map(|identity| assert_eq!(json!(identity.claims), claims)), expected, "{claims}");
+    }
+}
+
+#[test]
+fn refuse_forged_and_malformed_tokens() {
+    let mut authenticator = Authenticator::default();
+    assert!(matches!(authenticator.add_secret(b"short"), Err(KeyError::ShortSecret(5))));
+    authenticator.add_secret(SECRET).unwrap();
+    let mut verify_token = |token: &str| authenticator.verify_token(token, NOW_S).unwrap_err();
+    assert_eq!(verify_token(&sign_with_secret(b"other", json!({"exp": 2000}))), TokenError::InvalidSignature);
+    assert_eq!(verify_token(&sign_with_secret(SECRET, json!({"exp": 2000, "aud": "x"}))), TokenError::WrongAudience);
+    assert_eq!(verify_token(&"a".repeat(20_000)), TokenError::TooLong(20_000));
+    // The last one is {"alg":"none"} with {"exp":2000}.
+    for token in ["", "..", "a.b.c", "eyJhbGciOiJub25lIn0.eyJleHAiOjIwMDB9."] {
+        assert!(matches!(verify_token(token), TokenError::Malformed(_)), "{token}");
+    }
+}
+
+#[test]
+fn verify_with_each_kind_of_public_key() {
+    let algorithms = [Algorithm::RS256, Algorithm::PS384, Algorithm::ES256, Algorithm::ES384, Algorithm::EdDSA];
+    let keys = algorithms.map(generate_key);
+    let mut authenticator = Authenticator::default();
+    assert!(matches!(authenticator.add_public_key(SECRET), Err(KeyError::InvalidPem)));
+    keys.iter().for_each(|(_, pem)| authenticator.add_public_key(pem.as_bytes()).unwrap());
+    for (algorithm, (key, pem)) in algorithms.into_iter().zip(keys) {
+        let mut verify_token = |token: String| authenticator.verify_token(&token, NOW_S).map(drop);
+        let claims = json!({"exp": 2000});
+        assert_eq!(verify_token(sign_token(algorithm, &key, None, claims.clone())), Ok(()), "{algorithm:?}");
+        let forged_token = sign_token(algorithm, &generate_key(algorithm).0, None, claims.clone());
+        assert_eq!(verify_token(forged_token), Err(TokenError::InvalidSignature));
+        let confused_token = sign_with_secret(pem.as_bytes(), claims);
+        assert!(matches!(verify_token(confused_token), Err(TokenError::UnknownKey { .. })));
+    }
+}
+
+#[test]
+fn rotate_the_keys_of_a_key_set() {
+    let [(old_set, old_token), (new_set, new_token)] = ["old", "new"].map(|key_id| {
+        let (key, _) = generate_key(Algorithm::ES256);
+        let mut jwk = Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap();
+        jwk.common.key_id = Some(key_id.to_owned());
+        let key_set = json!({"keys": [{"kty": "future"}, {"kty": "oct", "k": "c2VjcmV0"}, jwk]});
+        (key_set.to_string(), sign_token(Algorithm::ES256, &key, Some(key_id), json!({"exp": 2000})))
+    });
+    let mut authenticator = Authenticator::default();
+    assert_eq!(authenticator.replace_key_set(old_set.as_bytes()).unwrap(), 1);
+    assert!(authenticator.replace_key_set(br#"{"keys": []}"#).is_err());
+    assert!(authenticator.verify_token(&old_token, NOW_S).is_ok() && !authenticator.take_unknown_key_flag());
+    assert!(authenticator.verify_token(&new_token, NOW_S).is_err() && authenticator.take_unknown_key_flag());
+    authenticator.replace_key_set(new_set.as_bytes()).unwrap();
+    assert!(authenticator.verify_token(&new_token, NOW_S).is_ok());
+    assert!(authenticator.verify_token(&old_token, NOW_S).is_err());
+}

@@ -1,0 +1,84 @@
+//! Guards. The clients of the harness fail on any guarded result at a version at which the guard has no row.
+
+use livejoin_protocol::view::EndCause;
+
+use crate::harness::{Cluster, QUERIES, Table};
+
+fn start_with_member() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    cluster.commit_change(0);
+    cluster
+}
+
+#[track_caller]
+fn assert_forbidden(cluster: &Cluster, client: usize, id: u64) {
+    assert_eq!(cluster.clients[client].errors, [(Some(id), "forbidden".to_owned())]);
+}
+
+#[test]
+fn refuse_only_the_guarded_entry_of_a_subscribe() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0), ("private_items", 1)]);
+    assert_forbidden(&cluster, client, 2);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn send_nothing_from_the_commit_that_revokes_access() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0), ("items", 1)]);
+    cluster.log.append_record(|record| record.lists = [((Table::Items, 0), vec![(7, [777, 777])])].into());
+    cluster.run_for_ms(5);
+    assert_forbidden(&cluster, client, 1);
+    assert!(!cluster.take_transcript(client).contains("777"));
+    cluster.assert_current(client);
+}
+
+#[test]
+fn end_a_subscription_whose_access_returns_within_one_update() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0)]);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    cluster.run_for_ms(5);
+    assert_forbidden(&cluster, client, 1);
+}
+
+#[test]
+fn check_the_guard_again_on_resume_and_failover() {
+    let mut cluster = start_with_member();
+    let [offline, online] = [(); 2].map(|()| cluster.add_client(&[("private_items", 0)]));
+    cluster.disconnect_client(offline);
+    let engine_index = cluster.find_engine(0);
+    cluster.engines[engine_index].is_down = true;
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.commit_change(0);
+    cluster.connect_client(offline);
+    cluster.run_for_ms(10);
+    assert_forbidden(&cluster, offline, 1);
+    assert_forbidden(&cluster, online, 1);
+}
+
+#[test]
+fn apply_a_guard_from_the_deploy_that_adds_it() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+    cluster.log.deploy_queries(&QUERIES.replace("name: items\n", "name: items\n-- allow: is_member\n"));
+    cluster.commit_change(1);
+    cluster.commit_change(0);
+    cluster.run_for_ms(10);
+    assert_forbidden(&cluster, client, 2);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn hide_a_query_failure_from_a_client_that_has_lost_access() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0)]);
+    let version = cluster.commit_rows(Table::Members, 0, &[]);
+    let cause = EndCause::Failed { version, code: "invalid_text".into(), message: "a secret value".into() };
+    cluster.end_views("private_items", 0, cause);
+    cluster.run_for_ms(5);
+    assert_forbidden(&cluster, client, 1);
+}

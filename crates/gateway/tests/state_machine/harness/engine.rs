@@ -1,0 +1,214 @@
+//! A model engine, which serves the view protocol from the model log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::view::{
+    Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, ResetReason, ViewEvent,
+    ViewId, ViewRequest, ViewResponse,
+};
+use livejoin_sql::Query;
+
+use super::log::{LIST_COUNT, Log, Record, Row, encode_parameters};
+
+#[derive(Default)]
+pub struct Engine {
+    /// The index of the newest record that the engine has read.
+    pub record_index: usize,
+    /// The engine neither reads nor sends.
+    pub is_paused: bool,
+    /// The engine serves, and reads no records.
+    pub is_cut_off: bool,
+    /// The engine refuses links.
+    pub is_down: bool,
+    /// The lists whose input stops at a record index.
+    pub stalled_lists: BTreeMap<i64, usize>,
+}
+
+struct View {
+    query: Arc<Query>,
+    list_id: i64,
+    record_index: usize,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub engine_index: usize,
+    pub requests: Vec<ViewRequest>,
+    pub fetches: Vec<Fetch>,
+    /// Events to send in the next batch, before the others.
+    events: Vec<ViewEvent>,
+    views: BTreeMap<ViewId, View>,
+    awaited_versions: BTreeSet<Version>,
+    context_index: Option<usize>,
+    frontier: Option<Frontier>,
+    exceptions: Vec<FrontierException>,
+    sent_at: Option<Instant>,
+}
+
+impl Engine {
+    fn get_complete_index(&self, list_id: i64) -> usize {
+        self.stalled_lists.get(&list_id).map_or(self.record_index, |&index| index.min(self.record_index))
+    }
+
+    fn list_exceptions(&self, log: &Log) -> Vec<FrontierException> {
+        let queries = log.records[self.record_index].application.list_queries().iter();
+        let pairs = queries.flat_map(|query| self.stalled_lists.keys().map(move |&list_id| (query, list_id)));
+        let create_exception = |(query, list_id): (&Arc<Query>, i64)| FrontierException {
+            query_fingerprint: query.fingerprint,
+            partition: Some(query.get_partition(&encode_parameters(query, list_id))),
+            frontier: Frontier::after(log.records[self.get_complete_index(list_id)].version),
+        };
+        pairs.map(create_exception).collect()
+    }
+}
+
+impl Link {
+    pub fn new(engine_index: usize) -> Self {
+        Self { engine_index, ..Self::default() }
+    }
+
+    pub fn get_view_count(&self) -> usize {
+        self.views.len()
+    }
+
+    pub fn end_views(&mut self, query_name: &str, list_id: i64, cause: &EndCause) {
+        let ended = self.views.extract_if(.., |_, view| view.query.name == query_name && view.list_id == list_id);
+        for (view, _) in ended {
+            self.fetches.retain(|fetch| fetch.view != view);
+            self.events.push(ViewEvent::Ended { view, cause: cause.clone() });
+        }
+    }
+
+    pub fn serve_requests(&mut self, engine: &Engine, log: &mut Log, now: Instant) -> Vec<ViewResponse> {
+        self.read_requests(log);
+        let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
+        if self.context_index.replace(record.context_index) != Some(record.context_index) {
+            let (timelines, application) = (record.timelines.clone(), record.application.encode().into());
+            let context = LogContext { log_tag: log.tag, version: record.version, timelines, application };
+            responses.push(ViewResponse::Context(context));
+        }
+        self.advance_views(engine, log);
+        self.answer_fetches(engine, log);
+        let exceptions = engine.list_exceptions(log);
+        let reached_count = self.awaited_versions.extract_if(..=record.version, |_| true).count();
+        let is_heartbeat_due = self.sent_at.is_none_or(|sent_at| now >= sent_at + HEARTBEAT_INTERVAL);
+        if !self.events.is_empty() || reached_count > 0 || exceptions != self.exceptions || is_heartbeat_due {
+            let frontier = Frontier::after(record.version);
+            (self.sent_at, self.exceptions) = (Some(now), exceptions.clone());
+            responses.push(ViewResponse::Batch(Batch {
+                previous: self.frontier.replace(frontier),
+                events: std::mem::take(&mut self.events),
+                frontier,
+                exceptions,
+                is_following_log: !engine.is_cut_off,
+            }));
+        }
+        responses
+    }
+
+    fn read_requests(&mut self, log: &mut Log) {
+        for request in std::mem::take(&mut self.requests) {
+            match request {
+                ViewRequest::Hello => {}
+                ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
+                ViewRequest::Close(views) => {
+                    self.views.retain(|view, _| !views.contains(view));
+                    self.fetches.retain(|fetch| !views.contains(&fetch.view));
+                }
+                ViewRequest::AwaitFrontier(version) => drop(self.awaited_versions.insert(version)),
+                ViewRequest::AdvanceLog(version) if log.get_head().version <= version => _ = log.append_record(|_| {}),
+                ViewRequest::AdvanceLog(_) => {}
+            }
+        }
+    }
+
+    fn advance_views(&mut self, engine: &Engine, log: &Log) {
+        self.views.retain(|&id, view| {
+            let head = &log.records[engine.record_index];
+            let mut cause = head
+                .application
+                .get_query_by_fingerprint(view.query.fingerprint)
+                .is_none()
+                .then_some(EndCause::QueryChanged);
+            while cause.is_none() && view.record_index < engine.get_complete_index(view.list_id) {
+                let [old, new] = [0, 1].map(|offset| &log.records[view.record_index + offset]);
+                let [old_rows, new_rows] = [old, new].map(|record| record.get_rows(&view.query.name, view.list_id));
+                view.record_index += 1;
+                if old_rows != new_rows && old.version.timeline != new.version.timeline {
+                    cause = Some(EndCause::Invalidated);
+                } else if old_rows != new_rows {
+                    self.events.push(ViewEvent::Delta {
+                        view: id,
+                        version: new.version,
+                        previous_checksum: log.compute_handle(&view.query, view.list_id, old_rows).checksum,
+                        change: log.encode_change(&view.query, view.list_id, old_rows, new_rows),
+                    });
+                }
+            }
+            let Some(cause) = cause else { return true };
+            self.fetches.retain(|fetch| fetch.view != id);
+            self.events.push(ViewEvent::Ended { view: id, cause });
+            false
+        });
+    }
+
+    fn answer_fetches(&mut self, engine: &Engine, log: &Log) {
+        let head = &log.records[engine.record_index];
+        self.fetches.retain(|fetch| {
+            if head.version < fetch.minimum_version {
+                return true;
+            }
+            let Some(query) = head.application.get_query_by_fingerprint(fetch.query_fingerprint) else {
+                self.events.push(ViewEvent::Ended { view: fetch.view, cause: EndCause::QueryChanged });
+                return false;
+            };
+            let list_id = (0..LIST_COUNT).find(|&id| encode_parameters(query, id) == fetch.parameters).unwrap();
+            let create_view =
+                || View { query: query.clone(), list_id, record_index: engine.get_complete_index(list_id) };
+            let record_index = self.views.get(&fetch.view).map_or(create_view().record_index, |view| view.record_index);
+            let record = &log.records[record_index];
+            let (kind, old_rows) = judge_resume(log, record_index, query, list_id, fetch);
+            let is_foreign = kind == FetchKind::Reset(ResetReason::UnknownHistory);
+            let resume_version = fetch.resume.map(|(_, version)| version).filter(|_| !is_foreign);
+            if Some(record.version) < resume_version.max(Some(fetch.minimum_version)) {
+                return true;
+            }
+            self.views.entry(fetch.view).or_insert_with(create_view);
+            let change = log.encode_change(query, list_id, old_rows, record.get_rows(&query.name, list_id));
+            let (view, request_id) = (fetch.view, fetch.request_id);
+            self.events.push(ViewEvent::Fetched { view, request_id, version: record.version, kind, change });
+            false
+        });
+    }
+}
+
+/// Returns the kind of the answer at `record_index`, and the rows that it starts from.
+fn judge_resume<'a>(
+    log: &'a Log,
+    record_index: usize,
+    query: &Query,
+    list_id: i64,
+    fetch: &Fetch,
+) -> (FetchKind, &'a [Row]) {
+    let Some((handle, version)) = fetch.resume else { return (FetchKind::Initial, &[]) };
+    let old_rows = log.find_record(version).get_rows(&query.name, list_id);
+    let expected_handle = log.compute_handle(query, list_id, old_rows);
+    let timelines = &log.records[record_index].timelines;
+    let surviving_version = Version::new(version.timeline, timelines.get_surviving_position(version, u32::MAX));
+    let is_surviving = |record: &&Record| timelines.is_visible(record.version, surviving_version);
+    let reason = if handle.log_tag != log.tag {
+        ResetReason::UnknownHistory
+    } else if handle.query_tag != expected_handle.query_tag {
+        ResetReason::QueryChanged
+    } else if handle != expected_handle {
+        ResetReason::Expired
+    } else if log.records.iter().rfind(is_surviving).unwrap().get_rows(&query.name, list_id) != old_rows {
+        ResetReason::Rewind
+    } else {
+        return (FetchKind::Resumed, old_rows);
+    };
+    (FetchKind::Reset(reason), &[])
+}

@@ -1,0 +1,8 @@
+//! Tests of the gateway's state machine. In every test, the clients check each message against the model log.
+
+mod delivery;
+mod guards;
+mod harness;
+mod random;
+mod recovery;
+mod requests;

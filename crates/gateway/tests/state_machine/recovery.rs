@@ -1,0 +1,221 @@
+//! Resumes, engine failures, rewinds, deploys and broken chains.
+
+use expect_test::expect;
+use livejoin_cluster::{MemberState, Node};
+use livejoin_gateway::Termination;
+use livejoin_progress::Version;
+use livejoin_protocol::client::ClientMessage;
+use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
+
+use crate::harness::{Cluster, Log, QUERIES, Table};
+
+#[test]
+fn resume_with_the_difference_or_an_empty_acknowledgement() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("my_items", 0)]);
+    cluster.take_transcript(client);
+    for commit_count in [0, 2] {
+        cluster.disconnect_client(client);
+        (0..commit_count).for_each(|_| _ = cluster.commit_change(0));
+        cluster.connect_client(client);
+        cluster.run_for_ms(5);
+    }
+    expect![[r#"
+        {"type":"subscribed","version":[1,0],"results":[{"id":1,"columns":[{"name":"title","type":"text"},{"name":"rank","type":"integer"}],"ordered":false,"resumed":true}]}
+        {"type":"subscribed","version":[1,20],"results":[{"id":1,"columns":[{"name":"title","type":"text"},{"name":"rank","type":"integer"}],"ordered":false,"resumed":true,"insert":{"k1":[0,2]}}]}
+    "#]].assert_eq(&cluster.take_transcript(client));
+}
+
+#[test]
+fn reset_a_token_that_cannot_be_honored() {
+    let mut cluster = Cluster::start();
+    cluster.commit_change(1);
+    let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+    cluster.disconnect_client(client);
+    let subscriptions = &mut cluster.clients[client].subscriptions;
+    subscriptions.get_mut(&1).unwrap().resume = subscriptions[&2].resume.clone();
+    subscriptions.get_mut(&2).unwrap().resume.as_mut().unwrap().handle = "not a handle".to_owned();
+    cluster.connect_client(client);
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::Expired, ResetReason::UnknownHistory]);
+    assert_eq!(cluster.clients[client].version, Some(Version::new(1, 20)), "the silent log is advanced once");
+}
+
+#[test]
+fn fail_over_without_a_reset_and_return_after_recovery() {
+    for (fault, recovery_ms) in [("down", 5), ("paused", 1200), ("cut off", 1500)] {
+        let mut cluster = Cluster::start();
+        let clients = [(); 3].map(|()| cluster.add_client(&[("items", 0)]));
+        let (engine_index, fetch_count) = (cluster.find_engine(0), cluster.metrics.fetches.get());
+        let set_fault = |cluster: &mut Cluster, is_set: bool| {
+            let engine = &mut cluster.engines[engine_index];
+            [engine.is_down, engine.is_paused, engine.is_cut_off] =
+                ["down", "paused", "cut off"].map(|name| is_set && name == fault);
+        };
+        set_fault(&mut cluster, true);
+        cluster.commit_change(0);
+        cluster.run_for_ms(recovery_ms);
+        clients.iter().for_each(|&client| cluster.assert_current(client));
+        assert_eq!(cluster.metrics.fetches.get(), fetch_count + 1, "equal resume points share a fetch");
+
+        set_fault(&mut cluster, false);
+        cluster.run_for_ms(3000);
+        assert_eq!(cluster.count_views(engine_index), 1, "{fault}");
+        assert!(cluster.clients.iter().all(|client| client.resets.is_empty() && client.termination.is_none()));
+    }
+}
+
+#[test]
+fn keep_views_in_place_when_no_replica_is_better() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = true);
+    cluster.run_for_ms(10_000);
+    // The gateway itself is paused.
+    cluster.network.elapsed += std::time::Duration::from_secs(10);
+    cluster.call_gateway(|gateway, network| gateway.poll(network));
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = false);
+    cluster.commit_change(0);
+    cluster.run_for_ms(1);
+    cluster.assert_current(client);
+    assert_eq!((cluster.metrics.fetches.get(), cluster.metrics.engine_failures.get()), (1, 0));
+}
+
+#[test]
+fn move_views_off_a_draining_engine_unnoticed() {
+    let mut cluster = Cluster::start();
+    let (client, engine_index) = (cluster.add_client(&[("items", 0), ("my_items", 0)]), cluster.find_engine(0));
+    cluster.take_transcript(client);
+    cluster.members[engine_index].state = MemberState::Draining;
+    cluster.announce_members();
+    cluster.run_for_ms(20);
+    assert_eq!((cluster.count_views(engine_index), cluster.count_views(cluster.find_engine(0))), (0, 2));
+    assert_eq!(cluster.take_transcript(client), "");
+}
+
+#[test]
+fn reset_only_the_subscriptions_that_showed_a_discarded_commit() {
+    let mut cluster = Cluster::start();
+    let kept_version = cluster.commit_change(1);
+    let discarded_version = cluster.commit_change(0);
+    let affected = cluster.add_client(&[("my_items", 0), ("items", 1)]);
+    let untouched = cluster.add_client(&[("items", 1)]);
+    cluster.send_message(untouched, ClientMessage::Sync { version: Version::new(1, 500) });
+    [affected, untouched].into_iter().for_each(|client| _ = cluster.take_transcript(client));
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(5);
+    cluster.send_message(affected, ClientMessage::Sync { version: discarded_version });
+    cluster.run_for_ms(1);
+    expect![[r#"
+        {"type":"update","version":[2,10],"results":[{"id":1,"columns":[{"name":"title","type":"text"},{"name":"rank","type":"integer"}],"ordered":false,"reset":"rewind"}]}
+        {"type":"rewound","version":[1,20]}
+    "#]].assert_eq(&cluster.take_transcript(affected));
+    expect![[r#"
+        {"type":"rewound","version":[1,500]}
+        {"type":"update","version":[2,10],"results":[]}
+    "#]]
+    .assert_eq(&cluster.take_transcript(untouched));
+}
+
+#[test]
+fn reset_changed_queries_and_end_removed_ones_after_a_deploy() {
+    let mut cluster = Cluster::start();
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    let client = cluster.add_client(&[("items", 0), ("my_items", 0), ("private_items", 0)]);
+    cluster.take_transcript(client);
+    cluster.log.deploy_queries(&QUERIES.replace(r#""ti""tle""#, "name").replace("my_items", "own_rows"));
+    cluster.run_for_ms(5);
+    expect![[r#"
+        {"type":"error","id":2,"code":"unknown_query","message":"query \"my_items\" is not defined"}
+        {"type":"update","version":[1,20],"results":[{"id":1,"columns":[{"name":"name","type":"text"},{"name":"rank","type":"integer"}],"ordered":true,"reset":"query_changed"}]}
+    "#]].assert_eq(&cluster.take_transcript(client));
+}
+
+#[test]
+fn fetch_again_after_a_gap_or_a_duplicate() {
+    let editors: [fn(&mut Batch); 3] = [
+        |batch| drop(batch.events.remove(0)),
+        |batch| batch.events.insert(0, batch.events[0].clone()),
+        |batch| batch.previous = None,
+    ];
+    for edit_batch in editors {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.batch_editor =
+            Some(Box::new(move |batch| (!batch.events.is_empty()).then(|| edit_batch(batch)).is_some()));
+        cluster.commit_change(0);
+        cluster.commit_change(0);
+        cluster.run_for_ms(5);
+        cluster.assert_current(client);
+        assert_eq!((cluster.metrics.broken_chains.get(), cluster.clients[client].resets.len()), (1, 0));
+    }
+}
+
+#[test]
+fn reset_after_a_delta_below_the_promised_frontier() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    let promised_version = cluster.commit_change(1);
+    cluster.run_for_ms(300);
+    cluster.batch_editor = Some(Box::new(move |batch| match batch.events.first_mut() {
+        Some(ViewEvent::Delta { version, .. }) => std::mem::replace(version, promised_version) > promised_version,
+        _ => false,
+    }));
+    cluster.commit_change(0);
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+    assert_eq!(cluster.metrics.frontier_violations.get(), 1);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::FrontierViolation]);
+}
+
+#[test]
+fn advance_a_silent_log_for_a_reset() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.end_views("items", 0, EndCause::FrontierViolation);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::FrontierViolation]);
+    assert_eq!(cluster.clients[client].version, Some(Version::new(1, 10)));
+}
+
+#[test]
+fn end_only_the_subscriptions_of_a_failed_view() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+    let version = cluster.commit_change(1);
+    cluster.end_views("items", 0, EndCause::Failed { version, code: "division_by_zero".into(), message: "m".into() });
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.clients[client].errors, [(Some(1), "division_by_zero".to_owned())]);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn close_connections_when_the_log_is_replaced() {
+    let mut cluster = Cluster::start();
+    cluster.commit_change(0);
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_down = true);
+    cluster.run_for_ms(10);
+    cluster.log = Log::new(2);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_down = false);
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.clients[client].termination, Some(Termination::Reconnect("the log has been replaced")));
+    cluster.connect_client(client);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::UnknownHistory]);
+    assert_eq!(cluster.clients[client].version, Some(Version::INITIAL));
+}
+
+#[test]
+fn drain_connections_gradually() {
+    let mut cluster = Cluster::start();
+    (0..120).for_each(|_| _ = cluster.open_client());
+    cluster.call_gateway(|gateway, network| gateway.start_draining(network));
+    assert!(cluster.gateway.check_admission().is_err());
+    for expected_count in [70, 20, 0, 0] {
+        assert!(!cluster.gateway.is_drained());
+        cluster.run_for_ms(100);
+        assert_eq!(cluster.clients.iter().filter(|client| client.connection.is_some()).count(), expected_count);
+    }
+    assert!(cluster.gateway.is_drained());
+}

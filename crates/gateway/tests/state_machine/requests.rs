@@ -1,0 +1,153 @@
+//! Bad requests, limits, token lifetime and one-shot queries.
+
+use expect_test::expect;
+use livejoin_gateway::{GatewayConfig, Termination};
+use livejoin_progress::Version;
+use livejoin_protocol::client::{ClientMessage, QueryRequest};
+use livejoin_protocol::view::ResetReason;
+use serde_json::json;
+
+use crate::harness::{Cluster, Table, sign_token};
+
+#[track_caller]
+fn assert_closed(cluster: &Cluster, client: usize, expected_code: &str) {
+    assert_eq!(cluster.clients[client].errors.last(), Some(&(None, expected_code.to_owned())));
+    assert!(matches!(cluster.clients[client].termination, Some(Termination::Error(_))));
+}
+
+#[test]
+fn close_the_connection_after_an_invalid_message() {
+    let mut cluster = Cluster::start();
+    let oversized = format!(r#"{{"type":"future","padding":"{}"}}"#, "x".repeat(256 << 10));
+    for (text, expected_code) in [
+        ("", "invalid_message"),
+        ("[]", "invalid_message"),
+        (&"[".repeat(100_000), "invalid_message"),
+        (r#"{"type":"sync","version":[1,-1]}"#, "invalid_message"),
+        (r#"{"type":"subscribe","subscriptions":[{"id":1,"query":"my_items"}]}"#, "invalid_message"),
+        (r#"{"type":"hello","token":""}"#, "invalid_message"),
+        (r#"{"type":"refresh","token":"a.b.c"}"#, "unauthorized"),
+        (&oversized, "message_too_large"),
+    ] {
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.send_text(client, text);
+        assert_closed(&cluster, client, expected_code);
+    }
+    cluster.run_for_ms(2);
+    assert_eq!(cluster.count_views(cluster.find_engine(0)), 0);
+}
+
+#[test]
+fn require_hello_first_and_in_time() {
+    let mut cluster = Cluster::start();
+    let (early, silent) = (cluster.open_client(), cluster.open_client());
+    cluster.send_message(early, ClientMessage::Sync { version: Version::INITIAL });
+    assert_closed(&cluster, early, "unauthorized");
+    cluster.run_for_ms(11_100);
+    assert_closed(&cluster, silent, "unauthorized");
+}
+
+#[test]
+fn end_only_the_invalid_entries_of_a_subscribe() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    let subscriptions = json!([
+        {"id": 2, "query": "itmes"},
+        {"id": 3, "query": "items"},
+        {"id": 4, "query": "items", "params": [1]},
+        {"id": 5, "query": "items", "params": {"list_id": "1 OR 1=1"}},
+        {"id": 6, "query": "my_items", "params": {"jwt_list_id": 1}},
+    ]);
+    cluster.send_text(client, &json!({"type": "subscribe", "subscriptions": subscriptions}).to_string());
+    let codes: Vec<&str> = cluster.clients[client].errors.iter().map(|(_, code)| code.as_str()).collect();
+    assert_eq!(codes, ["unknown_query", "invalid_params", "invalid_params", "invalid_params", "invalid_params"]);
+    cluster.commit_change(0);
+    cluster.run_for_ms(1);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn enforce_the_limits_on_subscriptions_requests_and_connections() {
+    let config = GatewayConfig { max_connections: 1, max_subscriptions: 2, max_request_rate: 10, ..Default::default() };
+    let mut cluster = Cluster::start_with_config(config);
+    let client = cluster.add_client(&[("items", 0), ("items", 1), ("items", 2)]);
+    assert_eq!(cluster.clients[client].errors, [(Some(3), "too_many_subscriptions".to_owned())]);
+    assert_eq!(cluster.gateway.check_admission().unwrap_err().code, "unavailable");
+    for _ in 0..100 {
+        cluster.send_text(client, r#"{"type":"future"}"#);
+        cluster.run_for_ms(110);
+    }
+    cluster.assert_current(client);
+    (0..51).for_each(|_| cluster.send_text(client, r#"{"type":"future"}"#));
+    assert_closed(&cluster, client, "rate_limited");
+    assert_eq!(cluster.gateway.check_admission(), Ok(()));
+}
+
+#[test]
+fn disconnect_on_expiry_unless_the_token_is_refreshed() {
+    let mut cluster = Cluster::start();
+    let [busy, idle, refreshed] = [0, 1, 0].map(|list_id| cluster.add_client(&[("items", list_id)]));
+    let refresh_token = |cluster: &mut Cluster, client: usize, expiry_s: u64| {
+        cluster.send_message(client, ClientMessage::Refresh { token: sign_token(json!({"exp": expiry_s})) });
+    };
+    [busy, idle, refreshed].into_iter().for_each(|client| refresh_token(&mut cluster, client, 2));
+    cluster.run_for_ms(1900);
+    refresh_token(&mut cluster, refreshed, 100);
+    cluster.run_for_ms(2000 - cluster.network.elapsed.as_millis() as u64);
+    cluster.take_transcript(busy);
+    cluster.commit_change(0);
+    cluster.run_for_ms(1100);
+    expect![[r#"
+        {"type":"error","code":"unauthorized","message":"the token expired at Unix time 2"}
+    "#]]
+    .assert_eq(&cluster.take_transcript(busy));
+    assert_closed(&cluster, idle, "unauthorized");
+    cluster.assert_current(refreshed);
+}
+
+#[test]
+fn bind_subscriptions_again_when_claims_change() {
+    let mut cluster = Cluster::start();
+    cluster.commit_change(1);
+    let client = cluster.add_client(&[("my_items", 0), ("items", 0)]);
+    cluster.clients[client].subscriptions.get_mut(&1).unwrap().list_id = 1;
+    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(json!({"exp": 100, "list_id": 1})) });
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::QueryChanged]);
+    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(json!({"exp": 100})) });
+    assert_eq!(cluster.clients[client].errors, [(Some(1), "invalid_params".to_owned())]);
+}
+
+#[test]
+fn answer_one_shot_queries() {
+    let mut cluster = Cluster::start();
+    cluster.commit_rows(Table::Items, 0, &[(2, [20, 21]), (1, [10, 11])]);
+    let mut run_query = |query: &str, position: u64, act: &dyn Fn(&mut Cluster)| {
+        let minimum_version = Some(Version::new(1, position));
+        let request = QueryRequest { query: query.to_owned(), params: json!({"list_id": 0}), minimum_version };
+        let token = sign_token(json!({"exp": 100}));
+        let id = cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request)).unwrap();
+        cluster.run_for_ms(5);
+        act(&mut cluster);
+        cluster.run_for_ms(5);
+        match cluster.gateway.get_transport_mut().terminations.remove(&id).unwrap() {
+            Termination::Answered(body) => String::from_utf8(body).unwrap(),
+            Termination::Error(error) => error.to_string(),
+            Termination::Reconnect(cause) => cause.to_owned(),
+        }
+    };
+    let outcomes = [
+        run_query("items", 0, &|_| {}),
+        run_query("items", 15, &|cluster| _ = cluster.commit_rows(Table::Items, 0, &[(3, [30, 31]), (2, [20, 22])])),
+        run_query("private_items", 0, &|_| {}),
+        run_query("items", 1000, &|cluster| cluster.run_for_ms(31_000)),
+        run_query("items", 1000, &|cluster| _ = cluster.log.rewind_to(10)),
+    ];
+    expect![[r#"
+        {"version":[1,10],"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[20,21],[10,11]]}
+        {"version":[1,20],"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
+        forbidden: the guard of query "private_items" returns no row
+        unavailable: the result was not available within 30s
+        rewound: a rewind discarded version [1, 1000]
+    "#]].assert_eq(&(outcomes.join("\n") + "\n"));
+}
