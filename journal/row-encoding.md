@@ -77,6 +77,7 @@ found these wrong guesses, all fixed:
 - `date_part('second', ...)` adds the fraction in floating point, so it is not `extract` converted to a double.
 - `round(x, 32767)` was clamped silently to our scale limit. It is now an error.
 - `right(text, -2147483648)` returns the whole text, because the negation wraps.
+- The fraction of an ISO 8601 duration is rounded as part of its whole number: `P1.2M` is `1 mon 5 days 24:00:00`.
 - The sum of the single value `-0` is `-0`.
 - The date and interval parsers accepted malformed input, such as `2091-02-06-13:09:55` and `-+3.37 s`.
 

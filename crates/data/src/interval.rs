@@ -71,6 +71,8 @@ struct Builder {
     microseconds: i128,
     /// A bit per unit, since each may appear only once.
     used_units: u32,
+    /// PostgreSQL reads a whole ISO 8601 number as a double, which rounds its fraction differently.
+    is_iso: bool,
 }
 
 impl Builder {
@@ -87,7 +89,11 @@ impl Builder {
         let sign = if number.starts_with('-') { -1 } else { 1 };
         let whole =
             if number.starts_with('.') { 0 } else { whole.parse::<u64>().ok().filter(|_| !whole.starts_with('+'))? };
-        let fraction = if fraction.is_empty() { 0.0 } else { fraction.parse::<f64>().ok()? };
+        let fraction = match fraction {
+            "" => 0.0,
+            _ if self.is_iso => unsigned.parse::<f64>().ok()?.fract(),
+            _ => fraction.parse::<f64>().ok()?,
+        };
         let whole = i128::from(whole) * i128::from(sign * unit.get_length());
         let fraction = fraction * (sign * unit.get_length()) as f64;
         if unit >= TimeUnit::Year {
@@ -164,7 +170,7 @@ fn take_prefix<'a>(text: &mut &'a str, predicate: impl Fn(u8) -> bool) -> &'a st
 pub(crate) fn parse_interval(input: &str) -> Result<Interval> {
     let text = input.trim_ascii().to_ascii_lowercase();
     let (text, sign) = text.strip_suffix(" ago").map_or((text.as_str(), 1), |rest| (rest, -1));
-    let mut builder = Builder::default();
+    let mut builder = Builder { is_iso: text.starts_with('p'), ..Builder::default() };
     let parsed = match text.strip_prefix('p') {
         Some(fields) => builder.add_iso_fields(fields).filter(|()| !input.contains(char::is_whitespace)),
         None => builder.add_postgres_fields(text),
