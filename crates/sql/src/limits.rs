@@ -1,5 +1,9 @@
 //! Limits on one query. They bound the compiler's time and stack, and the depth of a plan.
 
+use sqlparser::tokenizer::Location;
+
+use crate::error::SqlError;
+
 /// Levels of nested expressions and queries. A chain of `AND`, `OR` or `UNION` is one level.
 pub const NESTING_DEPTH_MAX: usize = 50;
 
@@ -10,3 +14,7 @@ pub const RELATION_COUNT_MAX: usize = 100;
 
 /// Nodes of one expression, after `BETWEEN`, `IN` and `CASE` have copied their operands.
 pub const EXPRESSION_SIZE_MAX: usize = 20_000;
+
+pub(crate) fn create_nesting_error(location: Location) -> SqlError {
+    SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))
+}

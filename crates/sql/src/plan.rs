@@ -191,6 +191,19 @@ impl Node {
         scans
     }
 
+    /// Returns true only if every instance has a row.
+    pub(crate) fn is_never_empty(&self) -> bool {
+        match &self.operator {
+            Operator::SingleRow => true,
+            Operator::Reduce { group_key, .. } => group_key.is_empty(),
+            Operator::Map { input, .. } => input.is_never_empty(),
+            Operator::Join { kind, left, right } => {
+                left.is_never_empty() && (*kind == JoinKind::Left || right.is_never_empty())
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the child nodes, left to right.
     pub fn list_inputs(&self) -> Vec<&Node> {
         match &self.operator {

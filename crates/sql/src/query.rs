@@ -97,6 +97,13 @@ impl Query {
     }
 
     pub(crate) fn attach_guard(mut self, guard: Self, location: Location) -> Result<Self> {
+        if guard.plan.root.is_never_empty() {
+            bail!(
+                location,
+                "guard query \"{}\" always returns a row, so it would allow everyone; put its condition in WHERE",
+                guard.name
+            );
+        }
         // With different types, one text could pass the guard as one value and reach the query as another.
         for Parameter { name, data_type, .. } in guard.parameters.iter().filter(|parameter| parameter.claim.is_none()) {
             if let Some(Parameter { data_type: own_type, .. }) = self.parameters.iter().find(|own| own.name == *name)

@@ -3,7 +3,7 @@
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
 use crate::error::{Result, bail};
-use crate::tokens::tokenize_text;
+use crate::tokens::{is_keyword, tokenize_text};
 
 pub(crate) struct QueryText {
     pub name: String,
@@ -36,6 +36,12 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
 }
 
 fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Location) -> Result<()> {
+    if let [key, name] = comment.split_whitespace().collect::<Vec<_>>()[..]
+        && key.eq_ignore_ascii_case("allow")
+        && !comment.contains(':')
+    {
+        bail!(location, "the guard annotation needs a colon: \"-- allow: {name}\"");
+    }
     let Some((key, value)) = comment.split_once(':') else { return Ok(()) };
     let (key, name) = (key.trim_start_matches('-').trim().to_ascii_lowercase(), value.trim().to_owned());
     if key != "name" && key != "allow" {
@@ -75,6 +81,11 @@ impl QueryText {
             {
                 let span = Span::new(previous.span.start, token.span.end);
                 *previous = TokenWithSpan::new(Token::Placeholder(format!(":{}", word.value)), span);
+            }
+            // The parser would take this operator for a column alias.
+            (Some(previous), word) if is_keyword(word, "isnull") && !is_keyword(&previous.token, "as") => {
+                self.tokens
+                    .extend(["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), token.span)));
             }
             _ => self.tokens.push(token),
         }

@@ -170,7 +170,18 @@ pub(crate) fn build_equality(left: &Scalar, right: &Scalar) -> Scalar {
     Scalar::new_call(Function::Compare(Comparison::Equal), vec![left.clone(), right.clone()], DataType::Boolean)
 }
 
-pub(crate) fn build_is_true(predicate: Scalar) -> Scalar {
+fn is_never_null(expression: &Scalar) -> bool {
+    match expression.as_call() {
+        Some((Function::IsNull | Function::IsDistinctFrom, _)) => true,
+        Some((Function::Not, [operand]) | (Function::Coalesce, [.., operand])) => is_never_null(operand),
+        _ => expression.as_literal().is_some_and(|datum| !datum.is_null()),
+    }
+}
+
+fn build_is_true(predicate: Scalar) -> Scalar {
+    if is_never_null(&predicate) {
+        return predicate;
+    }
     Scalar::new_call(Function::Coalesce, vec![predicate, Scalar::new_boolean(false)], DataType::Boolean)
 }
 

@@ -1,6 +1,7 @@
 //! The subcommands. A role's options and entry point live in its own crate; each tool has a file here.
 
 mod admin;
+mod application;
 mod completions;
 mod demo;
 mod subscribe;
@@ -17,6 +18,10 @@ pub enum Command {
     Demo(demo::DemoOptions),
     /// Run a replicated cluster on this machine, one process per node
     Up(ClusterOptions),
+    /// Check an application directory for errors
+    Check(application::CheckOptions),
+    /// Show the plan, indexes and streams of queries
+    Explain(application::ExplainOptions),
     /// Show a query's result and keep it current
     Subscribe(subscribe::SubscribeOptions),
     /// Run the peak workload at any scale, and check every result
@@ -46,6 +51,8 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
     match command {
         Command::Demo(options) => demo::run_demo(&options, logging).await,
         Command::Up(options) => up::run_up(&options, logging).await,
+        Command::Check(options) => application::check_application(&options),
+        Command::Explain(options) => application::explain_queries(&options),
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Deploy(options) => admin::run_deploy(options).await,

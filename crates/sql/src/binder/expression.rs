@@ -12,7 +12,9 @@ use sqlparser::tokenizer::{Location, Token};
 
 use super::aggregate::{AggregateSyntax, Aggregation};
 use super::scope::{Scope, get_name};
-use super::syntax::{get_trim_function, list_name_parts, locate_expression, read_object_name, strip_parentheses};
+use super::syntax::{
+    as_special_call, get_trim_function, list_arguments, locate_expression, read_object_name, strip_parentheses,
+};
 use super::{Binder, attach_location};
 use crate::error::{Result, SqlError, bail};
 use crate::limits::EXPRESSION_SIZE_MAX;
@@ -293,7 +295,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
                 Vec::new()
             }
             [] if name == "count" => bail!(location, "count needs an argument; to count rows, use count(*)"),
-            arguments => list_arguments(arguments, location)?,
+            arguments if let Some(expressions) = list_arguments(arguments) => expressions,
+            _ => bail!(location, "named arguments and * are not supported in a call of function {name}"),
         };
         let order_by = match list.clauses.as_slice() {
             [] => &[][..],
@@ -320,26 +323,9 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
     pub fn bind_row(&mut self, expression: &Expr) -> Result<Vec<Scalar>> {
         let fields = match strip_parentheses(expression) {
             Expr::Tuple(fields) => fields.iter().collect(),
-            Expr::Function(ast::Function {
-                name,
-                args: FunctionArguments::List(list),
-                over: None,
-                filter: None,
-                ..
-            }) if list_name_parts(name).map(get_name).eq(["row"]) && list.clauses.is_empty() => {
-                list_arguments(&list.args, self.binder.location)?
-            }
-            expression => vec![expression],
+            expression => as_special_call(expression, "row").unwrap_or_else(|| vec![expression]),
         };
         self.check_chain_length(fields.len())?;
         self.bind_expressions(fields)
     }
-}
-
-fn list_arguments(arguments: &[FunctionArg], location: Location) -> Result<Vec<&Expr>> {
-    let expressions = arguments.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => Ok(expression),
-        _ => bail!(location, "named arguments and * are not supported in this call"),
-    });
-    expressions.collect()
 }

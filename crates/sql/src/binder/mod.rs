@@ -22,7 +22,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use self::expression::ExpressionBinder;
 use self::scope::Scope;
 use crate::error::{Result, SqlError, bail};
-use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX};
+use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
 use crate::plan::{Scalar, SortKey, Variable, VariableInfo};
 use crate::relation::{Block, Item, TableReference, VariableSet, Variables};
 use crate::scalar::ScalarExt;
@@ -148,7 +148,7 @@ impl<'a> Binder<'a> {
     fn enter_level(&mut self, location: Location) -> Result<Location> {
         self.depth += 1;
         if self.depth > NESTING_DEPTH_MAX {
-            bail!(location, "the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels");
+            return Err(create_nesting_error(location));
         }
         Ok(std::mem::replace(&mut self.location, location))
     }

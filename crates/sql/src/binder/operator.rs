@@ -7,7 +7,7 @@ use sqlparser::tokenizer::Location;
 use super::attach_location;
 use super::expression::ExpressionBinder;
 use super::subquery::as_subquery;
-use super::syntax::{flatten_chain, strip_parentheses};
+use super::syntax::{as_special_call, flatten_chain, strip_parentheses};
 use crate::error::{Result, abbreviate_text, bail};
 use crate::plan::Scalar;
 use crate::scalar;
@@ -57,10 +57,14 @@ impl ExpressionBinder<'_, '_> {
             | Expr::ILike { negated, any, expr, pattern, escape_char } => {
                 let suffix = if matches!(expression, Expr::ILike { .. }) { "*" } else { "" };
                 let operator = format!("{}~~{suffix}", if *negated { "!" } else { "" });
-                match (any, escape_char) {
-                    (false, _) => self.bind_like(expr, &operator, pattern, escape_char.as_deref()),
-                    (true, None) => self.bind_quantified(expr, &operator, false, pattern),
-                    (true, Some(_)) => bail!(location, "ESCAPE cannot be combined with ANY"),
+                // The parser reads `ALL (array)` after LIKE as a function call.
+                let all_operand =
+                    as_special_call(pattern, "all").and_then(|arguments| <[_; 1]>::try_from(arguments).ok());
+                match (any, all_operand, escape_char) {
+                    (false, None, _) => self.bind_like(expr, &operator, pattern, escape_char.as_deref()),
+                    (false, Some([array]), None) => self.bind_quantified(expr, &operator, true, array),
+                    (true, _, None) => self.bind_quantified(expr, &operator, false, pattern),
+                    _ => bail!(location, "ESCAPE cannot be combined with ANY or ALL"),
                 }
             }
             Expr::SimilarTo { .. } => bail!(location, "SIMILAR TO is not supported; use LIKE"),

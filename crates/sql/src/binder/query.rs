@@ -39,7 +39,9 @@ impl Binder<'_> {
             check_query_clauses(query, binder.location)?;
             let common_tables = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
             let scope = scope.nest_common_tables(common_tables);
-            let bound = binder.bind_body(&query.body, get_order_by(query, binder.location)?, scope)?;
+            let location = binder.location;
+            let bound = binder.bind_body(&query.body, get_order_by(query, location)?, scope)?;
+            binder.location = location;
             let bound = binder.bind_window(bound, query, scope)?;
             // An unused definition is still checked.
             for table in common_tables.iter().rev() {
@@ -149,7 +151,7 @@ impl Binder<'_> {
             let (expected_count, count) = (columns.len(), branch.columns.len());
             bail!(
                 location,
-                "each branch of {construct} must have {expected_count} columns, like the first, not {count}"
+                "each branch of {construct} needs the column count of the first, {expected_count}, not {count}"
             );
         }
         for (index, column) in columns.iter_mut().enumerate() {

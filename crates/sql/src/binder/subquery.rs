@@ -188,6 +188,7 @@ impl ExpressionBinder<'_, '_> {
         let is_applicable =
             |guard: &&Scalar| can_fail || self.binder.variables.is_view_constant(guard) && !guard.can_fail();
         let gate = scalar::join_predicates(self.guards.iter().filter(is_applicable).cloned().collect());
+        self.binder.non_null_variables = &self.binder.non_null_variables - &input.list_outputs();
         self.items.push(Item::Left { input, gate });
     }
 }

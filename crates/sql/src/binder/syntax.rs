@@ -28,6 +28,25 @@ pub(super) fn strip_parentheses(mut expression: &Expr) -> &Expr {
     expression
 }
 
+/// Returns `None` if an argument is named or is `*`.
+pub(super) fn list_arguments(arguments: &[ast::FunctionArg]) -> Option<Vec<&Expr>> {
+    let expressions = arguments.iter().map(|argument| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expression)) => Some(expression),
+        _ => None,
+    });
+    expressions.collect()
+}
+
+/// Matches `keyword(arguments)`, for the constructs that the parser represents as function calls.
+pub(super) fn as_special_call<'a>(expression: &'a Expr, keyword: &str) -> Option<Vec<&'a Expr>> {
+    let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), over, filter, .. }) = expression
+    else {
+        return None;
+    };
+    let is_plain = over.is_none() && filter.is_none() && list.clauses.is_empty() && list.duplicate_treatment.is_none();
+    list_arguments(&list.args).filter(|_| is_plain && list_name_parts(name).map(get_name).eq([keyword]))
+}
+
 /// Returns the operands of a chain of `operator`, left to right.
 pub(super) fn flatten_chain<'a>(expression: &'a Expr, operator: &BinaryOperator) -> Vec<&'a Expr> {
     let (mut operands, mut stack) = (Vec::new(), vec![expression]);

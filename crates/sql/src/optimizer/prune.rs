@@ -26,7 +26,7 @@ pub(super) fn prune_node(mut node: Node, required: &VariableSet) -> Node {
         | Operator::MaxOneRow { input } => prune_input(input, &required_below),
         Operator::Join { kind, left, right } => {
             prune_input(right, required);
-            let is_right_never_empty = is_never_empty(right);
+            let is_right_never_empty = right.is_never_empty();
             if right.columns.is_empty()
                 && right.has_at_most_one_row
                 && (*kind == JoinKind::Left || is_right_never_empty)
@@ -107,17 +107,5 @@ fn list_definitions(operator: &Operator) -> Vec<Variable> {
         Operator::Reduce { aggregates, .. } => aggregates.iter().map(|aggregate| aggregate.output).collect(),
         Operator::UnionAll { outputs, .. } => outputs.clone(),
         _ => Vec::new(),
-    }
-}
-
-fn is_never_empty(node: &Node) -> bool {
-    match &node.operator {
-        Operator::SingleRow => true,
-        Operator::Reduce { group_key, .. } => group_key.is_empty(),
-        Operator::Map { input, .. } => is_never_empty(input),
-        Operator::Join { kind, left, right } => {
-            is_never_empty(left) && (*kind == JoinKind::Left || is_never_empty(right))
-        }
-        _ => false,
     }
 }
