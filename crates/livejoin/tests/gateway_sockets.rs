@@ -1,0 +1,247 @@
+//! The gateway's sockets on a real local cluster: HTTP statuses, frame limits, slow readers, TLS and key sets.
+
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+
+const SECRET: &str = "a secret of at least thirty-two bytes";
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    supervisor: Child,
+    manifest: Value,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    async fn start(directory: TempDir, gateway_arguments: &[String]) -> Self {
+        let write_file = |name: &str, text: &str| std::fs::write(directory.path().join(name), text).unwrap();
+        write_file("schema.sql", "CREATE TABLE notes (id bigint PRIMARY KEY, body text NOT NULL);");
+        write_file("queries.sql", "-- name: notes\nSELECT id, body FROM notes ORDER BY id DESC;");
+        let manifest_path = directory.path().join("state/cluster.json");
+        let supervisor = Command::new(env!("CARGO_BIN_EXE_livejoin"))
+            .args(["up", "--app=.", "--data-dir=state", "--port=0", "--log-servers=1", "--primaries=1", "--engines=1"])
+            .args(gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}")))
+            .envs([("LIVEJOIN_JWT_SECRET", SECRET), ("LIVEJOIN_ADMIN_TOKEN", SECRET)])
+            .current_dir(directory.path())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        let mut cluster = Self { supervisor, manifest: Value::Null, _directory: directory };
+        let wait_for_manifest = async {
+            while !manifest_path.exists() {
+                assert_eq!(cluster.supervisor.try_wait().unwrap(), None, "the supervisor has exited");
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_manifest).await.unwrap();
+        cluster.manifest = serde_json::from_slice(&std::fs::read(manifest_path).unwrap()).unwrap();
+        cluster
+    }
+
+    fn get_gateway_address(&self) -> &str {
+        self.manifest["gateway_urls"][0].as_str().unwrap().split_once("://").unwrap().1
+    }
+
+    async fn connect_gateway(&self) -> TcpStream {
+        TcpStream::connect(self.get_gateway_address()).await.unwrap()
+    }
+
+    /// Returns the commit's version.
+    async fn commit_operation(&self, operation: Value) -> Value {
+        let url = format!("{}/v1/transactions", self.manifest["primary_urls"][0].as_str().unwrap());
+        let request = create_http_client().post(url).bearer_auth(SECRET).json(&json!({"operations": [operation]}));
+        request.send().await.unwrap().error_for_status().unwrap().json::<Value>().await.unwrap()["version"].take()
+    }
+
+    async fn insert_note(&self, id: u32) -> Value {
+        self.commit_operation(json!({"op": "insert", "table": "notes", "row": {"id": id, "body": ""}})).await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Ok(None) = self.supervisor.try_wait() {
+            _ = kill_process(Pid::from_child(&self.supervisor), Signal::TERM);
+            _ = self.supervisor.wait();
+        }
+    }
+}
+
+fn create_http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap()
+}
+
+fn sign_token(header: &Header, key: &EncodingKey) -> String {
+    jsonwebtoken::encode(header, &json!({"exp": jsonwebtoken::get_current_timestamp() + 3600}), key).unwrap()
+}
+
+fn sign_with_secret() -> String {
+    sign_token(&Header::default(), &EncodingKey::from_secret(SECRET.as_bytes()).unwrap())
+}
+
+struct Client<Stream>(WebSocketStream<Stream>);
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> Client<Stream> {
+    async fn subscribe_notes(stream: Stream, token: String) -> Self {
+        let mut client = Self(tokio_tungstenite::client_async("ws://localhost/v1/live", stream).await.unwrap().0);
+        let subscribe = json!({"type": "subscribe", "subscriptions": [{"id": 1, "query": "notes"}]});
+        for message in [json!({"type": "hello", "token": token}), subscribe] {
+            client.0.send(Message::text(message.to_string())).await.unwrap();
+        }
+        assert_eq!(client.receive_json().await["type"], "subscribed");
+        client
+    }
+
+    async fn receive_message(&mut self) -> Message {
+        tokio::time::timeout(TIMEOUT, self.0.next()).await.unwrap().unwrap().unwrap()
+    }
+
+    async fn receive_json(&mut self) -> Value {
+        serde_json::from_str(self.receive_message().await.to_text().unwrap()).unwrap()
+    }
+
+    async fn receive_close_code(&mut self) -> u16 {
+        let Message::Close(Some(frame)) = self.receive_message().await else { panic!("expected a close frame") };
+        frame.code.into()
+    }
+
+    /// Commits far more than the socket's buffers hold without reading, then reads until the last commit.
+    async fn check_slow_reading(&mut self, cluster: &Cluster) {
+        const COMMIT_COUNT: usize = 150;
+        let create_body = |index: usize| format!("{index:08}").repeat(25_000);
+        let mut version = cluster.insert_note(1).await;
+        for index in 1..=COMMIT_COUNT {
+            let set = json!({"body": create_body(index)});
+            version =
+                cluster.commit_operation(json!({"op": "update", "table": "notes", "key": {"id": 1}, "set": set})).await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let (mut update, mut update_count) = (Value::Null, 0);
+        while update["version"] != version {
+            (update, update_count) = (self.receive_json().await, update_count + 1);
+        }
+        assert!(update.to_string().contains(&create_body(COMMIT_COUNT)));
+        assert!(update_count < COMMIT_COUNT / 2, "{update_count} updates were buffered");
+    }
+}
+
+#[tokio::test]
+async fn answer_http_requests_with_statuses_and_cors_headers() {
+    let cluster = Cluster::start(TempDir::new().unwrap(), &["--max-message-bytes=1000".into()]).await;
+    cluster.insert_note(1).await;
+    let version = cluster.insert_note(2).await;
+    let (client, url) = (create_http_client(), format!("http://{}/v1/query", cluster.get_gateway_address()));
+    let create_query = |body: Value| client.post(&url).bearer_auth(sign_with_secret()).json(&body);
+    let response = create_query(json!({"query": "notes", "minimum_version": version})).send().await.unwrap();
+    assert_eq!(response.json::<Value>().await.unwrap()["rows"], json!([[2, ""], [1, ""]]));
+    for (request, expected_status) in [
+        (client.request(reqwest::Method::OPTIONS, &url), 204),
+        (client.post(&url).json(&json!({"query": "notes"})), 401),
+        (create_query(json!({"query": "notes", "params": {"id": 1}})), 400),
+        (create_query(json!([])), 400),
+        (create_query(json!({"query": "note"})), 404),
+        (create_query(json!({"query": "x".repeat(1000)})), 413),
+        (client.get(&url), 405),
+        (client.get(url.replace("query", "live")), 400),
+        (client.get(url.replace("v1/query", "metrics")), 404),
+    ] {
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "{}", response.url());
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    }
+}
+
+#[tokio::test]
+async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
+    let cluster = Cluster::start(TempDir::new().unwrap(), &[]).await;
+    for (message, expected_code) in
+        [(Message::text(" ".repeat(300_000)), "message_too_large"), (Message::binary(vec![1]), "invalid_message")]
+    {
+        let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
+        client.0.send(message).await.unwrap();
+        assert_eq!(client.receive_json().await["code"], expected_code);
+        assert_eq!(client.receive_close_code().await, 1008);
+    }
+    let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
+    client.0.send(Message::Ping("payload".into())).await.unwrap();
+    assert_eq!(client.receive_message().await, Message::Pong("payload".into()));
+    let gateway = cluster.manifest["nodes"].as_array().unwrap().iter().find(|node| node["role"] == "gateway").unwrap();
+    kill_process(Pid::from_raw(gateway["pid"].as_i64().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert_eq!(client.receive_close_code().await, 1012);
+}
+
+#[tokio::test]
+async fn send_a_slow_reader_the_net_difference() {
+    let cluster = Cluster::start(TempDir::new().unwrap(), &[]).await;
+    let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
+    client.check_slow_reading(&cluster).await;
+}
+
+#[tokio::test]
+async fn serve_a_slow_reader_over_tls() {
+    let (directory, identity) =
+        (TempDir::new().unwrap(), rcgen::generate_simple_self_signed(["localhost".into()]).unwrap());
+    let files = [("tls-certificate", identity.cert.pem()), ("tls-key", identity.signing_key.serialize_pem())];
+    let arguments = files.map(|(option, pem)| {
+        std::fs::write(directory.path().join(option), pem).unwrap();
+        format!("--{option}={}", directory.path().join(option).display())
+    });
+    let cluster = Cluster::start(directory, &arguments).await;
+    let mut roots = RootCertStore::empty();
+    roots.add(identity.cert.der().clone()).unwrap();
+    let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+    let config =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    let connector = TlsConnector::from(Arc::new(config));
+    let stream = connector.connect("localhost".try_into().unwrap(), cluster.connect_gateway().await).await.unwrap();
+    Client::subscribe_notes(stream, sign_with_secret()).await.check_slow_reading(&cluster).await;
+}
+
+#[tokio::test]
+async fn fetch_the_key_set_again_for_an_unknown_key() {
+    let key_set = Arc::new(std::sync::Mutex::new(json!({"keys": []})));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let argument = format!("--jwks-url=http://{}/", listener.local_addr().unwrap());
+    let served_set = key_set.clone();
+    let router = axum::Router::new().fallback(async move || served_set.lock().unwrap().to_string());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let rotate_key = |key_id: &str| {
+        let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+        let key = EncodingKey::from_ec_pem(pair.serialize_pem().as_bytes()).unwrap();
+        let (mut jwk, mut header) =
+            (Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap(), Header::new(Algorithm::ES256));
+        (jwk.common.key_id, header.kid) = (Some(key_id.to_owned()), Some(key_id.to_owned()));
+        *key_set.lock().unwrap() = json!({"keys": [jwk]});
+        sign_token(&header, &key)
+    };
+    let old_token = rotate_key("old");
+    let cluster = Cluster::start(TempDir::new().unwrap(), &[argument]).await;
+    let is_accepted = async |token: &str| {
+        let request = create_http_client().post(format!("http://{}/v1/query", cluster.get_gateway_address()));
+        request.bearer_auth(token).json(&json!({"query": "notes"})).send().await.unwrap().status().is_success()
+    };
+    let wait_until_accepted = async |token: &str| {
+        while !is_accepted(token).await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_until_accepted(&old_token)).await.unwrap();
+    tokio::time::timeout(TIMEOUT, wait_until_accepted(&rotate_key("new"))).await.unwrap();
+    assert!(!is_accepted(&old_token).await);
+}
