@@ -1,0 +1,221 @@
+//! Runs the binary as a user would, with clusters on loopback.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const SCHEMA: &str = "CREATE TABLE notes (id bigint PRIMARY KEY, owner_id bigint NOT NULL, body text NOT NULL);";
+const QUERIES: &str = "-- name: my_notes\nSELECT id, body FROM notes WHERE owner_id = :jwt_sub ORDER BY id;\n";
+const UP_COMMAND_LINE: &str = "up --app . --port 0";
+
+/// A working directory that holds an application. The data directory is its `state` subdirectory.
+struct Project(TempDir);
+
+impl Project {
+    fn create() -> Self {
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("schema.sql"), SCHEMA).unwrap();
+        fs::write(directory.path().join("queries.sql"), QUERIES).unwrap();
+        Self(directory)
+    }
+
+    fn get_path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn build_command(&self, command_line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
+        command.args(command_line.split(' ')).current_dir(self.get_path()).env_clear();
+        command
+    }
+
+    fn run_command(&self, command_line: &str) -> String {
+        let output = self.build_command(command_line).output().unwrap();
+        assert!(output.status.success(), "{command_line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn check_failure(&self, command_line: &str, expected_message: &str) {
+        let output = self.build_command(command_line).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected_message), "{command_line}: {message}");
+    }
+
+    fn start_cluster(&self, command_line: &str) -> Process {
+        let log_file = File::create(self.get_path().join("up.log")).unwrap();
+        let process = Process(self.build_command(command_line).stderr(log_file).spawn().unwrap());
+        self.wait_until("cluster.json exists", || self.get_path().join("state/cluster.json").exists());
+        process
+    }
+
+    fn read_manifest(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.get_path().join("state/cluster.json")).unwrap()).unwrap()
+    }
+
+    fn list_nodes(&self) -> Vec<Value> {
+        self.read_manifest()["nodes"].as_array().unwrap().clone()
+    }
+
+    #[track_caller]
+    fn wait_until(&self, description: &str, mut condition: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition() {
+            let read_log = || fs::read_to_string(self.get_path().join("up.log")).unwrap();
+            assert!(Instant::now() < deadline, "timed out waiting until {description}\n{}", read_log());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    /// Tries the primaries in turn until one commits the note.
+    fn insert_note(&self, id: u64, body: &str) {
+        let secrets = fs::read_to_string(self.get_path().join("state/secrets.env")).unwrap();
+        let admin_token = secrets.lines().find_map(|line| line.strip_prefix("export LIVEJOIN_ADMIN_TOKEN=")).unwrap();
+        let operation = json!({"op": "insert", "table": "notes", "row": {"id": id, "owner_id": 7, "body": body}});
+        let manifest = self.read_manifest();
+        let mut urls = manifest["primary_urls"].as_array().unwrap().iter().cycle();
+        self.wait_until("a primary commits", || {
+            let url = format!("{}/v1/transactions", urls.next().unwrap().as_str().unwrap());
+            is_successful(|client| {
+                client
+                    .post(url)
+                    .bearer_auth(admin_token)
+                    .header("Idempotency-Key", id)
+                    .json(&json!({"operations": [operation]}))
+            })
+        });
+    }
+}
+
+/// Killed on drop.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn is_successful(build_request: impl FnOnce(reqwest::Client) -> reqwest::RequestBuilder) -> bool {
+    let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build().unwrap();
+    let response = livejoin_cluster::block_on_local(async { Ok(build_request(client).send().await?) });
+    response.is_ok_and(|response| response.status().is_success())
+}
+
+fn send_signal(pid: u64, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// A zombie has an empty command line.
+fn is_running(node: &Value) -> bool {
+    fs::read(format!("/proc/{}/cmdline", node["pid"])).is_ok_and(|command_line| !command_line.is_empty())
+}
+
+fn parse_rows(line: &str) -> Value {
+    serde_json::from_str::<Value>(line).unwrap()["rows"].take()
+}
+
+#[test]
+fn keep_subscription_current_while_each_role_restarts() {
+    let project = Project::create();
+    let _cluster = project.start_cluster(UP_COMMAND_LINE);
+    let mut subscriber =
+        Process(project.build_command("subscribe my_notes --claim sub=7").stdout(Stdio::piped()).spawn().unwrap());
+    let mut results =
+        BufReader::new(subscriber.0.stdout.take().unwrap()).lines().map(|line| parse_rows(&line.unwrap()));
+    assert_eq!(results.next(), Some(json!([])));
+
+    let mut expected_rows = Vec::new();
+    for (id, role) in (1..).zip(["log", "primary", "engine", "gateway"]) {
+        let find_node = || project.list_nodes().into_iter().find(|node| node["role"] == role).unwrap();
+        let node = find_node();
+        send_signal(node["pid"].as_u64().unwrap(), Signal::KILL);
+        project.wait_until("the manifest has a new pid", || find_node()["pid"] != node["pid"]);
+        let readiness_url = format!("{}/readyz", node["http_url"].as_str().unwrap());
+        project.wait_until("the node is ready on its previous port", || {
+            is_successful(|client| client.get(&readiness_url))
+        });
+
+        project.insert_note(id, role);
+        expected_rows.push(json!([id, role]));
+        let expected = Value::from(expected_rows.clone());
+        assert!(results.by_ref().take(2).any(|rows| rows == expected), "after the restart of a {role} node");
+    }
+}
+
+#[test]
+fn keep_data_and_secrets_across_restart_of_cluster() {
+    let project = Project::create();
+    let mut cluster = project.start_cluster(UP_COMMAND_LINE);
+    project.insert_note(1, "durable");
+    let token = project.run_command("token sub=7");
+    let secrets_mode = fs::metadata(project.get_path().join("state/secrets.env")).unwrap().permissions().mode();
+    assert_eq!(secrets_mode & 0o777, 0o600);
+    project.check_failure(UP_COMMAND_LINE, "another `livejoin up` is using the data directory");
+    project.check_failure("subscribe my_note --claim sub=7", "did you mean \"my_notes\"?");
+
+    let nodes = project.list_nodes();
+    send_signal(cluster.0.id().into(), Signal::TERM);
+    assert!(cluster.0.wait().unwrap().success());
+    assert!(!nodes.iter().any(is_running));
+    project.check_failure("subscribe my_notes", "is `livejoin up` running");
+
+    let _cluster = project.start_cluster(UP_COMMAND_LINE);
+    let output = project.run_command(&format!("subscribe my_notes --count 1 --token {}", token.trim()));
+    assert_eq!(parse_rows(&output), json!([[1, "durable"]]));
+}
+
+#[test]
+fn kill_nodes_when_supervisor_is_killed() {
+    let project = Project::create();
+    let cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");
+    let nodes = project.list_nodes();
+    assert_eq!(nodes.iter().filter(|node| is_running(node)).count(), 4);
+    drop(cluster);
+    project.wait_until("all nodes have exited", || !nodes.iter().any(is_running));
+}
+
+#[test]
+fn report_invalid_configuration() {
+    let project = Project::create();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    project.check_failure(
+        &format!("up --app . --port {}", port - 1),
+        &format!("port {port} for primary-0 is not available"),
+    );
+    project.check_failure("up --app . --port 65535", "leaves no port");
+    project.check_failure("up --app missing", "cannot read missing/schema.sql");
+    project.check_failure("up --app . --port 0 --engine-arg=--unknown", "failed to start: exit status: 2");
+    project.check_failure("token sub", "expected NAME=VALUE");
+}
+
+#[test]
+fn report_application_error_before_creating_data_directory() {
+    let project = Project::create();
+    fs::write(project.get_path().join("queries.sql"), "-- name: my_notes\nSELECT id,\n       bodi FROM notes;\n")
+        .unwrap();
+    project.check_failure(UP_COMMAND_LINE, "./queries.sql:3:8: ");
+    assert!(!project.get_path().join("state").exists());
+}
+
+#[test]
+fn show_changing_board_in_demo() {
+    let output = Project::create().run_command("demo --port 0 --count 3");
+    let results: Vec<_> = output.lines().map(parse_rows).collect();
+    assert_eq!(results.len(), 3);
+    assert!(results[0] != json!([]) && results[0] != results[1], "{output}");
+}
+
+#[test]
+fn print_completions_with_subcommands() {
+    assert!(Project::create().run_command("completions bash").contains("--log-servers"));
+}
