@@ -27,6 +27,13 @@ With a probe every 500 ms and a suspicion timeout of 1.5 s:
 MEMBERSHIP_ENGINE_COUNT=1000 cargo test -p livejoin-cluster --lib keep_idle_cost -- --nocapture
 ```
 
+With 300 real engine processes (`livejoin up --engines 300`, release build, one run on a 32-vCPU machine that other work
+kept at a load average of about 100), the gateway dropped a paused engine after 3.1 s and readmitted it 0.12 s after it
+resumed. The idle engines used 1.0 core in all, their log readers included. The start took 20.7 s in that run and 6.6 s in
+a second one, and engines timed out on log servers during it. The first guess was that membership syncs overload the
+seeds. A profile of the second run did not show that: a log server had used 0.85 s of CPU, mostly in the kernel, and had
+waited 3.5 s for a core. 1,000 real processes have not been run.
+
 ## What SWIM alone does not do
 
 **The first list.** foca answers a join with one datagram, which holds about 25 nodes. An engine that knows 25 of 1,000
