@@ -16,5 +16,5 @@ pub use error::ApiError;
 pub use metrics::PrimaryMetrics;
 pub use primary::{Primary, PrimaryConfig};
 pub use request::{Outcome, Precondition, Reply, Request, Response};
-pub use server::{PrimaryOptions, run_primary, run_primary_until};
+pub use server::{PrimaryOptions, run_primary};
 pub use transaction::{Format, Transaction};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::serve::ListenerExt;
-use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, wait_for_termination};
+use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret};
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::RowCodec;
@@ -69,11 +69,6 @@ pub struct PrimaryOptions {
 
 /// Runs a primary until SIGTERM or SIGINT.
 pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
-    run_primary_until(options, wait_for_termination()?).await
-}
-
-/// Runs a primary until `shutdown` completes.
-pub async fn run_primary_until(options: PrimaryOptions, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     let (metrics, mut registry) = (PrimaryMetrics::default(), Registry::default());
     metrics.register(&mut registry);
     let primary = Primary::<Caller>::new(create_config(&options)?, metrics);
@@ -99,7 +94,7 @@ pub async fn run_primary_until(options: PrimaryOptions, shutdown: impl Future<Ou
         axum::serve(listener, router).await
     });
     let result = tokio::select! {
-        result = runtime.run_until(shutdown) => result,
+        result = runtime.run() => result,
         result = server => Err(anyhow::anyhow!("the HTTP server stopped: {result:?}")),
     };
     tokio::time::sleep(SHUTDOWN_TIMEOUT).await;

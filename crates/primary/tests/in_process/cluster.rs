@@ -1,0 +1,251 @@
+//! Three log servers and two primaries, and a client for them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use livejoin_cluster::Node;
+use livejoin_data::{Row, append_json_row};
+use livejoin_log::{LogConfig, LogMetrics, LogServer, MemoryDisk};
+use livejoin_primary::{
+    Format, Outcome, Precondition, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction,
+};
+use livejoin_progress::Version;
+use livejoin_protocol::record::LogTopology;
+use livejoin_sql::ApplicationSource;
+use prometheus_client::registry::Registry;
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::network::{Network, get_address};
+
+pub const SERVER_COUNT: usize = 3;
+const PRIMARY_COUNT: usize = 2;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub const SCHEMA_SQL: &str = "
+    CREATE TABLE issues (id bigint PRIMARY KEY, team_id bigint NOT NULL, title text, priority integer NOT NULL DEFAULT 2);
+    CREATE TABLE labels (name text, issue_id bigint, PRIMARY KEY (issue_id, name));";
+
+pub fn create_application(schema_sql: &str, query_name: &str) -> ApplicationSource {
+    ApplicationSource {
+        schema_sql: schema_sql.to_owned(),
+        queries_sql: format!("-- name: {query_name}\nSELECT id FROM issues;"),
+        config_toml: Some("[partitioning]\ncolumn = \"team_id\"\ncount = 16\n".to_owned()),
+    }
+}
+
+pub fn create_insert(id: u64, team_id: u64) -> Value {
+    json!({"op": "insert", "table": "issues", "row": {"id": id, "team_id": team_id}})
+}
+
+pub fn create_update(id: u64, assignments: Value) -> Value {
+    json!({"op": "update", "table": "issues", "key": {"id": id}, "set": assignments})
+}
+
+pub fn create_delete(id: u64) -> Value {
+    json!({"op": "delete", "table": "issues", "key": {"id": id}})
+}
+
+pub fn create_commit(transaction: &Value, precondition: Precondition) -> Request {
+    let transactions = vec![Transaction::from_json(Format::Operations, transaction.to_string().into())];
+    Request::Commit { transactions, precondition }
+}
+
+pub fn get_outcome(response: Response) -> Outcome {
+    match response? {
+        Reply::Transactions(mut outcomes) => outcomes.swap_remove(0),
+        Reply::Status { version, .. } | Reply::Version(version) => Ok(version),
+    }
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub random: StdRng,
+    /// Used, with a name and a seed, by primaries that start from now on.
+    pub config: PrimaryConfig,
+    pub disks: Vec<MemoryDisk>,
+    servers: Vec<LogServer>,
+    pub primaries: Vec<Primary>,
+    pub metrics: Vec<PrimaryMetrics>,
+    pub is_server_paused: [bool; SERVER_COUNT],
+    pub is_primary_paused: [bool; PRIMARY_COUNT],
+    pub responses: BTreeMap<u64, Response>,
+    next_request_id: u64,
+}
+
+impl Cluster {
+    pub fn start(seed: u64) -> Self {
+        Self::start_with(seed, |_| {})
+    }
+
+    pub fn start_with(seed: u64, configure: impl FnOnce(&mut PrimaryConfig)) -> Self {
+        let addresses = (0..SERVER_COUNT).map(get_address).collect();
+        let mut config = PrimaryConfig::new(String::new(), addresses, create_application(SCHEMA_SQL, "original"), 0);
+        configure(&mut config);
+        let mut cluster = Self {
+            network: Network::new(SERVER_COUNT + PRIMARY_COUNT),
+            random: StdRng::seed_from_u64(seed),
+            config,
+            disks: (0..SERVER_COUNT).map(|_| MemoryDisk::default()).collect(),
+            servers: Vec::new(),
+            primaries: Vec::new(),
+            metrics: (0..PRIMARY_COUNT).map(|_| PrimaryMetrics::default()).collect(),
+            is_server_paused: [false; SERVER_COUNT],
+            is_primary_paused: [false; PRIMARY_COUNT],
+            responses: BTreeMap::new(),
+            next_request_id: 0,
+        };
+        cluster.servers = (0..SERVER_COUNT).map(|index| cluster.create_server(index)).collect();
+        cluster.primaries = (0..PRIMARY_COUNT).map(|index| cluster.create_primary(index)).collect();
+        cluster.wait_until_ready();
+        cluster
+    }
+
+    fn create_server(&mut self, index: usize) -> LogServer {
+        let config = LogConfig::new(LogTopology { servers: self.config.log_servers.clone(), shard_count: 4 }, index);
+        let metrics = LogMetrics::register(&mut Registry::default());
+        LogServer::open(config, self.disks[index].clone(), metrics, &mut self.random).unwrap()
+    }
+
+    fn create_primary(&mut self, index: usize) -> Primary {
+        let config =
+            PrimaryConfig { name: format!("primary-{index}"), seed: self.random.random(), ..self.config.clone() };
+        Primary::new(config, self.metrics[index].clone())
+    }
+
+    pub fn restart_server(&mut self, index: usize) {
+        self.network.close_links(index);
+        self.disks[index].crash(&mut self.random);
+        self.servers[index] = self.create_server(index);
+    }
+
+    pub fn restart_primary(&mut self, index: usize) {
+        self.network.close_links(SERVER_COUNT + index);
+        self.primaries[index] = self.create_primary(index);
+    }
+
+    pub fn restart_primaries(&mut self) {
+        (0..PRIMARY_COUNT).for_each(|index| self.restart_primary(index));
+        self.wait_until_ready();
+    }
+
+    pub fn is_server_ready(&self, index: usize) -> bool {
+        self.servers[index].is_ready()
+    }
+
+    /// Advances the clock by `step`, and runs every node that is not paused once, in random order.
+    pub fn run_step(&mut self, step: Duration) {
+        self.network.elapsed += step;
+        let mut node_indexes: [usize; SERVER_COUNT + PRIMARY_COUNT] = std::array::from_fn(|index| index);
+        node_indexes.shuffle(&mut self.random);
+        for node_index in node_indexes {
+            match node_index.checked_sub(SERVER_COUNT) {
+                None if !self.is_server_paused[node_index] => {
+                    while self.disks[node_index].get_queued_job_count() > 0 {
+                        self.disks[node_index].run_job(0);
+                    }
+                    self.network.run_node(node_index, &mut self.servers[node_index]);
+                }
+                Some(index) if !self.is_primary_paused[index] => {
+                    self.network.run_node(node_index, &mut self.primaries[index]);
+                    self.responses.extend(std::iter::from_fn(|| self.primaries[index].poll_response()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes longer steps for longer durations, so that minutes pass quickly.
+    pub fn run_for(&mut self, duration: Duration) {
+        let step = (duration / 1000).clamp(Duration::from_millis(1), Duration::from_millis(20));
+        (0..duration.as_micros() / step.as_micros()).for_each(|_| self.run_step(step));
+    }
+
+    /// Returns the simulated time that it took.
+    #[track_caller]
+    pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.network.elapsed;
+        while !is_done(self) {
+            assert!(self.network.elapsed < start + WAIT_TIMEOUT, "condition not met within {WAIT_TIMEOUT:?}");
+            self.run_step(Duration::from_millis(1));
+        }
+        self.network.elapsed - start
+    }
+
+    #[track_caller]
+    pub fn wait_until_ready(&mut self) {
+        self.wait_until(|cluster| cluster.find_active().is_some() && cluster.primaries.iter().all(Node::is_ready));
+    }
+
+    pub fn find_active(&self) -> Option<usize> {
+        (0..PRIMARY_COUNT).find(|&index| self.primaries[index].is_active() && !self.is_primary_paused[index])
+    }
+
+    #[track_caller]
+    pub fn wait_for_active(&mut self) -> usize {
+        self.wait_until(|cluster| cluster.find_active().is_some());
+        self.find_active().unwrap()
+    }
+
+    pub fn submit_request(&mut self, primary_index: usize, request: Request) -> u64 {
+        self.next_request_id += 1;
+        self.primaries[primary_index].submit_request(self.next_request_id, request);
+        self.next_request_id
+    }
+
+    #[track_caller]
+    pub fn wait_for_response(&mut self, request_id: u64) -> Response {
+        self.wait_until(|cluster| cluster.responses.contains_key(&request_id));
+        self.responses.remove(&request_id).unwrap()
+    }
+
+    #[track_caller]
+    pub fn execute_request(&mut self, request: Request) -> Outcome {
+        let primary_index = self.wait_for_active();
+        let request_id = self.submit_request(primary_index, request);
+        get_outcome(self.wait_for_response(request_id))
+    }
+
+    #[track_caller]
+    pub fn commit_operations(&mut self, operations: &[Value]) -> Outcome {
+        self.execute_request(create_commit(&json!({"operations": operations}), Precondition::default()))
+    }
+
+    #[track_caller]
+    pub fn commit_with_key(&mut self, operations: &[Value], key: &str) -> Outcome {
+        let transaction = json!({"operations": operations, "idempotency_key": key});
+        self.execute_request(create_commit(&transaction, Precondition::default()))
+    }
+
+    #[track_caller]
+    pub fn rewind_log(&mut self, timeline: u32, position: u64) -> Result<Version, &'static str> {
+        self.execute_request(Request::Rewind { timeline, position }).map_err(|error| error.get_code())
+    }
+
+    /// Returns the rows of a table, ordered by their JSON text. Asserts that the standby, which has only the log, has
+    /// the same rows, and that each row is in the stream of its partition column.
+    #[track_caller]
+    pub fn read_rows(&mut self, table_name: &str) -> Value {
+        self.run_for(Duration::from_millis(300));
+        self.wait_until_ready();
+        let [first, second] = [0, 1].map(|index| list_rows(&self.primaries[index], table_name));
+        assert_eq!(first, second, "the primaries disagree");
+        first
+    }
+}
+
+fn list_rows(primary: &Primary, table_name: &str) -> Value {
+    let (schema, store) = (primary.get_schema().unwrap(), primary.get_replica().get_store());
+    let table = schema.find_table(table_name).unwrap();
+    let mut rows = Vec::new();
+    for stream in schema.list_streams(table) {
+        for key in store.iterate_keys(stream) {
+            let (stored, mut json) = (store.get_row(table.id, key).unwrap(), Vec::new());
+            assert_eq!(schema.get_stream(table, Row::new(&stored.row)), stream);
+            append_json_row(&mut json, Row::new(&stored.row));
+            rows.push(json);
+        }
+    }
+    rows.sort();
+    rows.iter().map(|json| serde_json::from_slice::<Value>(json).unwrap()).collect()
+}

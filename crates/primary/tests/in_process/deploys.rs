@@ -1,0 +1,69 @@
+use livejoin_primary::{Format, Precondition, Request, Transaction};
+use livejoin_progress::Version;
+use serde_json::json;
+
+use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
+
+fn get_query_name(cluster: &mut Cluster) -> String {
+    cluster.execute_request(Request::GetStatus).unwrap();
+    let primary_index = cluster.wait_for_active();
+    cluster.primaries[primary_index].get_replica().get_application().unwrap().list_queries()[0].name.clone()
+}
+
+#[test]
+fn add_a_column_and_drop_a_table() {
+    let mut cluster = Cluster::start(1);
+    let insert_label = json!({"op": "insert", "table": "labels", "row": {"name": "bug", "issue_id": 1}});
+    cluster.commit_operations(&[create_insert(1, 1), insert_label.clone()]).unwrap();
+    let json = json!({"operations": [create_update(1, json!({"points": 3}))]}).to_string();
+    let mut transaction = Transaction::from_json(Format::Operations, json.into());
+    let primary_index = cluster.wait_for_active();
+    transaction.prepare_operations(cluster.primaries[primary_index].get_schema().unwrap());
+
+    let issues_sql = SCHEMA_SQL.split_inclusive(';').next().unwrap().replace("DEFAULT 2", "DEFAULT 2, points integer");
+    let deploy = |schema_sql: &str| Request::Deploy(create_application(schema_sql, "deployed"));
+    assert_eq!(cluster.execute_request(deploy(&issues_sql)), Ok(Version::new(1, 2)));
+    // The transaction was prepared for the former schema, in which it was invalid.
+    let request = Request::Commit { transactions: vec![transaction], precondition: Precondition::default() };
+    assert_eq!(cluster.execute_request(request), Ok(Version::new(1, 3)));
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2, 3]]));
+    assert_eq!(cluster.commit_operations(&[insert_label]).unwrap_err().get_code(), "unknown_table");
+
+    cluster.execute_request(deploy(SCHEMA_SQL)).unwrap();
+    cluster.restart_primaries();
+    assert_eq!(cluster.read_rows("labels"), json!([]));
+}
+
+#[test]
+fn change_nothing_after_an_invalid_deploy() {
+    let mut cluster = Cluster::start(2);
+    let error = cluster.execute_request(Request::Deploy(create_application("CREATE TABLE", "invalid"))).unwrap_err();
+    assert_eq!((error.get_status(), error.get_code()), (400, "invalid_application"));
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::INITIAL));
+    assert_eq!(get_query_name(&mut cluster), "original");
+}
+
+#[test]
+fn deploy_the_directory_only_if_it_was_edited() {
+    let mut cluster = Cluster::start(3);
+    cluster.execute_request(Request::Deploy(create_application(SCHEMA_SQL, "deployed"))).unwrap();
+    cluster.restart_primaries();
+    assert_eq!(get_query_name(&mut cluster), "deployed");
+    for query_name in ["edited", "original"] {
+        cluster.config.application = create_application(SCHEMA_SQL, query_name);
+        cluster.restart_primaries();
+        assert_eq!(get_query_name(&mut cluster), query_name);
+    }
+}
+
+#[test]
+fn keep_an_edit_when_a_standby_with_the_former_directory_takes_over() {
+    let mut cluster = Cluster::start(4);
+    let primary_index = cluster.wait_for_active();
+    cluster.config.application = create_application(SCHEMA_SQL, "edited");
+    cluster.restart_primary(primary_index);
+    assert_eq!(get_query_name(&mut cluster), "edited");
+    cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+    assert_ne!(cluster.wait_for_active(), primary_index);
+    assert_eq!(get_query_name(&mut cluster), "edited");
+}

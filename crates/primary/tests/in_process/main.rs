@@ -1,0 +1,8 @@
+//! Runs primaries against real log servers in one thread, with a simulated clock, network and disks.
+
+mod cluster;
+mod deploys;
+mod faults;
+mod network;
+mod rewinds;
+mod transactions;

@@ -1,0 +1,118 @@
+use std::time::Duration;
+
+use livejoin_primary::{Format, Precondition, Request, Transaction};
+use livejoin_progress::Version;
+use livejoin_writer::SYSTEM_TABLE;
+use serde_json::json;
+
+use crate::cluster::{Cluster, create_commit, create_delete, create_insert, create_update, get_outcome};
+
+#[test]
+fn give_each_transaction_a_position_starting_at_one() {
+    let mut cluster = Cluster::start(1);
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::INITIAL));
+    assert_eq!(cluster.commit_operations(&[create_insert(1, 7)]), Ok(Version::new(1, 1)));
+    assert_eq!(cluster.commit_operations(&[]), Ok(Version::new(1, 2)));
+    assert_eq!(cluster.commit_operations(&[create_insert(2, 7), create_delete(2)]), Ok(Version::new(1, 3)));
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::new(1, 3)));
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 7, null, 2]]));
+}
+
+#[test]
+fn apply_key_and_partition_changes_in_order() {
+    let mut cluster = Cluster::start(2);
+    cluster.commit_operations(&[create_insert(1, 1), create_insert(2, 2), create_insert(3, 3)]).unwrap();
+    let swap_keys = [(1, 9), (2, 1), (9, 2)].map(|(old_id, new_id)| create_update(old_id, json!({"id": new_id})));
+    cluster.commit_operations(&swap_keys).unwrap();
+    let move_row =
+        [create_update(3, json!({"title": "a\n", "team_id": 4})), create_update(3, json!({"priority": "5"}))];
+    cluster.commit_operations(&move_row).unwrap();
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 2, null, 2], [2, 1, null, 2], [3, 4, "a\n", 5]]));
+
+    let insert_label = json!({"op": "insert", "table": "labels", "row": {"name": "bug", "issue_id": 1}});
+    let key = json!({"name": "bug", "issue_id": 1});
+    let rename_label = json!({"op": "update", "table": "labels", "key": key, "set": {"name": "task"}});
+    cluster.commit_operations(&[insert_label.clone(), rename_label, insert_label]).unwrap();
+    assert_eq!(cluster.read_rows("labels"), json!([["bug", 1], ["task", 1]]));
+}
+
+#[test]
+fn reject_an_invalid_transaction_as_a_whole() {
+    let mut cluster = Cluster::start(3);
+    cluster.commit_operations(&[create_insert(1, 1), create_insert(2, 2)]).unwrap();
+    for (operation, expected_status, expected_code) in [
+        (json!({"op": "upsert", "table": "issues"}), 400, "malformed_request"),
+        (json!({"op": "insert", "table": "issues"}), 400, "malformed_request"),
+        (json!({"op": "delete", "table": "labels", "key": {"name": "bug"}}), 400, "malformed_request"),
+        (json!({"op": "delete", "table": "issues", "key": {"id": 1, "team_id": 1}}), 400, "malformed_request"),
+        (json!({"op": "insert", "table": "tickets", "row": {}}), 400, "unknown_table"),
+        (create_update(1, json!({"colour": "red"})), 400, "unknown_column"),
+        (create_update(1, json!({"priority": "high"})), 400, "invalid_value"),
+        (create_update(1, json!({"priority": 1u64 << 31})), 400, "invalid_value"),
+        (create_update(1, json!({"priority": null})), 400, "null_value"),
+        (json!({"op": "insert", "table": "issues", "row": {"id": 3}}), 400, "null_value"),
+        (create_insert(1, 5), 409, "duplicate_key"),
+        (create_update(1, json!({"id": 2})), 409, "duplicate_key"),
+        (create_update(3, json!({})), 409, "missing_key"),
+        (create_delete(3), 409, "missing_key"),
+        (create_update(1, json!({"title": "x".repeat(1 << 20)})), 413, "too_large"),
+    ] {
+        let error =
+            cluster.commit_operations(&[create_update(2, json!({"title": "rejected"})), operation]).unwrap_err();
+        assert_eq!((error.get_status(), error.get_code()), (expected_status, expected_code), "{error}");
+    }
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::new(1, 1)));
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 2, null, 2]]));
+}
+
+#[test]
+fn load_rows_up_to_the_operation_limit() {
+    let mut cluster = Cluster::start(4);
+    let mut load_rows = |row_count: u64| {
+        let rows: Vec<[u64; 2]> = (0..row_count).map(|id| [id % 3, id]).collect();
+        let json = json!({"table": "issues", "columns": ["team_id", "id"], "rows": rows}).to_string();
+        let transactions = vec![Transaction::from_json(Format::Load, json.into())];
+        let request = Request::Commit { transactions, precondition: Precondition::default() };
+        cluster.execute_request(request).map_err(|error| error.get_status())
+    };
+    assert_eq!(load_rows(250_001), Err(413));
+    assert_eq!(load_rows(100_000), Ok(Version::new(1, 1)));
+    assert_eq!(load_rows(1), Err(409));
+    assert_eq!(cluster.read_rows("issues").as_array().unwrap().len(), 100_000);
+}
+
+#[test]
+fn pace_records_by_the_commit_interval() {
+    let mut cluster = Cluster::start(5);
+    let primary_index = cluster.wait_for_active();
+    let submit_insert = |id| {
+        cluster.run_step(Duration::from_micros(100));
+        let transaction = json!({"operations": [create_insert(id, id)]});
+        cluster.submit_request(primary_index, create_commit(&transaction, Precondition::default()))
+    };
+    let request_ids: Vec<u64> = (1..=900).map(submit_insert).collect();
+    for (position, request_id) in (1..).zip(request_ids) {
+        assert_eq!(get_outcome(cluster.wait_for_response(request_id)), Ok(Version::new(1, position)));
+    }
+    // The deploy, the first commit, and one record for each 3 ms of the following 90 ms.
+    assert_eq!(cluster.metrics[primary_index].committed_record_index.get(), 32);
+}
+
+#[test]
+fn replay_an_idempotency_key_across_restarts_until_it_expires() {
+    let mut cluster = Cluster::start(6);
+    let version = cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap();
+    cluster.restart_primaries();
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first"), Ok(version));
+    cluster.run_for(Duration::from_secs(300));
+    cluster.commit_with_key(&[], "second").unwrap();
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first"), Ok(version));
+
+    cluster.run_for(Duration::from_secs(40));
+    cluster.commit_operations(&[]).unwrap();
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap_err().get_code(), "duplicate_key");
+    cluster.run_for(Duration::from_millis(100));
+    for primary in &cluster.primaries {
+        assert_eq!(primary.get_replica().get_store().get_row_count(SYSTEM_TABLE), 1);
+    }
+}
