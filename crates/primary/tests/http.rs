@@ -1,73 +1,17 @@
 //! Exercises the API over real sockets, with one primary and one log server on loopback.
 
-use std::net::TcpListener;
-use std::time::{Duration, Instant};
+mod support;
 
-use clap::{Args, FromArgMatches};
 use futures_util::{SinkExt, StreamExt};
-use livejoin_cluster::block_on_local;
-use reqwest::{Client, RequestBuilder};
+use reqwest::RequestBuilder;
 use serde_json::{Value, json};
-use tempfile::TempDir;
+use support::{QUERIES_SQL, SCHEMA_SQL, SECRET, Socket, TestPrimary};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::client::IntoClientRequest;
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
-const SECRET: &str = "0123456789abcdef";
-const SCHEMA_SQL: &str = "CREATE TABLE notes (id bigint PRIMARY KEY, body text);";
-const QUERIES_SQL: &str = "-- name: notes\nSELECT id FROM notes;";
-
-type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
-
-struct TestPrimary {
-    address: String,
-    client: Client,
-    _directory: TempDir,
-}
-
-fn parse_options<Options: Args + FromArgMatches>(arguments: &str) -> Options {
-    let command = Options::augment_args(clap::Command::new("test").no_binary_name(true));
-    Options::from_arg_matches(&command.get_matches_from(arguments.split(' '))).unwrap()
-}
-
-impl TestPrimary {
-    /// The nodes run on threads that end with the test process.
-    async fn start() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        std::fs::write(directory.path().join("schema.sql"), SCHEMA_SQL).unwrap();
-        std::fs::write(directory.path().join("queries.sql"), QUERIES_SQL).unwrap();
-        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [log_address, address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
-        let path = directory.path().display();
-        let common = format!("--log-servers {log_address} --cluster-secret {SECRET} --admin-token {SECRET}");
-        let log = format!("{common} --name log --listen {log_address} --server-index 0 --data-dir {path}/log");
-        let primary = format!("{common} --name primary --http-listen {address} --app {path}");
-        std::thread::spawn(move || block_on_local(livejoin_log::run_log_server(parse_options(&log))));
-        std::thread::spawn(move || block_on_local(livejoin_primary::run_primary(parse_options(&primary))));
-
-        let (client, deadline) = (Client::new(), Instant::now() + Duration::from_secs(30));
-        while !client.get(format!("http://{address}/readyz")).send().await.is_ok_and(|it| it.status() == 200) {
-            assert!(Instant::now() < deadline, "the primary did not become ready");
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        Self { address, client, _directory: directory }
-    }
-
-    fn create_post(&self, path: &str) -> RequestBuilder {
-        self.client.post(format!("http://{}/v1/{path}", self.address))
-    }
-
-    async fn post_json(&self, path: &str, body: Value) -> (u16, Value) {
-        send_request(self.create_post(path).bearer_auth(SECRET).json(&body)).await
-    }
-
-    async fn open_stream(&self, query: &str) -> Socket {
-        let mut request = format!("ws://{}/v1/transactions/stream{query}", self.address).into_client_request().unwrap();
-        request.headers_mut().insert("authorization", format!("Bearer {SECRET}").parse().unwrap());
-        tokio_tungstenite::connect_async(request).await.unwrap().0
-    }
+async fn post_json(primary: &TestPrimary, path: &str, body: Value) -> (u16, Value) {
+    send_request(primary.create_post(path).bearer_auth(SECRET).json(&body)).await
 }
 
 /// Returns the status, and the version or the error code.
@@ -82,12 +26,12 @@ async fn receive_json(socket: &mut Socket) -> Value {
 }
 
 fn create_insert(id: u64) -> Value {
-    json!({"operations": [{"op": "insert", "table": "notes", "row": {"id": id}}]})
+    json!({"operations": [{"op": "insert", "table": "notes", "row": {"id": id, "team_id": 1}}]})
 }
 
 #[tokio::test]
 async fn answer_each_endpoint() {
-    let primary = TestPrimary::start().await;
+    let primary = TestPrimary::start(1, "").await;
     for _ in 0..2 {
         let request = primary.create_post("transactions").bearer_auth(SECRET).header("Idempotency-Key", "a");
         assert_eq!(send_request(request.json(&create_insert(1))).await, (200, json!([1, 1])));
@@ -105,17 +49,17 @@ async fn answer_each_endpoint() {
         ("admin/deploy", json!({"schema": SCHEMA_SQL, "queries": QUERIES_SQL}), (200, json!([2, 3]))),
         ("admin/failover", json!({"lagg": 1}), (400, json!("malformed_request"))),
     ] {
-        assert_eq!(primary.post_json(path, body).await, expected, "{path}");
+        assert_eq!(post_json(&primary, path, body).await, expected, "{path}");
     }
     let status = primary.client.get(format!("http://{}/v1/status", primary.address)).bearer_auth(SECRET).send().await;
     assert_eq!(status.unwrap().json::<Value>().await.unwrap(), json!({"version": [2, 3], "forks": [[2, 1]]}));
-    assert_eq!(primary.post_json("admin/failover", json!({"lag": 1})).await, (200, json!([3, 2])));
-    assert_eq!(primary.post_json("transactions", create_insert(9)).await, (503, json!("unavailable")));
+    assert_eq!(post_json(&primary, "admin/failover", json!({"lag": 1})).await, (200, json!([3, 2])));
+    assert_eq!(post_json(&primary, "transactions", create_insert(9)).await, (503, json!("unavailable")));
 }
 
 #[tokio::test]
 async fn refuse_a_wrong_token_and_an_oversized_request() {
-    let primary = TestPrimary::start().await;
+    let primary = TestPrimary::start(1, "").await;
     for path in ["transactions", "load", "admin/deploy", "admin/rewind", "admin/failover"] {
         for request in [primary.create_post(path), primary.create_post(path).bearer_auth("wrong")] {
             assert_eq!(send_request(request).await, (401, json!("unauthorized")), "{path}");
@@ -132,7 +76,7 @@ async fn refuse_a_wrong_token_and_an_oversized_request() {
 
 #[tokio::test]
 async fn answer_pipelined_transactions_in_order_until_a_rewind() {
-    let primary = TestPrimary::start().await;
+    let primary = TestPrimary::start(1, "").await;
     let mut socket = primary.open_stream("?timeline=1").await;
     let first_message = format!("{}\n{}\n\nnot JSON\n", create_insert(1), create_insert(1));
     socket.send(Message::text(first_message)).await.unwrap();
@@ -145,7 +89,7 @@ async fn answer_pipelined_transactions_in_order_until_a_rewind() {
         assert_eq!(receive_json(&mut socket).await, json!({"first_index": id + 1, "results": [[1, id]]}));
     }
 
-    assert_eq!(primary.post_json("admin/rewind", json!({"timeline": 1, "position": 0})).await.0, 200);
+    assert_eq!(post_json(&primary, "admin/rewind", json!({"timeline": 1, "position": 0})).await.0, 200);
     socket.send(Message::text(create_insert(1).to_string())).await.unwrap();
     assert_eq!(receive_json(&mut socket).await["results"][0]["error"]["code"], "timeline_not_current");
     assert!(socket.next().await.unwrap().unwrap().is_close());
