@@ -70,7 +70,13 @@ impl Executor {
             return Execution::Rejected(error);
         }
         let version = context.writer.add_commit(context.writer.get_version().position + 1);
-        for change in self.write_set.iterate_changes(operations) {
+        // The memory of a large transaction's first rows has left the cache again.
+        let mut upcoming = self.write_set.iterate_changes(operations).map(NetChange::get_access);
+        let is_large = operations.get_count() > RowStore::PREFETCH_ROW_COUNT;
+        for (index, change) in self.write_set.iterate_changes(operations).enumerate() {
+            if is_large && index % RowStore::PREFETCH_ROW_COUNT == 0 {
+                context.store.prefetch_rows(upcoming.by_ref().take(RowStore::PREFETCH_ROW_COUNT));
+            }
             apply_change(context, &mut self.undo_log, change);
         }
         if let Some(key) = idempotency_key {

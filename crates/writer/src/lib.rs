@@ -9,5 +9,5 @@ mod undo;
 
 pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
 pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
-pub use store::{RowCodec, RowStore, StoredRow};
+pub use store::{RowAccess, RowCodec, RowStore, StoredRow};
 pub use undo::UndoLog;

@@ -16,7 +16,7 @@ use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_reader::{InputSource, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
 use livejoin_sql::Application;
 
-use crate::RowStore;
+use crate::{RowAccess, RowStore};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
 pub const SYSTEM_TABLE: TableId = TableId(0);
@@ -174,7 +174,14 @@ impl Replica {
     }
 
     fn apply_changes(&mut self, stream: StreamId, changes: &[u8]) {
-        ChangeReader::new(changes).for_each(|change| self.store.apply_change(stream, change));
+        let mut changes = ChangeReader::new(changes).peekable();
+        while changes.peek().is_some() {
+            let (table, insert_partition) = (stream.table, Some(stream.partition));
+            let accesses = changes.clone().map(|change| RowAccess { table, key: change.key, insert_partition });
+            self.store.prefetch_rows(accesses.take(RowStore::PREFETCH_ROW_COUNT));
+            let batch = changes.by_ref().take(RowStore::PREFETCH_ROW_COUNT);
+            batch.for_each(|change| self.store.apply_change(stream, change));
+        }
     }
 
     /// Switches to the encoded application, and makes the reader follow its streams instead of `old_streams`.

@@ -1,6 +1,7 @@
 //! The active primary's loop over its queued requests.
 
 use livejoin_cluster::Environment;
+use livejoin_writer::RowStore;
 
 use super::{NO_QUORUM, Primary};
 use crate::executor::{Context, Execution};
@@ -9,6 +10,8 @@ use crate::{Reply, Request};
 
 /// A poll ends after about this many operations, so that records are sealed and acknowledged in between.
 const OPERATIONS_PER_POLL: usize = 1024;
+
+const PREFETCH_TRANSACTION_COUNT: usize = 16;
 
 impl<Caller> Primary<Caller> {
     /// Executes queued requests. Returns whether more could be executed at once.
@@ -84,11 +87,18 @@ impl<Caller> Primary<Caller> {
         };
         let (store, now) = (self.replica.get_store_mut(), environment.get_time());
         let mut context = Context { schema, store, writer: &mut self.writer, now };
-        for transaction in &mut transactions[outcomes.len()..] {
+        while outcomes.len() < transactions.len() {
             if *operation_budget == 0 || !context.writer.has_capacity() {
                 return;
             }
             *operation_budget -= 1;
+            if outcomes.len() % PREFETCH_TRANSACTION_COUNT == 0 {
+                let batch = transactions[outcomes.len()..].iter().take(PREFETCH_TRANSACTION_COUNT);
+                context
+                    .store
+                    .prefetch_rows(batch.flat_map(|it| it.iterate_accesses().take(RowStore::PREFETCH_ROW_COUNT)));
+            }
+            let transaction = &mut transactions[outcomes.len()];
             let execution = executor.execute_transaction(&mut context, transaction, precondition.timeline);
             *has_read |= !matches!(execution, Execution::Applied { .. });
             outcomes.push(match execution {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{PartitionId, Schema};
-use livejoin_writer::RowCodec;
+use livejoin_writer::{RowAccess, RowCodec, SYSTEM_TABLE};
 
 use crate::ApiError;
 use crate::idempotency::IdempotencyKey;
@@ -73,6 +73,18 @@ impl Transaction {
         *used_codec = Some(codec.clone());
     }
 
+    /// Lists the keys that executing the transaction will look up, as far as it is prepared.
+    pub(crate) fn iterate_accesses(&self) -> impl Iterator<Item = RowAccess<'_>> {
+        let idempotency_key = self.idempotency_key.as_ref().map(|key| RowAccess {
+            table: SYSTEM_TABLE,
+            key: &key.0,
+            insert_partition: None,
+        });
+        let operations = self.prepared.iter().filter_map(|(schema, it)| Some((schema, it.as_ref().ok()?)));
+        let accesses = operations.flat_map(|(schema, it)| it.list.iter().map(|op| op.get_access(schema, &it.bytes)));
+        idempotency_key.into_iter().chain(accesses)
+    }
+
     pub(crate) fn get_prepared(&mut self, schema: &Arc<Schema>) -> PreparedTransaction<'_> {
         self.prepare_operations(schema);
         let (_, operations) = self.prepared.as_ref().expect("the transaction was just prepared");
@@ -106,6 +118,13 @@ struct Operation {
     table_index: usize,
     key: Range<usize>,
     action: Action,
+}
+
+impl Operation {
+    fn get_access<'a>(&self, schema: &Schema, bytes: &'a [u8]) -> RowAccess<'a> {
+        let insert_partition = if let Action::Insert { partition, .. } = self.action { Some(partition) } else { None };
+        RowAccess { table: schema.tables[self.table_index].id, key: &bytes[self.key.clone()], insert_partition }
+    }
 }
 
 #[derive(Debug)]

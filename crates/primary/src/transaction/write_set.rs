@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use livejoin_data::{EncodedValue, PartitionId, Row, Schema, StreamId, Table, TableId, append_json_row};
-use livejoin_writer::RowStore;
+use livejoin_writer::{RowAccess, RowStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Action, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
@@ -44,6 +44,12 @@ pub(crate) struct NetChange<'a> {
     pub compressed_after: Option<&'a [u8]>,
 }
 
+impl<'a> NetChange<'a> {
+    pub fn get_access(self) -> RowAccess<'a> {
+        RowAccess { table: self.stream.table, key: self.key, insert_partition: Some(self.stream.partition) }
+    }
+}
+
 /// The state before and after one transaction of every key that it touches, in order of first use.
 #[derive(Default)]
 pub(crate) struct WriteSet {
@@ -71,6 +77,11 @@ impl WriteSet {
         self.reset_buffers(operations);
         self.is_codec_current = operations.codec.as_ref().is_some_and(|codec| Arc::ptr_eq(codec, store.get_codec()));
         for (index, operation) in operations.list.iter().enumerate() {
+            // The caller prefetches small transactions together.
+            if index > 0 && index % RowStore::PREFETCH_ROW_COUNT == 0 {
+                let batch = operations.list[index..].iter().take(RowStore::PREFETCH_ROW_COUNT);
+                store.prefetch_rows(batch.map(|operation| operation.get_access(schema, &operations.bytes)));
+            }
             self.execute_operation(schema, store, operation, &operations.bytes)
                 .map_err(|error| error.add_operation_index(index))?;
             check_limit("the size of the touched rows in bytes", self.bytes.len(), TOUCHED_BYTES_MAX)?;

@@ -169,7 +169,8 @@ impl Workload {
 
 #[test]
 fn commit_exactly_the_acknowledged_transactions_under_random_faults() {
-    for seed in 0..12 {
+    let seed_count = std::env::var("LIVEJOIN_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
         println!("seed {seed}");
         let mut cluster = Cluster::start_with(seed, |config| config.undo_bytes_max = (seed as usize % 2) << 20);
         let mut workload = Workload::default();

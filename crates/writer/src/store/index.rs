@@ -1,14 +1,14 @@
-//! The primary key index of one table: 8 bytes per bucket, and no keys.
+//! The primary key index of one table: open addressing with linear probing, 8 bytes per bucket, and no keys.
 //!
-//! The index is split into shards that grow separately, and a bucket holds enough of its key's hash to be rehashed
-//! without reading its page. At 120 million rows, growing one shard moves about 30,000 buckets.
+//! It is not a library table because the address of a key's bucket must be computable for prefetching, and because a
+//! probe then costs one cache miss. The index is split into shards that grow separately, and a bucket holds enough of
+//! its key's hash to move without reading its page. At 120 million rows, growing one shard moves 120,000 buckets.
 
-use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::page::SLOT_BITS;
 
-const SHARD_BITS: u32 = 12;
+const SHARD_COUNT: usize = 1024;
 const PAGE_BITS: u32 = 30;
 const LOCATION_BITS: u32 = PAGE_BITS + SLOT_BITS;
 const TAG_BITS: u32 = u64::BITS - LOCATION_BITS;
@@ -22,13 +22,15 @@ pub(super) struct Location {
 #[derive(Clone, Copy)]
 pub(super) struct KeyHash {
     shard_index: usize,
+    /// Never 0.
     tag: u64,
 }
 
 impl KeyHash {
+    #[inline]
     pub fn compute(key: &[u8], seed: u64) -> Self {
         let hash = xxh3_64_with_seed(key, seed);
-        Self { shard_index: hash as usize % (1 << SHARD_BITS), tag: hash >> LOCATION_BITS }
+        Self { shard_index: hash as usize % SHARD_COUNT, tag: (hash >> LOCATION_BITS).max(1) }
     }
 }
 
@@ -37,6 +39,8 @@ impl KeyHash {
 struct Bucket(u64);
 
 impl Bucket {
+    const EMPTY: Self = Self(0);
+
     fn new(hash: KeyHash, Location { page_id, slot }: Location) -> Self {
         assert!(page_id < 1 << PAGE_BITS, "a table has more than 2^{PAGE_BITS} pages");
         Self(hash.tag << LOCATION_BITS | (page_id as u64) << SLOT_BITS | slot as u64)
@@ -52,40 +56,134 @@ impl Bucket {
     }
 }
 
-/// `HashTable` takes the bucket from the lowest bits of a hash, and its control byte from the highest.
-fn expand_tag(tag: u64) -> u64 {
-    tag | tag << (u64::BITS - TAG_BITS)
+/// Invariant: at least one bucket is empty, so every probe ends.
+#[derive(Clone)]
+struct Shard {
+    buckets: Box<[Bucket]>,
+    used_count: usize,
+}
+
+impl Shard {
+    fn new(bucket_count: usize) -> Self {
+        Self { buckets: vec![Bucket::EMPTY; bucket_count].into(), used_count: 0 }
+    }
+
+    #[inline]
+    fn get_home_index(&self, tag: u64) -> usize {
+        ((tag * self.buckets.len() as u64) >> TAG_BITS) as usize
+    }
+
+    #[inline]
+    fn get_next_index(&self, index: usize) -> usize {
+        if index + 1 == self.buckets.len() { 0 } else { index + 1 }
+    }
+
+    /// Returns the index of the first bucket in the probe sequence of `tag` that is empty or matches.
+    #[inline]
+    fn probe_buckets(&self, tag: u64, is_match: impl Fn(Bucket) -> bool) -> usize {
+        let mut index = self.get_home_index(tag);
+        while self.buckets[index] != Bucket::EMPTY && !is_match(self.buckets[index]) {
+            index = self.get_next_index(index);
+        }
+        index
+    }
+
+    fn insert_bucket(&mut self, bucket: Bucket) {
+        self.buckets[self.probe_buckets(bucket.get_tag(), |_| false)] = bucket;
+        self.used_count += 1;
+    }
+
+    /// Grows by half once three quarters of the buckets are used.
+    fn reserve_bucket(&mut self) {
+        if (self.used_count + 1) * 4 > self.buckets.len() * 3 {
+            let old = std::mem::replace(self, Self::new(self.buckets.len() * 3 / 2 + 4));
+            old.buckets
+                .iter()
+                .filter(|&&bucket| bucket != Bucket::EMPTY)
+                .for_each(|&bucket| self.insert_bucket(bucket));
+        }
+    }
+
+    /// Fills the gap with later buckets of the same run whose probe sequence passes it, so that no tombstone is needed.
+    fn remove_bucket(&mut self, bucket: Bucket) {
+        let mut gap = self.probe_buckets(bucket.get_tag(), |other| other == bucket);
+        assert!(self.buckets[gap] == bucket, "a stored row is not indexed");
+        let mut index = self.get_next_index(gap);
+        while self.buckets[index] != Bucket::EMPTY {
+            // Distances wrap around the end of the array; modulo 2^64 preserves their order.
+            let home = self.get_home_index(self.buckets[index].get_tag());
+            if index.wrapping_sub(home) >= index.wrapping_sub(gap) {
+                self.buckets[gap] = self.buckets[index];
+                gap = index;
+            }
+            index = self.get_next_index(index);
+        }
+        self.buckets[gap] = Bucket::EMPTY;
+        self.used_count -= 1;
+    }
 }
 
 pub(super) struct Index {
-    shards: Vec<HashTable<Bucket>>,
+    shards: Vec<Shard>,
 }
 
 impl Default for Index {
     fn default() -> Self {
-        Self { shards: vec![HashTable::new(); 1 << SHARD_BITS] }
+        Self { shards: vec![Shard::new(1); SHARD_COUNT] }
     }
 }
 
 impl Index {
     pub fn count_allocated_bytes(&self) -> usize {
-        self.shards.iter().map(HashTable::allocation_size).sum()
+        self.shards.iter().map(|shard| size_of::<Shard>() + size_of_val(&*shard.buckets)).sum()
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, hash: KeyHash) {
+        let shard = &self.shards[hash.shard_index];
+        std::hint::black_box(shard.buckets[shard.get_home_index(hash.tag)]);
     }
 
     #[inline]
     pub fn find_location(&self, hash: KeyHash, is_match: impl Fn(Location) -> bool) -> Option<Location> {
-        let is_bucket_match = |bucket: &Bucket| bucket.get_tag() == hash.tag && is_match(bucket.get_location());
-        self.shards[hash.shard_index].find(expand_tag(hash.tag), is_bucket_match).map(|bucket| bucket.get_location())
+        let shard = &self.shards[hash.shard_index];
+        let index = shard.probe_buckets(hash.tag, |it| it.get_tag() == hash.tag && is_match(it.get_location()));
+        Some(shard.buckets[index]).filter(|&bucket| bucket != Bucket::EMPTY).map(Bucket::get_location)
     }
 
     pub fn insert_location(&mut self, hash: KeyHash, location: Location) {
-        let rehash_bucket = |bucket: &Bucket| expand_tag(bucket.get_tag());
-        self.shards[hash.shard_index].insert_unique(expand_tag(hash.tag), Bucket::new(hash, location), rehash_bucket);
+        let shard = &mut self.shards[hash.shard_index];
+        shard.reserve_bucket();
+        shard.insert_bucket(Bucket::new(hash, location));
     }
 
     pub fn remove_location(&mut self, hash: KeyHash, location: Location) {
-        let expected = Bucket::new(hash, location);
-        let entry = self.shards[hash.shard_index].find_entry(expand_tag(hash.tag), |bucket| *bucket == expected);
-        entry.ok().expect("every row is indexed").remove();
+        self.shards[hash.shard_index].remove_bucket(Bucket::new(hash, location));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn find_every_key_of_one_shard_after_inserts_and_removals() {
+        let mut random = StdRng::seed_from_u64(1);
+        // Few distinct tags, many of them at the end of the array, give long runs that wrap around.
+        let generate_hash =
+            |_| KeyHash { shard_index: 0, tag: (1 << TAG_BITS) - (1 << random.random_range(0..TAG_BITS)) };
+        let hashes: Vec<KeyHash> = (0..60).map(generate_hash).collect();
+        let (mut index, mut is_present) = (Index::default(), [false; 60]);
+        for _ in 0..5000 {
+            let page_id = random.random_range(0..hashes.len());
+            is_present[page_id] ^= true;
+            let update = if is_present[page_id] { Index::insert_location } else { Index::remove_location };
+            update(&mut index, hashes[page_id], Location { page_id, slot: 0 });
+            for (page_id, &hash) in hashes.iter().enumerate() {
+                assert_eq!(index.find_location(hash, |it| it.page_id == page_id).is_some(), is_present[page_id]);
+            }
+        }
     }
 }

@@ -28,6 +28,15 @@ pub struct StoredRow<'a> {
     pub row: Cow<'a, [u8]>,
 }
 
+/// A key that is about to be read or changed.
+#[derive(Clone, Copy, Debug)]
+pub struct RowAccess<'a> {
+    pub table: TableId,
+    pub key: &'a [u8],
+    /// The partition that gets the row if the key is new.
+    pub insert_partition: Option<PartitionId>,
+}
+
 pub struct RowStore {
     seed: u64,
     tables: BTreeMap<TableId, TableStore>,
@@ -35,6 +44,9 @@ pub struct RowStore {
 }
 
 impl RowStore {
+    /// A good number of accesses for one call of `prefetch_rows`.
+    pub const PREFETCH_ROW_COUNT: usize = 64;
+
     /// Creates a store without tables. `seed` keys the hashes of primary keys.
     pub fn new(seed: u64) -> Self {
         Self { seed, tables: BTreeMap::new(), codec: Arc::default() }
@@ -56,6 +68,25 @@ impl RowStore {
     pub fn get_row(&self, table: TableId, key: &[u8]) -> Option<StoredRow<'_>> {
         let (partition, entry) = self.tables.get(&table)?.get_entry(key)?;
         Some(StoredRow { partition, row: self.codec.decompress_row(table, entry) })
+    }
+
+    /// Loads the memory that `accesses` will need into the cache. It has no other effect.
+    ///
+    /// An access is a chain of three dependent cache misses: bucket, page header, row. Each pass here takes one step
+    /// for all keys in a loop without dependencies, so that the processor overlaps the misses.
+    pub fn prefetch_rows<'a>(&self, accesses: impl Iterator<Item = RowAccess<'a>>) {
+        let hash_key = |access: RowAccess<'a>| {
+            self.tables.get(&access.table).map(|table| (table, table.hash_key(access.key), access.insert_partition))
+        };
+        let keys: Vec<_> = accesses.filter_map(hash_key).collect();
+        let keys: Vec<_> = keys
+            .into_iter()
+            .map(|(table, hash, partition)| (table, hash, table.prefetch_index(hash, partition)))
+            .collect();
+        let slots: Vec<_> =
+            keys.into_iter().filter_map(|(table, hash, page_id)| table.predict_page(hash, page_id)).collect();
+        let offsets: Vec<_> = slots.into_iter().map(|(page, slot)| (page, page.get_offset(slot))).collect();
+        offsets.into_iter().for_each(|(page, offset)| page.prefetch_bytes(offset));
     }
 
     /// Returns the current symbol tables. While a clone is held, any change replaces the `Arc`.

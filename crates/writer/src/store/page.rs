@@ -50,6 +50,20 @@ impl Page {
         (0..SLOT_COUNT).filter(move |slot| used_slots & (1 << slot) != 0)
     }
 
+    /// Returns the offset of the entry in `slot`, or that of the next new entry.
+    #[inline]
+    pub fn get_offset(&self, slot: Option<usize>) -> usize {
+        slot.map_or(self.bytes.len().saturating_sub(1), |slot| self.offsets[slot] as usize)
+    }
+
+    /// Reads the cache lines that an entry of typical size at `offset` covers.
+    #[inline]
+    pub fn prefetch_bytes(&self, offset: usize) {
+        for distance in [0, 64, 128] {
+            std::hint::black_box(self.bytes.get(offset + distance).copied());
+        }
+    }
+
     #[inline]
     pub fn get_entry(&self, slot: usize) -> Entry<'_> {
         self.decode_entry(slot).0
@@ -59,12 +73,9 @@ impl Page {
     #[inline]
     fn decode_entry(&self, slot: usize) -> (Entry<'_>, &[u8]) {
         let bytes = &self.bytes[self.offsets[slot] as usize..];
-        let mut cursor = 1;
-        let [key_length, row_length] = [(); 2].map(|()| {
-            let (length, byte_count) = usize::decode_var(&bytes[cursor..]).expect("an entry has a header");
-            cursor += byte_count;
-            length
-        });
+        let (key_length, key_length_bytes) = decode_length(&bytes[1..]);
+        let (row_length, row_length_bytes) = decode_length(&bytes[1 + key_length_bytes..]);
+        let cursor = 1 + key_length_bytes + row_length_bytes;
         let encoded = &bytes[..cursor + key_length + row_length];
         let (key, row) = encoded[cursor..].split_at(key_length);
         (Entry { key, row, is_compressed: bytes[0] != 0 }, encoded)
@@ -82,9 +93,16 @@ impl Page {
         slot
     }
 
+    /// Overwrites the row in place if its size is unchanged.
     pub fn replace_entry(&mut self, slot: usize, entry: Entry<'_>) {
-        self.release_slot(slot);
-        self.write_entry(slot, entry, 4);
+        let (old, encoded) = self.decode_entry(slot);
+        if (old.row.len(), old.is_compressed) == (entry.row.len(), entry.is_compressed) {
+            let end = self.offsets[slot] as usize + encoded.len();
+            self.bytes[end - entry.row.len()..end].copy_from_slice(entry.row);
+        } else {
+            self.release_slot(slot);
+            self.write_entry(slot, entry, 4);
+        }
     }
 
     pub fn remove_entry(&mut self, slot: usize) {
@@ -135,5 +153,15 @@ impl Page {
             }
         }
         (self.bytes, self.garbage_bytes) = (bytes, 0);
+    }
+}
+
+/// Returns a length and the size of its encoding.
+#[inline]
+fn decode_length(bytes: &[u8]) -> (usize, usize) {
+    match *bytes {
+        [low @ 0..0x80, ..] => (low.into(), 1),
+        [low, high @ 0..0x80, ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, 2),
+        _ => usize::decode_var(bytes).expect("an entry has a header"),
     }
 }
