@@ -5,7 +5,7 @@ mod support;
 use futures_util::{SinkExt, StreamExt};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
-use support::{QUERIES_SQL, SCHEMA_SQL, SECRET, Socket, TestPrimary};
+use support::{CONFIG_TOML, QUERIES_SQL, SCHEMA_SQL, SECRET, Socket, TestPrimary};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
@@ -36,6 +36,7 @@ async fn answer_each_endpoint() {
         let request = primary.create_post("transactions").bearer_auth(SECRET).header("Idempotency-Key", "a");
         assert_eq!(send_request(request.json(&create_insert(1))).await, (200, json!([1, 1])));
     }
+    let create_deploy = |queries| json!({"schema": SCHEMA_SQL, "queries": queries, "configuration": CONFIG_TOML});
     let load = json!({"table": "notes", "columns": ["id"], "rows": [[2], [3]]});
     for (path, body, expected) in [
         ("transactions", create_insert(1), (409, json!("duplicate_key"))),
@@ -45,8 +46,8 @@ async fn answer_each_endpoint() {
         ("admin/rewind", json!({"timeline": 1, "position": 1}), (200, json!([2, 1]))),
         ("admin/rewind", json!({"timeline": 1, "position": 1}), (409, json!("timeline_not_current"))),
         ("load", load, (200, json!([2, 2]))),
-        ("admin/deploy", json!({"schema": SCHEMA_SQL, "queries": "SELECT"}), (400, json!("invalid_application"))),
-        ("admin/deploy", json!({"schema": SCHEMA_SQL, "queries": QUERIES_SQL}), (200, json!([2, 3]))),
+        ("admin/deploy", create_deploy("SELECT"), (400, json!("invalid_application"))),
+        ("admin/deploy", create_deploy(QUERIES_SQL), (200, json!([2, 3]))),
         ("admin/failover", json!({"lagg": 1}), (400, json!("malformed_request"))),
     ] {
         assert_eq!(post_json(&primary, path, body).await, expected, "{path}");

@@ -24,7 +24,7 @@ pub enum WriterRequest {
     AcquireEpoch { writer_name: String },
     /// Answered by `Status` or `Fenced`.
     Heartbeat { epoch: u64 },
-    /// The parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
+    /// Some or all parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
     StoreParts { epoch: u64, batch_id: u64, parts: Vec<Part> },
     /// Sent to the leader. Answered by `Committed`, `Refused`, `Fenced` or `NotLeader`.
     Append(Record),

@@ -67,6 +67,23 @@ fn commit_at_full_speed_while_any_one_log_server_is_paused() {
     }
 }
 
+#[test]
+fn store_a_record_that_is_larger_than_a_server_window_on_a_quorum() {
+    let mut cluster = Cluster::start(4);
+    let title = "x".repeat(500_000);
+    let operations: Vec<Value> =
+        (0..50).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect();
+    let primary_index = cluster.wait_for_active();
+    let request_id = cluster.submit_request(primary_index, create_request(&operations));
+    cluster.run_for(Duration::from_millis(2));
+    cluster.restart_server(0);
+    assert_eq!(get_outcome(cluster.wait_for_response(request_id)), Ok(Version::new(1, 1)));
+    cluster.wait_until(|cluster| cluster.is_server_ready(0));
+    cluster.is_server_paused[1] = true;
+    cluster.restart_primaries();
+    assert_eq!(cluster.read_rows("issues").as_array().unwrap().len(), 50);
+}
+
 const KEY_COUNT: u64 = 9;
 
 /// Retries transactions with their idempotency keys until each has an outcome.
@@ -169,7 +186,7 @@ impl Workload {
 
 #[test]
 fn commit_exactly_the_acknowledged_transactions_under_random_faults() {
-    let seed_count = std::env::var("LIVEJOIN_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    let seed_count = std::env::var("PRIMARY_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut cluster = Cluster::start_with(seed, |config| config.undo_bytes_max = (seed as usize % 2) << 20);

@@ -14,7 +14,7 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 pub const SECRET: &str = "0123456789abcdef";
 pub const SCHEMA_SQL: &str = "CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint, priority integer, body text);";
 pub const QUERIES_SQL: &str = "-- name: notes\nSELECT id FROM notes;";
-const CONFIG_TOML: &str = "[partitioning]\ncolumn = \"team_id\"\ncount = 10000\n";
+pub const CONFIG_TOML: &str = "[partitioning]\ncolumn = \"team_id\"\ncount = 10000\n";
 
 pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 

@@ -110,8 +110,7 @@ impl LogWriter {
                 session.schedule_retransmission(environment.get_time());
             }
             WriterResponse::PartsStored { batch_id } => {
-                server.unacknowledged_batches.retain(|(id, _)| *id != batch_id);
-                session.pipeline.handle_parts_stored(server_index, batch_id);
+                session.pipeline.handle_parts_stored(server_index, server, batch_id);
             }
             WriterResponse::Committed { head } => {
                 if !session.handle_commit(head) {

@@ -15,6 +15,9 @@ use super::servers::Server;
 
 const SERVER_WINDOW_BYTES: usize = 16 << 20;
 
+/// A larger record is stored in several requests, so that a slow link keeps showing progress to both of its ends.
+const BATCH_BYTES_TARGET: usize = 1 << 20;
+
 struct PendingRecord {
     record: Record,
     point: RecordPoint,
@@ -70,7 +73,7 @@ impl Pipeline {
         let mut shards: Vec<u32> = parts.iter().map(|part| self.committed.topology.get_shard(part.stream)).collect();
         shards.sort_unstable();
         shards.dedup();
-        let byte_count = count_bytes(&parts);
+        let byte_count = parts.iter().map(count_bytes).sum();
         self.byte_count += byte_count;
         let (point, is_stored) = (record.compute_point(), vec![false; self.committed.topology.servers.len()]);
         self.records.push_back(PendingRecord { record, point, parts, byte_count, shards, is_stored });
@@ -91,34 +94,43 @@ impl Pipeline {
         record_index.checked_sub(self.committed.head.index + 1).map(|offset| offset as usize)
     }
 
-    /// Sends one `StoreParts` per record that `server` has not been sent. The batch id is the record's hash, so an
-    /// acknowledgement can never be attributed to another record with the same index.
+    /// Sends the parts that `server` has not been sent, as far as its window allows.
     pub fn send_parts(&self, environment: &mut dyn Environment, epoch: u64, server_index: usize, server: &mut Server) {
-        let first_offset = self.get_offset(server.next_record_index).unwrap_or(0);
-        for pending in self.records.iter().skip(first_offset) {
-            if server.link.is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
-                return;
-            }
-            let is_replica = |part: &&Part| {
-                self.committed
-                    .topology
-                    .get_replicas(self.committed.topology.get_shard(part.stream))
-                    .any(|index| index == server_index)
-            };
-            let parts: Vec<Part> = pending.parts.iter().filter(is_replica).cloned().collect();
-            if !parts.is_empty() {
-                let batch_id = pending.point.hash;
-                server.unacknowledged_batches.push_back((batch_id, count_bytes(&parts)));
-                server.send_request(environment, WriterRequest::StoreParts { epoch, batch_id, parts });
-                // Records without parts do not move the cursor, so that a refused fork's index can be reused.
-                server.next_record_index = pending.point.index + 1;
+        let unsent = self.records.iter().skip(self.get_offset(server.next_part.0).unwrap_or(0));
+        // Records without parts do not move the cursor, so that the index of a refused fork can be reused.
+        for pending in unsent.filter(|pending| !pending.parts.is_empty()) {
+            let record_index = pending.point.index;
+            server.next_part = server.next_part.max((record_index, 0));
+            while server.next_part.1 < pending.parts.len() {
+                if server.link.is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
+                    return;
+                }
+                let (mut parts, mut byte_count) = (Vec::new(), 0);
+                while let Some(part) = pending.parts.get(server.next_part.1).filter(|_| byte_count < BATCH_BYTES_TARGET)
+                {
+                    server.next_part.1 += 1;
+                    if is_replica(&self.committed.topology, part, server_index) {
+                        byte_count += count_bytes(part);
+                        parts.push(part.clone());
+                    }
+                }
+                if !parts.is_empty() {
+                    server.send_batch(environment, epoch, record_index, parts, byte_count);
+                }
             }
         }
     }
 
-    pub fn handle_parts_stored(&mut self, server_index: usize, batch_id: u64) {
-        if let Some(pending) = self.records.iter_mut().find(|pending| pending.point.hash == batch_id) {
-            pending.is_stored[server_index] = true;
+    pub fn handle_parts_stored(&mut self, server_index: usize, server: &mut Server, batch_id: u64) {
+        let batches = &mut server.unacknowledged_batches;
+        let Some(position) = batches.iter().position(|batch| batch.id == batch_id) else { return };
+        let record_index = batches.remove(position).record_index;
+        if let Some(pending) = self.get_offset(record_index).and_then(|offset| self.records.get_mut(offset)) {
+            let unsent = pending.parts.get(server.next_part.1..).filter(|_| server.next_part.0 == record_index);
+            let has_unsent_part =
+                unsent.into_iter().flatten().any(|part| is_replica(&self.committed.topology, part, server_index));
+            pending.is_stored[server_index] =
+                !has_unsent_part && batches.iter().all(|batch| batch.record_index != record_index);
         }
     }
 
@@ -158,7 +170,11 @@ impl Pipeline {
     }
 }
 
-/// Includes each part's header, so that many small parts also fill a window.
-fn count_bytes(parts: &[Part]) -> usize {
-    parts.iter().map(|part| size_of::<Part>() + part.changes.len()).sum()
+fn is_replica(topology: &LogTopology, part: &Part, server_index: usize) -> bool {
+    topology.get_replicas(topology.get_shard(part.stream)).any(|index| index == server_index)
+}
+
+/// Includes the part's header, so that many small parts also fill a window.
+fn count_bytes(part: &Part) -> usize {
+    size_of::<Part>() + part.changes.len()
 }

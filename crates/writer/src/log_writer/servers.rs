@@ -1,10 +1,10 @@
 //! The writer's links to the log servers, and what they report about the leader.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
+use livejoin_protocol::record::Part;
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
 
 /// A link on which a request has waited this long without any response is closed and reopened.
@@ -21,10 +21,17 @@ pub(super) struct Server {
     /// When the oldest request since the last response was sent.
     unanswered_since: Option<Instant>,
     pub reported_leader: Option<usize>,
-    /// The oldest record whose parts have been neither sent on this link nor skipped.
-    pub next_record_index: u64,
-    /// The id and size in bytes of each `StoreParts` on this link that has not been answered.
-    pub unacknowledged_batches: VecDeque<(u64, usize)>,
+    /// The record index and the part index before which all parts have been sent on this link, or skipped.
+    pub next_part: (u64, usize),
+    last_batch_id: u64,
+    pub unacknowledged_batches: Vec<Batch>,
+}
+
+/// A `StoreParts` request.
+pub(super) struct Batch {
+    pub id: u64,
+    pub record_index: u64,
+    pub byte_count: usize,
 }
 
 impl Server {
@@ -35,8 +42,9 @@ impl Server {
             next_request_at: None,
             unanswered_since: None,
             reported_leader: None,
-            next_record_index: 0,
-            unacknowledged_batches: VecDeque::new(),
+            next_part: (0, 0),
+            last_batch_id: 0,
+            unacknowledged_batches: Vec::new(),
         }
     }
 
@@ -49,7 +57,7 @@ impl Server {
     }
 
     pub fn get_unacknowledged_bytes(&self) -> usize {
-        self.unacknowledged_batches.iter().map(|(_, byte_count)| byte_count).sum()
+        self.unacknowledged_batches.iter().map(|batch| batch.byte_count).sum()
     }
 
     pub fn record_response(&mut self) {
@@ -62,6 +70,19 @@ impl Server {
             self.unanswered_since.get_or_insert(environment.get_time());
             environment.send_message(link, request.into());
         }
+    }
+
+    pub fn send_batch(
+        &mut self,
+        environment: &mut dyn Environment,
+        epoch: u64,
+        record_index: u64,
+        parts: Vec<Part>,
+        byte_count: usize,
+    ) {
+        self.last_batch_id += 1;
+        self.unacknowledged_batches.push(Batch { id: self.last_batch_id, record_index, byte_count });
+        self.send_request(environment, WriterRequest::StoreParts { epoch, batch_id: self.last_batch_id, parts });
     }
 
     /// Discards the state of the link, so that everything unacknowledged is repeated on the next one.
