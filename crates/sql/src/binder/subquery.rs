@@ -127,7 +127,7 @@ impl ExpressionBinder<'_, '_> {
             let result = combine_outcomes(is_decided, has_unknown);
             return Ok(if is_all { Scalar::new_not(result) } else { result });
         };
-        // An equality is an index lookup per value. The test for NULL does not depend on the value, so all rows share it.
+        // An equality is a lookup per value. The test for NULL does not depend on the value, so all rows share it.
         let is_non_null = |side: &Scalar| {
             side.as_variable().is_some_and(|variable| self.binder.non_null_variables.contains(&variable))
         };

@@ -2,7 +2,7 @@
 -- PostgreSQL database dump
 --
 
-\restrict u3Ug7q4NVk2uREK6XAwVjGKi1E2oc7R5niVFRZ9TbbbnscuXdMVfoeItfL2zLOv
+\restrict example
 
 -- Dumped from database version 15.18 (Debian 15.18-0+deb12u1)
 -- Dumped by pg_dump version 15.18 (Debian 15.18-0+deb12u1)
@@ -370,5 +370,5 @@ GRANT SELECT ON TABLE public.users TO PUBLIC;
 -- PostgreSQL database dump complete
 --
 
-\unrestrict u3Ug7q4NVk2uREK6XAwVjGKi1E2oc7R5niVFRZ9TbbbnscuXdMVfoeItfL2zLOv
+\unrestrict example
 
