@@ -71,7 +71,7 @@ impl Inputs {
     pub fn load_rows<'a>(&mut self, input: InputId, rows: impl Iterator<Item = Change<'a>>, resources: &mut Resources) {
         let arrangement = self.ensure_loading(input, resources);
         let Resources { arrangements, buffers, hasher, .. } = resources;
-        rows.for_each(|change| _ = arrangements[arrangement].apply_change(change, hasher, &mut buffers.bytes));
+        arrangements[arrangement].apply_changes(rows, hasher, &mut buffers.bytes, |_, _| {});
     }
 
     pub fn finish_load(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
@@ -103,11 +103,9 @@ impl Inputs {
         let arrangement = &mut resources.arrangements[arrangement];
         arrangement.newest_version = Some(record.version);
         let start = arrangement.history.get_end();
-        for change in changes {
-            if let Some(update) = arrangement.apply_change(change, &resources.hasher, &mut resources.buffers.bytes) {
-                self.history_bytes += arrangement.history.append_update(record, update);
-            }
-        }
+        arrangement.apply_changes(changes, &resources.hasher, &mut resources.buffers.bytes, |history, update| {
+            self.history_bytes += history.append_update(record, update);
+        });
         if arrangement.history.get_end() > start {
             self.compaction_queue.push_back((record.version, input));
             arrangement.visit_affected_instances(start, &resources.hasher, visit_instance);

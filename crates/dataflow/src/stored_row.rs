@@ -7,6 +7,8 @@ use std::slice;
 
 use livejoin_data::Row;
 
+use crate::collections::prefetch_address;
+
 /// Precedes the encoded values and the primary key in one allocation.
 #[repr(C)]
 struct Header {
@@ -61,6 +63,11 @@ impl StoredRow {
 
     pub fn get_allocated_bytes(&self) -> usize {
         self.get_header().get_layout().size()
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_address(self.0.as_ptr());
     }
 
     /// Identifies the allocation while any handle to it exists.

@@ -12,11 +12,12 @@ use std::rc::Rc;
 
 use livejoin_data::{Change, EncodedValue, Row};
 use livejoin_progress::Version;
+use smallvec::SmallVec;
 
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
 pub(crate) use self::index::IndexKey;
-use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow};
+use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -50,6 +51,18 @@ impl Layout {
     pub fn has_columns_of(&self, other: &Self) -> bool {
         other.iter_used_columns().all(|column| self.is_column_used.get(column) == Some(&true))
     }
+}
+
+/// The number of changes whose cache misses overlap.
+const BATCH_LENGTH: usize = 16;
+
+struct PreparedChange<'a> {
+    position: u64,
+    key: &'a [u8],
+    hash: u32,
+    new: Option<StoredRow>,
+    /// A hint for prefetching. An earlier change of the batch can invalidate it.
+    likely_slot: Option<Slot>,
 }
 
 pub(crate) struct Arrangement {
@@ -103,29 +116,29 @@ impl Arrangement {
             + secondary_indexes.map(|slots| slots.get_allocated_bytes()).sum::<usize>()
     }
 
-    /// Applies `change` to the newest rows. Returns `None` if no stored column changes.
+    /// Applies `changes` to the newest rows in order, and visits each update of a stored column.
     #[inline]
-    pub fn apply_change(&mut self, change: Change<'_>, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<Update> {
-        let hash = hasher.hash_bytes(change.key) as u32;
-        let existing_slot = self.primary_index.find(hash, |slot| self.get_row(slot).get_key() == change.key);
-        let values = change.row.map(|row| self.select_columns(Row::new(row), buffer));
-        if values == existing_slot.map(|slot| self.get_row(slot).get_values().as_bytes()) {
-            return None;
+    pub fn apply_changes<'a>(
+        &mut self,
+        mut changes: impl Iterator<Item = Change<'a>>,
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+        mut visit_update: impl FnMut(&mut History, Update),
+    ) {
+        let mut batch = SmallVec::<[PreparedChange<'a>; BATCH_LENGTH]>::new();
+        loop {
+            batch.extend(changes.by_ref().take(BATCH_LENGTH).map(|change| self.prepare_change(change, hasher, buffer)));
+            let is_last_batch = batch.len() < BATCH_LENGTH;
+            self.prefetch_old_rows(&mut batch);
+            for change in batch.drain(..) {
+                if let Some(update) = self.apply_change(change, hasher, buffer) {
+                    visit_update(&mut self.history, update);
+                }
+            }
+            if is_last_batch {
+                return;
+            }
         }
-        let new = values.map(|values| StoredRow::new(values, change.key));
-        let slot = existing_slot.unwrap_or_else(|| self.slots.allocate_slot());
-        let old = std::mem::replace(get_or_grow(&mut self.rows, slot), new.clone());
-        if old.is_none() {
-            self.primary_index.insert(hash, slot);
-        } else if new.is_none() {
-            self.primary_index.remove(hash, slot);
-            self.slots.free_slot(slot);
-        }
-        let update = Update { position: change.position, old, new };
-        self.update_secondary_indexes(slot, &update, hasher, buffer);
-        self.row_bytes += update.new.as_ref().map_or(0, StoredRow::get_allocated_bytes);
-        self.row_bytes -= update.old.as_ref().map_or(0, StoredRow::get_allocated_bytes);
-        Some(update)
     }
 
     /// Returns the number of the index on `key`, which is built from the stored rows if it is missing.
@@ -216,6 +229,64 @@ impl Arrangement {
         }
     }
 
+    /// Builds the new row, and prefetches the index entries of its keys.
+    #[inline]
+    fn prepare_change<'a>(&self, change: Change<'a>, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> PreparedChange<'a> {
+        let Change { position, key, row } = change;
+        let hash = hasher.hash_bytes(key) as u32;
+        self.primary_index.prefetch(hash);
+        let new = row.map(|row| StoredRow::new(self.select_columns(Row::new(row), buffer), key));
+        for index in self.indexes.iter().flatten() {
+            if let (Some(slots), Some(row)) = (&index.slots, &new)
+                && let Some(hash) = index.key.hash_row(row, hasher, buffer)
+            {
+                slots.prefetch_list(hash);
+            }
+        }
+        PreparedChange { position, key, hash, new, likely_slot: None }
+    }
+
+    #[inline]
+    fn prefetch_old_rows(&self, batch: &mut [PreparedChange<'_>]) {
+        for change in batch.iter_mut() {
+            change.likely_slot = self.primary_index.find(change.hash, |_| true);
+            let Some(slot) = change.likely_slot else { continue };
+            prefetch_value(&self.rows[slot as usize]);
+            if change.new.is_none() {
+                self.indexes.iter().flatten().flat_map(|index| &index.slots).for_each(|it| it.prefetch_slot(slot));
+            }
+        }
+        batch.iter().filter_map(|change| change.likely_slot).for_each(|slot| self.get_row(slot).prefetch());
+    }
+
+    /// Returns `None` if no stored column changes.
+    #[inline]
+    fn apply_change(
+        &mut self,
+        change: PreparedChange<'_>,
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Update> {
+        let PreparedChange { position, key, hash, new, .. } = change;
+        let existing_slot = self.primary_index.find(hash, |slot| self.get_row(slot).get_key() == key);
+        if new.as_ref().map(StoredRow::get_values) == existing_slot.map(|slot| self.get_row(slot).get_values()) {
+            return None;
+        }
+        let slot = existing_slot.unwrap_or_else(|| self.slots.allocate_slot());
+        let old = std::mem::replace(get_or_grow(&mut self.rows, slot), new.clone());
+        if old.is_none() {
+            self.primary_index.insert(hash, slot);
+        } else if new.is_none() {
+            self.primary_index.remove(hash, slot);
+            self.slots.free_slot(slot);
+        }
+        let update = Update { position, old, new };
+        self.update_secondary_indexes(slot, &update, hasher, buffer);
+        self.row_bytes += update.new.as_ref().map_or(0, StoredRow::get_allocated_bytes);
+        self.row_bytes -= update.old.as_ref().map_or(0, StoredRow::get_allocated_bytes);
+        Some(update)
+    }
+
     #[inline]
     fn get_row(&self, slot: Slot) -> &StoredRow {
         self.rows[slot as usize].as_ref().expect("an indexed slot holds a row")
@@ -242,11 +313,14 @@ impl Arrangement {
     fn update_secondary_indexes(&mut self, slot: Slot, update: &Update, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
         for index in self.indexes.iter_mut().flatten() {
             let Some(slots) = &mut index.slots else { continue };
-            let old_hash = update.old.as_ref().and_then(|row| index.key.hash_row(row, hasher, buffer));
-            let new_hash = update.new.as_ref().and_then(|row| index.key.hash_row(row, hasher, buffer));
-            if old_hash != new_hash {
-                old_hash.into_iter().for_each(|hash| slots.remove(hash, slot));
-                new_hash.into_iter().for_each(|hash| slots.insert(hash, slot));
+            if update.old.as_ref().zip(update.new.as_ref()).is_some_and(|(old, new)| index.key.is_unchanged(old, new)) {
+                continue;
+            }
+            if let Some(hash) = update.old.as_ref().and_then(|row| index.key.hash_row(row, hasher, buffer)) {
+                slots.remove(hash, slot);
+            }
+            if let Some(hash) = update.new.as_ref().and_then(|row| index.key.hash_row(row, hasher, buffer)) {
+                slots.insert(hash, slot);
             }
         }
     }

@@ -1,9 +1,12 @@
 //! Hash indexes over slots. They store 32 bits of each hash and no keys, so growing never reads a row.
+//!
+//! Linear probing costs one cache miss per lookup, at an address that can be prefetched. A table with separate control
+//! bytes costs two (see `journal/operators.md`). The hashes are keyed, so clients cannot cause long probe sequences.
 
-use hashbrown::HashTable;
+use std::iter;
 
 use super::lists::Links;
-use super::{NO_SLOT, Slot};
+use super::{NO_SLOT, Slot, prefetch_address};
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -11,36 +14,98 @@ struct Entry {
     slot: Slot,
 }
 
-/// `HashTable` takes its tag from the high bits and its bucket from the low bits.
-#[inline]
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
+const VACANT_ENTRY: Entry = Entry { hash: 0, slot: NO_SLOT };
 
 /// Maps each key to one slot.
 #[derive(Clone, Default)]
-pub(crate) struct HashIndex(HashTable<Entry>);
+pub(crate) struct HashIndex {
+    /// Invariant: at most 3/4 are occupied, and no entry is vacant between an entry and its home index.
+    entries: Box<[Entry]>,
+    occupied_count: usize,
+}
 
 impl HashIndex {
     #[inline]
-    pub fn find(&self, hash: u32, mut has_key: impl FnMut(Slot) -> bool) -> Option<Slot> {
-        self.0.find(widen_hash(hash), |entry| entry.hash == hash && has_key(entry.slot)).map(|entry| entry.slot)
+    pub fn prefetch(&self, hash: u32) {
+        prefetch_address(self.entries.as_ptr().wrapping_add(self.get_home_index(hash)));
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u32, has_key: impl FnMut(Slot) -> bool) -> Option<Slot> {
+        self.find_index(hash, has_key).ok().map(|index| self.entries[index].slot)
     }
 
     /// Adds `slot`, whose key must be absent.
     #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
-        self.0.insert_unique(widen_hash(hash), Entry { hash, slot }, |entry| widen_hash(entry.hash));
+        self.occupied_count += 1;
+        if self.occupied_count * 4 > self.entries.len() * 3 {
+            self.grow();
+        }
+        self.store_entry(Entry { hash, slot });
     }
 
     #[inline]
     pub fn remove(&mut self, hash: u32, slot: Slot) {
-        let entry = self.0.find_entry(widen_hash(hash), |entry| entry.slot == slot);
-        entry.ok().expect("the slot is indexed under this hash").remove();
+        let mut vacancy = self.find_slot_index(hash, slot);
+        let mut index = self.get_next_index(vacancy);
+        while let entry = self.entries[index]
+            && entry.slot != NO_SLOT
+        {
+            // An entry moves back unless its home index lies cyclically after the vacancy.
+            if index.wrapping_sub(self.get_home_index(entry.hash)) >= index.wrapping_sub(vacancy) {
+                self.entries[vacancy] = entry;
+                vacancy = index;
+            }
+            index = self.get_next_index(index);
+        }
+        self.entries[vacancy] = VACANT_ENTRY;
+        self.occupied_count -= 1;
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.0.allocation_size()
+        size_of_val(&*self.entries)
+    }
+
+    #[inline]
+    fn get_home_index(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.entries.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    fn get_next_index(&self, index: usize) -> usize {
+        if index + 1 == self.entries.len() { 0 } else { index + 1 }
+    }
+
+    /// Returns the index of the matching entry, or else the index at which the search ended.
+    #[inline]
+    fn find_index(&self, hash: u32, mut has_key: impl FnMut(Slot) -> bool) -> Result<usize, usize> {
+        let mut index = self.get_home_index(hash);
+        while let Some(entry) = self.entries.get(index).filter(|entry| entry.slot != NO_SLOT) {
+            if entry.hash == hash && has_key(entry.slot) {
+                return Ok(index);
+            }
+            index = self.get_next_index(index);
+        }
+        Err(index)
+    }
+
+    #[inline]
+    fn find_slot_index(&self, hash: u32, slot: Slot) -> usize {
+        self.find_index(hash, |candidate| candidate == slot).expect("the slot is indexed under this hash")
+    }
+
+    #[inline]
+    fn store_entry(&mut self, entry: Entry) {
+        let index = self.find_index(entry.hash, |_| false).expect_err("no entry matches");
+        self.entries[index] = entry;
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let entries = iter::repeat_n(VACANT_ENTRY, self.entries.len() * 3 / 2 + 4).collect();
+        let previous_entries = std::mem::replace(&mut self.entries, entries);
+        previous_entries.iter().filter(|entry| entry.slot != NO_SLOT).for_each(|&entry| self.store_entry(entry));
     }
 }
 
@@ -53,9 +118,24 @@ pub(crate) struct MultiIndex {
 
 impl MultiIndex {
     #[inline]
+    pub fn prefetch_list(&self, hash: u32) {
+        self.heads.prefetch(hash);
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, slot: Slot) {
+        self.links.prefetch(slot);
+    }
+
+    #[inline]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
-        let entry = self.heads.0.entry(widen_hash(hash), |entry| entry.hash == hash, |entry| widen_hash(entry.hash));
-        self.links.push_front(&mut entry.or_insert(Entry { hash, slot: NO_SLOT }).into_mut().slot, slot);
+        match self.heads.find_index(hash, |_| true) {
+            Ok(index) => self.links.push_front(&mut self.heads.entries[index].slot, slot),
+            Err(_) => {
+                self.links.push_front(&mut { NO_SLOT }, slot);
+                self.heads.insert(hash, slot);
+            }
+        }
     }
 
     #[inline]
@@ -63,10 +143,7 @@ impl MultiIndex {
         match self.links.unlink(slot) {
             None => {}
             Some(NO_SLOT) => self.heads.remove(hash, slot),
-            Some(head) => {
-                let entry = self.heads.0.find_mut(widen_hash(hash), |entry| entry.slot == slot);
-                entry.expect("the slot is indexed under this hash").slot = head;
-            }
+            Some(head) => self.heads.entries[self.heads.find_slot_index(hash, slot)].slot = head,
         }
     }
 
@@ -77,5 +154,29 @@ impl MultiIndex {
 
     pub fn get_allocated_bytes(&self) -> usize {
         self.heads.get_allocated_bytes() + self.links.get_allocated_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn find_every_slot_while_probe_sequences_wrap_around() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let (mut index, mut hashes) = (HashIndex::default(), BTreeMap::new());
+        for _ in 0..20_000 {
+            let slot = rng.random_range(0..60);
+            match hashes.remove(&slot) {
+                Some(hash) => index.remove(hash, slot),
+                None => index.insert(*hashes.entry(slot).or_insert((rng.random_range(-8..4) << 26) as u32), slot),
+            }
+            assert!(hashes.iter().all(|(&slot, &hash)| index.find(hash, |it| it == slot) == Some(slot)));
+            assert_eq!(index.entries.iter().filter(|entry| entry.slot != NO_SLOT).count(), hashes.len());
+        }
     }
 }

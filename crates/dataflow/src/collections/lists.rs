@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use super::{NO_SLOT, Slot, grow_to};
+use super::{NO_SLOT, Slot, grow_to, prefetch_address};
 
 #[derive(Clone, Copy)]
 struct Link {
@@ -15,6 +15,11 @@ struct Link {
 pub(super) struct Links(Vec<Link>);
 
 impl Links {
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch_address(self.0.as_ptr().wrapping_add(slot as usize));
+    }
+
     #[inline]
     pub fn push_front(&mut self, head: &mut Slot, slot: Slot) {
         let link = Link { previous: NO_SLOT, next: *head };

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use super::reserve_length;
+use super::{prefetch_value, reserve_length};
 
 const NODE_LENGTH_MAX: usize = if cfg!(test) { 4 } else { 48 };
 
@@ -59,8 +59,12 @@ impl<T> Sequence<T> {
         let (mut node, mut offset) = (self, 0);
         loop {
             match node {
-                Self::Leaf(elements) => return offset + elements.partition_point(is_before),
+                Self::Leaf(elements) => {
+                    prefetch_value(elements.as_slice());
+                    return offset + elements.partition_point(is_before);
+                }
                 Self::Branch { children, .. } => {
+                    prefetch_value(children.as_slice());
                     let child_index = children[1..].partition_point(|child| child.get(0).is_some_and(&mut is_before));
                     offset += children[..child_index].iter().map(Self::len).sum::<usize>();
                     node = &children[child_index];
