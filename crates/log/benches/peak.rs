@@ -1,6 +1,6 @@
 //! Measures one log server on a real directory, without sockets: `cargo bench -p livejoin-log`.
 //!
-//! It loads 1 GB of rows into 30,000 streams, then commits 300 records per second that change 400 streams each, with
+//! It loads 1 GB of rows into 30,000 streams, then commits up to 300 records per second, one at a time, that change 400 streams each, with
 //! 92% of the changes in 5% of the streams. The retention is 10 s, so that compaction reaches its steady state.
 
 #[path = "../tests/directory/driver.rs"]
@@ -17,6 +17,10 @@ use livejoin_protocol::reader::ReaderRequest;
 use livejoin_protocol::record::LogTopology;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+/// The allocator of the `livejoin` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const STREAM_COUNT: u32 = 30_000;
 const ROW_COUNT_PER_STREAM: u32 = 120;
@@ -86,9 +90,9 @@ fn commit_at_peak_rate(label: &str, driver: &mut Driver, metrics: &LogMetrics, r
         [0, 1, 2].map(|index| (counters[index] - first_counters[index]) as f64 / MEGABYTE / elapsed_s);
     let [p50, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     println!(
-        "{label}: {:.0} records/s, commit p50 {p50:.1?} p99 {p99:.1?} max {max:.1?}, event loop {:.2} cores",
+        "{label}: {:.0} records/s, commit p50 {p50:.1?} p99 {p99:.1?} max {max:.1?}, event loop {:.2?} per record",
         latencies.len() as f64 / elapsed_s,
-        driver.busy_time.as_secs_f64() / elapsed_s,
+        driver.busy_time / latencies.len() as u32,
     );
     let [size, live] = [&metrics.data_file_bytes, &metrics.live_bytes].map(|gauge| gauge.get() as f64 / MEGABYTE);
     println!(

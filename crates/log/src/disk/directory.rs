@@ -1,7 +1,7 @@
 //! A real directory, served by worker threads.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
@@ -11,6 +11,7 @@ use super::{Disk, FileSystem, Job, Lane};
 
 const LOCK_FILE_NAME: &str = "lock";
 const TEMPORARY_SUFFIX: &str = ".tmp";
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// The name and thread count of each lane, in the order of `Lane`.
 const LANES: [(&str, usize); 4] = [("log-journal", 1), ("log-fetch", 2), ("log-load", 4), ("log-maintain", 3)];
@@ -106,11 +107,11 @@ impl FileSystem for Directory {
         Ok(bytes)
     }
 
-    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(bytes)?;
-        file.sync_data()?;
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create(&temporary_path)?);
+        slices.iter().try_for_each(|slice| writer.write_all(slice))?;
+        writer.into_inner()?.sync_data()?;
         fs::rename(temporary_path, self.path.join(name))?;
         self.handle.sync_all()
     }

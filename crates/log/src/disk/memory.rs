@@ -112,10 +112,10 @@ impl FileSystem for MemoryDisk {
         Ok(bytes[..bytes.len().min(length as usize)].to_vec())
     }
 
-    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         let mut state = self.lock_state();
         state.check_write()?;
-        state.files.insert(name.to_owned(), bytes.to_vec());
+        state.files.insert(name.to_owned(), slices.concat());
         Ok(())
     }
 

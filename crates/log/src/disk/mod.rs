@@ -16,8 +16,8 @@ pub trait FileSystem {
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
 
-    /// Creates or replaces a file. After a crash it has either its old or its new content.
-    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Creates or replaces a file with the concatenated `slices`. After a crash it has either its old or its new content.
+    fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;
 
     /// Creates the file if it is absent. A crash may leave any part of `bytes`.
     fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;

@@ -293,7 +293,7 @@ impl CopyTask {
         let job: ReadJob = Box::new(move |file_system| {
             let mut builder = DataFileBuilder::default();
             histories.iter().try_for_each(|history| history.copy_blocks(file_system, &mut builder))?;
-            let image = Bytes::from(builder.finish());
+            let image = Bytes::from(builder.build_image());
             let fragments = image.chunks(MESSAGE_BYTES_TARGET).map(|fragment| image.slice_ref(fragment));
             let messages = fragments.map(|bytes| ReplicationMessage::CopyFragment { request_id, bytes }.into());
             Ok(messages.chain([build_end(outcome)]).collect())

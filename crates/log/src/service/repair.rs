@@ -186,7 +186,7 @@ impl Repair {
         replica.metrics.copied_bytes.inc_by(image.len() as u64);
         let number = replica.storage.allocate_file_number();
         let job = replica.storage.submit_job(Lane::Maintenance, move |file_system| {
-            is_image_intact(&image).then(|| DataFile::write(file_system, number, &image)).transpose()
+            is_image_intact(&image).then(|| DataFile::write_image(file_system, number, &image)).transpose()
         });
         copy.phase = CopyPhase::Writing { job: Some(job), outcome };
     }

@@ -31,7 +31,7 @@ impl Checkpoint {
     }
 
     pub fn write(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
-        let result = file_system.write_file(CHECKPOINT_FILE_NAME, &encode_frame(self));
+        let result = file_system.write_file(CHECKPOINT_FILE_NAME, &[&encode_frame(self)]);
         result.map_err(LogError::wrap_io("write", CHECKPOINT_FILE_NAME))
     }
 }
@@ -53,7 +53,7 @@ impl Flush {
         streams.sort_unstable_by_key(|(stream, _)| **stream);
         let mut builder = DataFileBuilder::default();
         streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
-        let file = DataFile::write(file_system, self.data_file_number, &builder.finish())?;
+        let file = builder.write_file(file_system, self.data_file_number)?;
         self.checkpoint.write(file_system)?;
         remove_files(file_system, JOURNAL_FILE_PREFIX, |number| number < self.checkpoint.journal_number)?;
         Ok(file)

@@ -53,7 +53,7 @@ impl Compaction {
                 replaced_numbers = file_numbers;
             }
         }
-        Ok(CompactedFile { file: DataFile::write(file_system, file_number, &builder.finish())?, replaced_numbers })
+        Ok(CompactedFile { file: builder.write_file(file_system, file_number)?, replaced_numbers })
     }
 }
 

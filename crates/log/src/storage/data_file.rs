@@ -126,10 +126,15 @@ impl DataFile {
         Self::parse(number, &read_prefix(frame_bytes)?)
     }
 
-    /// Writes an `image` from [`DataFileBuilder::finish`].
-    pub fn write(file_system: &dyn FileSystem, number: u64, image: &[u8]) -> Result<Self, LogError> {
-        let (file, name) = (Self::parse(number, image)?, format_data_file_name(number));
-        file_system.write_file(&name, image).map_err(LogError::wrap_io("write", &name))?;
+    /// Writes an `image` from [`DataFileBuilder::build_image`].
+    pub fn write_image(file_system: &dyn FileSystem, number: u64, image: &[u8]) -> Result<Self, LogError> {
+        Self::write_slices(file_system, number, &[image])
+    }
+
+    /// The first slice must contain the whole list of blocks.
+    fn write_slices(file_system: &dyn FileSystem, number: u64, slices: &[&[u8]]) -> Result<Self, LogError> {
+        let (file, name) = (Self::parse(number, slices[0])?, format_data_file_name(number));
+        file_system.write_file(&name, slices).map_err(LogError::wrap_io("write", &name))?;
         Ok(file)
     }
 
@@ -156,7 +161,8 @@ pub fn is_image_intact(image: &[u8]) -> bool {
 #[derive(Default)]
 pub struct DataFileBuilder {
     headers: Vec<BlockHeader>,
-    blocks: Vec<u8>,
+    /// Kept apart, because a buffer of the whole file would consist of fresh pages that the kernel must clear.
+    blocks: Vec<Vec<u8>>,
 }
 
 impl DataFileBuilder {
@@ -168,7 +174,7 @@ impl DataFileBuilder {
             stored_bytes: stored.len() as u64,
             checksum: xxh3_64(&stored),
         });
-        self.blocks.extend_from_slice(&stored);
+        self.blocks.push(stored);
     }
 
     /// Adds a block with the sorted `parts`, unless there are none.
@@ -180,14 +186,20 @@ impl DataFileBuilder {
     }
 
     pub fn copy_block(&mut self, file_system: &dyn FileSystem, block: &Block) -> Result<(), JobError> {
-        self.blocks.extend_from_slice(&block.read_stored_bytes(file_system)?);
+        self.blocks.push(block.read_stored_bytes(file_system)?);
         self.headers.push(block.header);
         Ok(())
     }
 
-    pub fn finish(self) -> Vec<u8> {
-        let mut image = encode_frame(&self.headers);
-        image.extend_from_slice(&self.blocks);
-        image
+    pub fn write_file(self, file_system: &dyn FileSystem, number: u64) -> Result<DataFile, LogError> {
+        let frame = encode_frame(&self.headers);
+        let slices: Vec<&[u8]> = [&frame].into_iter().chain(&self.blocks).map(Vec::as_slice).collect();
+        DataFile::write_slices(file_system, number, &slices)
+    }
+
+    /// Returns the content of the file.
+    pub fn build_image(mut self) -> Vec<u8> {
+        self.blocks.insert(0, encode_frame(&self.headers));
+        self.blocks.concat()
     }
 }

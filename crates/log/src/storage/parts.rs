@@ -256,6 +256,11 @@ impl PartStore {
 
 /// Searches the sorted `parts` of the stream of `id`.
 pub fn find_part(parts: &[StoredPart], id: PartId) -> Option<&Bytes> {
+    // Pushes ask for the newest part, which is in the CPU's cache while a binary search's path is not.
+    if let Some(last) = parts.last().filter(|last| (last.record_index, last.checksum) == (id.record_index, id.checksum))
+    {
+        return Some(&last.changes);
+    }
     let candidates = &parts[parts.partition_point(|part| part.record_index < id.record_index)..];
     let mut candidates = candidates.iter().take_while(|part| part.record_index == id.record_index);
     candidates.find(|part| part.checksum == id.checksum).map(|part| &part.changes)
