@@ -149,9 +149,9 @@ impl Cluster {
         panic!("timed out; the servers report {:#?}", self.list_statuses());
     }
 
-    pub fn list_statuses(&mut self) -> Vec<String> {
+    pub fn list_statuses(&mut self) -> Vec<serde_json::Value> {
         let endpoint = Endpoint { network: &mut self.network, node: 0 };
-        self.hosts.iter().flat_map(|host| &host.server).map(|server| server.get_status(&endpoint).to_string()).collect()
+        self.hosts.iter().flat_map(|host| &host.server).map(|server| server.get_status(&endpoint)).collect()
     }
 
     #[track_caller]
@@ -182,13 +182,19 @@ impl Cluster {
         *self.readers[server].load_outcomes.last().unwrap()
     }
 
+    /// Waits until no record is in flight.
+    #[track_caller]
+    pub fn stop_writers(&mut self) {
+        self.writers.iter_mut().for_each(|writer| writer.is_generating = false);
+        self.run_until(|cluster| cluster.writers.iter().all(|writer| writer.in_flight.is_empty()));
+        self.run_for(300);
+    }
+
     /// Checks that the log accepts records, that every feed reaches the head, and that every replica holds all rows.
     #[track_caller]
     pub fn verify_convergence(&mut self) {
         self.wait_for_commits(20);
-        self.writers.iter_mut().for_each(|writer| writer.is_generating = false);
-        self.run_until(|cluster| cluster.writers.iter().all(|writer| writer.in_flight.is_empty()));
-        self.run_for(300);
+        self.stop_writers();
         let head = self.model.get_head();
         self.run_until(|cluster| {
             cluster.readers.iter().all(|reader| reader.resume.is_some_and(|(_, point)| point == head))

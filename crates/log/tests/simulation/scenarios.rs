@@ -34,6 +34,16 @@ fn keep_all_data_when_each_disk_is_erased_as_soon_as_the_previous_server_is_read
 }
 
 #[test]
+fn rebuild_two_erased_voters_from_the_third() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.verify_convergence();
+    cluster.stop_writers();
+    (0..2).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
+    cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+    cluster.verify_convergence();
+}
+
+#[test]
 fn commit_again_about_one_second_after_the_leader_stops() {
     for seed in 0..6 {
         let mut cluster = start_loaded_cluster(seed, 3);
@@ -69,19 +79,57 @@ fn commit_nothing_after_a_restart_while_another_voter_is_down() {
     let head = cluster.model.get_head();
     cluster.run_for(5000);
     assert_eq!((cluster.model.get_head(), cluster.find_leader(), cluster.is_ready(1)), (head, None, false));
-    assert!(cluster.list_statuses()[0].contains(r#""awaited_servers":[0]"#));
+    assert_eq!(cluster.list_statuses()[0]["recovery"]["awaited_servers"], serde_json::json!([0]));
     cluster.network.blocked.clear();
     cluster.start_server(0).unwrap();
     cluster.verify_convergence();
 }
 
 #[test]
-fn acknowledge_nothing_before_it_is_durable() {
+fn keep_commits_when_the_leader_stops_right_after_an_erased_voter_joins() {
+    for seed in 0..4 {
+        let mut cluster = start_loaded_cluster(seed, 3);
+        let leader = cluster.find_leader().unwrap();
+        let (erased, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+        cluster.network.blocked.extend([(leader, lagging), (lagging, leader)]);
+        cluster.wait_for_commits(50);
+        restart_server(&mut cluster, erased, MemoryDisk::default());
+        while !cluster.list_statuses()[erased]["recovery"].is_null() {
+            cluster.run_for(1);
+        }
+        let statuses = cluster.list_statuses();
+        assert_eq!(statuses[erased]["term"], statuses[leader]["term"]);
+        cluster.paused_nodes.insert(leader);
+        cluster.network.blocked.extend([(leader, erased), (erased, leader)]);
+        cluster.wait_for_commits(20);
+        cluster.paused_nodes.clear();
+        cluster.network.blocked.clear();
+        cluster.verify_convergence();
+    }
+}
+
+#[test]
+fn acknowledge_no_part_before_it_is_durable() {
     let mut cluster = start_loaded_cluster(1, 3);
-    cluster.hosts[1..].iter_mut().for_each(|host| host.is_disk_stalled = true);
-    cluster.run_for(200);
-    let head = cluster.model.get_head();
-    cluster.run_for(3000);
+    cluster.stop_writers();
+    cluster.hosts.iter_mut().for_each(|host| host.is_disk_stalled = true);
+    cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+    cluster.run_for(400);
+    let records: Vec<_> = cluster.writers.iter().flat_map(|writer| &writer.in_flight).collect();
+    assert!(!records.is_empty() && records.iter().all(|record| record.stored_at.is_empty()));
+}
+
+#[test]
+fn commit_no_record_before_it_is_durable_on_a_quorum() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    cluster.stop_writers();
+    let (leader, head) = (cluster.find_leader().unwrap(), cluster.model.get_head());
+    cluster.hosts.iter_mut().enumerate().for_each(|(index, host)| host.is_disk_stalled = index != leader);
+    // A fork has no parts, so only its record's durability holds it back.
+    for writer in &mut cluster.writers {
+        (writer.is_generating, writer.requested_timeline) = (true, head.version.timeline);
+    }
+    cluster.run_for(2000);
     assert_eq!(cluster.model.get_head(), head);
 }
 
@@ -116,7 +164,7 @@ fn refuse_another_layout() {
     assert!(matches!(cluster.start_server(1), Err(LogError::LayoutMismatch { .. })));
     restart_server(&mut cluster, 1, MemoryDisk::default());
     cluster.run_for(2000);
-    assert!(!cluster.is_ready(1) && cluster.list_statuses()[1].contains("shard_count: 6"));
+    assert!(!cluster.is_ready(1) && cluster.list_statuses()[1].to_string().contains("shard_count: 6"));
 }
 
 #[test]

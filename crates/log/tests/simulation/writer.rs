@@ -16,7 +16,7 @@ use crate::network::Endpoint;
 pub struct InFlight {
     proposal: Rc<Proposal>,
     /// The servers that have acknowledged their parts.
-    stored_at: BTreeSet<usize>,
+    pub stored_at: BTreeSet<usize>,
     is_appended: bool,
 }
 
@@ -29,7 +29,7 @@ pub struct Writer {
     pub active: Option<(u64, RecordPoint)>,
     pub in_flight: VecDeque<InFlight>,
     pub is_generating: bool,
-    requested_timeline: u32,
+    pub requested_timeline: u32,
     step_count: u64,
 }
 
