@@ -25,7 +25,7 @@ pub struct ExplainOptions {
     query_names: Vec<String>,
 }
 
-fn compile_directory(directory: &Path, previous: Option<&Application>) -> anyhow::Result<Application> {
+pub fn compile_directory(directory: &Path, previous: Option<&Application>) -> anyhow::Result<Application> {
     let source = ApplicationSource::read_directory(directory)?;
     // The trailing separator makes the error's file name a path that editors can open.
     Application::compile(&source, previous).map_err(|error| anyhow::anyhow!("{}{error}", directory.join("").display()))

@@ -24,6 +24,8 @@ pub enum Command {
     Explain(application::ExplainOptions),
     /// Show a query's result and keep it current
     Subscribe(subscribe::SubscribeOptions),
+    /// Print a JWT for development
+    Token(token::TokenOptions),
     /// Run the peak workload at any scale, and check every result
     Bench(livejoin_load::BenchOptions),
     /// Replace the application of a running cluster
@@ -34,8 +36,6 @@ pub enum Command {
     Failover(admin::FailoverOptions),
     /// Run a simulated primary, which accepts transactions or stands by
     Primary(livejoin_primary::PrimaryOptions),
-    /// Print a JWT for development
-    Token(token::TokenOptions),
     /// Run one log server
     Log(livejoin_log::LogOptions),
     /// Run one engine
@@ -54,12 +54,12 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Check(options) => application::check_application(&options),
         Command::Explain(options) => application::explain_queries(&options),
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
+        Command::Token(options) => token::print_token(options),
         Command::Bench(options) => livejoin_load::run_bench(options).await,
         Command::Deploy(options) => admin::run_deploy(options).await,
         Command::Rewind(options) => admin::run_rewind(options).await,
         Command::Failover(options) => admin::run_failover(options).await,
         Command::Primary(options) => livejoin_primary::run_primary(options).await,
-        Command::Token(options) => token::print_token(options),
         Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Engine(options) => livejoin_engine::run_engine(options).await,
         Command::Gateway(options) => livejoin_gateway::run_gateway(options).await,

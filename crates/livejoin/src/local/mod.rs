@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 pub use layout::ClusterOptions;
-use livejoin_sql::{Application, ApplicationSource};
 pub use manifest::Manifest;
 use process::{Launcher, NodeEvent};
 pub use secrets::{ADMIN_TOKEN_VARIABLE, JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
@@ -36,10 +35,9 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Checks the application, locks the data directory and starts the nodes. They log to `log_file`, if given, and
+    /// Locks the data directory and starts the nodes. They log to `log_file`, if given, and
     /// otherwise to this process's standard error.
     pub fn start(options: &ClusterOptions, logging: &LoggingOptions, log_file: Option<File>) -> anyhow::Result<Self> {
-        check_application(&options.app_directory)?;
         let (data_directory, lock) = lock_data_directory(&options.data_directory)?;
         Manifest::remove(&data_directory)?;
         let mut environment = secrets::load_or_generate_secrets(&data_directory)?;
@@ -99,15 +97,6 @@ impl LocalCluster {
         self.events.close();
         self.supervisors.join_all().await;
         Manifest::remove(&self.data_directory)
-    }
-}
-
-fn check_application(directory: &Path) -> anyhow::Result<()> {
-    let source = ApplicationSource::read_directory(directory)?;
-    match Application::compile(&source, None) {
-        Ok(_) => Ok(()),
-        // The error starts with the file's name, so this forms a path that terminals and editors can open.
-        Err(error) => bail!("{}{error}", directory.join("").display()),
     }
 }
 
