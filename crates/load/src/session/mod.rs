@@ -39,7 +39,7 @@ const SILENCE_CHECK_INTERVAL_US: u64 = 1_000_000;
 /// The number of initial tabs that may await their first results at once.
 const OPENING_TAB_COUNT_MAX: usize = 100;
 /// How long the initial tabs may make no progress. It covers engines that are still applying the bulk load.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(300);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The phases of the load. Fault times count from the end of the warm-up.
 pub struct Timing<'a> {

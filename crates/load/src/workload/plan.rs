@@ -33,6 +33,9 @@ const TEAM_SIZE_MAX: f64 = 2_500.0;
 const USERS_PER_PROJECT: f64 = 5.3;
 const TABS_PER_ONLINE_USER: f64 = 1.5;
 const PROJECT_COMMITS_PER_S_MAX: f64 = 100.0;
+/// The mean number of tabs on the project of an automated commit. It yields the specified 500,000 deliveries/s.
+const TABS_PER_AUTOMATED_COMMIT: f64 = 3.5;
+const PAIRING_CANDIDATE_COUNT: usize = 200;
 const HOT_BOARD_COMMITS_PER_S: f64 = 1.0;
 const HOT_VIEW_USER_COUNT: u32 = 100;
 
@@ -276,17 +279,29 @@ fn assign_automation_rates(partitions: &mut [Vec<TeamPlan>], options: &WorkloadO
         let partition_projects = teams.iter_mut().flat_map(|team| &mut team.projects);
         projects.extend(partition_projects.filter(|project| project.tab_count > 0 && project.commit_rate == 0.0));
     }
-    projects.shuffle(random);
-    projects.truncate(project_count);
     let total_rate = specified::AUTOMATION_COMMITS_PER_S * options.scale * (1.0 - options.hot_team_share);
-    let mut rates: Vec<_> = projects.iter().map(|_| draw_lognormal(random, 1.0, 1.0)).collect();
+    let rates = draw_commit_rates(project_count.min(projects.len()), total_rate, random);
+    // Tabs and rates are both heavy-tailed, so at a small scale one pairing can multiply the delivery rate.
+    let mut indexes: Vec<_> = (0..projects.len()).collect();
+    let pairings = (0..PAIRING_CANDIDATE_COUNT).map(|_| {
+        let pairing = indexes.partial_shuffle(random, rates.len()).0.to_vec();
+        let tab_rates = pairing.iter().zip(&rates).map(|(index, rate)| f64::from(projects[*index].tab_count) * rate);
+        ((tab_rates.sum::<f64>() - TABS_PER_AUTOMATED_COMMIT * total_rate).abs(), pairing)
+    });
+    let (_, pairing) = pairings.min_by(|left, right| left.0.total_cmp(&right.0)).unwrap_or_default();
+    pairing.into_iter().zip(rates).for_each(|(index, rate)| projects[index].commit_rate = rate);
+}
+
+/// Draws `project_count` lognormal rates whose sum is `total_rate`.
+fn draw_commit_rates(project_count: usize, total_rate: f64, random: &mut SmallRng) -> Vec<f64> {
+    let mut rates: Vec<_> = (0..project_count).map(|_| draw_lognormal(random, 1.0, 1.0)).collect();
     // Clamping and normalizing alternate until the maximum holds approximately and the total exactly.
     for _ in 0..8 {
         rates.iter_mut().for_each(|rate| *rate = rate.min(PROJECT_COMMITS_PER_S_MAX));
         let factor = total_rate / rates.iter().sum::<f64>().max(f64::MIN_POSITIVE);
         rates.iter_mut().for_each(|rate| *rate *= factor);
     }
-    projects.into_iter().zip(rates).for_each(|(project, rate)| project.commit_rate = rate);
+    rates
 }
 
 #[cfg(test)]

@@ -60,13 +60,13 @@ pub enum TextKind {
     AvatarUrl,
 }
 
-/// Replaces the content of `text`. The lengths give issues of about 300 bytes and comments of about 200.
+/// Replaces the content of `text`. The lengths give about 300 bytes per issue, 200 per comment and 34 kB per tab.
 pub fn generate_text(kind: TextKind, random: &mut SmallRng, text: &mut String) {
     let vocabulary = &*VOCABULARY;
     text.clear();
     let minimum_bytes = match kind {
-        TextKind::Title => random.random_range(20..70),
-        TextKind::Description => random.random_range(20..400),
+        TextKind::Title => random.random_range(40..160),
+        TextKind::Description => random.random_range(20..300),
         TextKind::CommentBody => random.random_range(10..320),
         TextKind::DisplayName => {
             text.push_str(vocabulary.given_names[random.random_range(..vocabulary.given_names.len())]);
@@ -74,7 +74,11 @@ pub fn generate_text(kind: TextKind, random: &mut SmallRng, text: &mut String) {
             return text.push_str(vocabulary.family_names[random.random_range(..vocabulary.family_names.len())]);
         }
         TextKind::AvatarUrl => {
-            return text.push_str(&format!("https://cdn.example.com/avatars/{:032x}.png", random.random::<u128>()));
+            let [file, signature]: [u128; 2] = random.random();
+            let url = format!(
+                "https://cdn.example.com/avatars/{file:032x}.png?width=96&height=96&signature={signature:032x}"
+            );
+            return text.push_str(&url);
         }
     };
     while text.len() < minimum_bytes {

@@ -1,0 +1,183 @@
+//! Runs `livejoin bench` against real clusters, and shows that its checker catches wrong output.
+//!
+//! The wrong output comes from a proxy in front of the gateways, so the product needs no fault switch.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
+use tokio_tungstenite::tungstenite::Message;
+
+const SECRET: &str = "a-test-secret-of-at-least-32-bytes";
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Replaces one `update` that has results. The second argument is the position of the connection's previous message.
+type UpdateRewriter = fn(Value, u64) -> Vec<Value>;
+
+/// Stops the cluster when dropped.
+struct Supervisor(Child);
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        if let Some(pid) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process(pid, Signal::TERM).unwrap();
+        }
+        while self.0.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
+    command.args(arguments.split(' ')).current_dir(directory).kill_on_drop(true);
+    command.env("LIVEJOIN_ADMIN_TOKEN", SECRET).env("LIVEJOIN_JWT_SECRET", SECRET);
+    command
+}
+
+/// Returns the report, after checking that the exit status agrees with it.
+async fn run_bench(directory: &Path, arguments: &str) -> Value {
+    let arguments = format!("bench --scale=0.001 --history-scale=0 --warmup=0 --report=report.json {arguments}");
+    let output = create_command(directory, &arguments).output().await.unwrap();
+    let report = serde_json::from_slice::<Value>(&std::fs::read(directory.join("report.json")).unwrap_or_default());
+    let report = report.unwrap_or_else(|_| panic!("no report: {}", String::from_utf8_lossy(&output.stderr)));
+    assert_eq!(output.status.success(), report["failures"] == json!([]));
+    report
+}
+
+async fn run_bench_through_proxy(rewrite_update: UpdateRewriter) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    livejoin_load::write_boards_application(&directory.path().join("app"), 10).unwrap();
+    let mut command =
+        create_command(directory.path(), "up --app=app --data-dir=state --port=0 --engines=1 --gateways=1");
+    let _supervisor = Supervisor(command.stderr(Stdio::null()).spawn().unwrap());
+    let read_manifest = async {
+        loop {
+            match std::fs::read(directory.path().join("state/cluster.json")) {
+                Ok(bytes) => return serde_json::from_slice::<Value>(&bytes).unwrap(),
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let mut manifest = tokio::time::timeout(START_TIMEOUT, read_manifest).await.expect("the cluster is not ready");
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let gateway_url = format!("{}/v1/live", manifest["gateway_urls"][0].as_str().unwrap().replace("http", "ws"));
+    manifest["gateway_urls"] = json!([format!("http://{}", listener.local_addr().unwrap())]);
+    std::fs::write(directory.path().join("proxied.json"), manifest.to_string()).unwrap();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(relay_connection(stream, gateway_url.clone(), rewrite_update));
+        }
+    });
+    run_bench(directory.path(), "--duration=2 --drain-timeout=3 --cluster=proxied.json --partition-count=10").await
+}
+
+async fn relay_connection(
+    stream: TcpStream,
+    gateway_url: String,
+    rewrite_update: UpdateRewriter,
+) -> anyhow::Result<()> {
+    let mut client = tokio_tungstenite::accept_async(stream).await?;
+    let (mut gateway, _) = tokio_tungstenite::connect_async(gateway_url).await?;
+    let mut previous_position = 0;
+    loop {
+        tokio::select! {
+            request = client.next() => gateway.send(request.ok_or_else(|| anyhow::anyhow!("client closed"))??).await?,
+            Some(response) = gateway.next() => {
+                let Message::Text(text) = response? else { continue };
+                let message: Value = serde_json::from_str(&text)?;
+                let position = get_position(&message);
+                let has_changes = message["type"] == "update" && message["results"].get(0).is_some();
+                for message in if has_changes { rewrite_update(message, previous_position) } else { vec![message] } {
+                    client.send(Message::text(message.to_string())).await?;
+                }
+                previous_position = position;
+            }
+        }
+    }
+}
+
+fn get_position(message: &Value) -> u64 {
+    message["version"][1].as_u64().unwrap_or(0)
+}
+
+/// Asserts that `counter` is positive, and that the model found a fault, not only the rules of the protocol.
+fn assert_detected(report: &Value, counter: &str, expected_text: &str) {
+    assert!(report[counter].as_u64() > Some(0), "{counter} is {}", report[counter]);
+    let messages = report["error_messages"].to_string();
+    assert!(messages.contains(expected_text), "expected {expected_text:?} in {messages}");
+}
+
+#[tokio::test]
+async fn accept_unmodified_output() {
+    let report = run_bench_through_proxy(|update, _| vec![update]).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert_eq!(report["subscription_count"], 2_000);
+    assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+}
+
+#[tokio::test]
+async fn detect_a_dropped_delta() {
+    let report = run_bench_through_proxy(|mut update, _| {
+        if get_position(&update).is_multiple_of(10) {
+            update["results"].as_array_mut().unwrap().pop();
+        }
+        vec![update]
+    });
+    assert_detected(&report.await, "wrong_result_count", "(Unchanged) differs from the model");
+}
+
+#[tokio::test]
+async fn detect_a_corrupted_value() {
+    let report = run_bench_through_proxy(|update, _| {
+        vec![serde_json::from_str(&update.to_string().replace(r#""status":"review""#, r#""status":"todo""#)).unwrap()]
+    });
+    assert_detected(&report.await, "wrong_result_count", "(Changed) differs from the model");
+}
+
+#[tokio::test]
+async fn detect_a_split_transaction() {
+    let report = run_bench_through_proxy(|mut update, previous_position| {
+        let position = get_position(&update);
+        let results = update["results"].as_array_mut().unwrap();
+        if results.len() < 2 || position - previous_position < 2 {
+            return vec![update];
+        }
+        vec![json!({"type": "update", "version": [1, position - 1], "results": [results.remove(0)]}), update]
+    });
+    assert_detected(&report.await, "wrong_result_count", "differs from the model");
+}
+
+#[tokio::test]
+async fn detect_a_mislabeled_version() {
+    let report = run_bench_through_proxy(|mut update, previous_position| {
+        update["version"][1] = json!((previous_position + 1).max(get_position(&update) - 1));
+        vec![update]
+    });
+    assert_detected(&report.await, "wrong_result_count", "(Changed) differs from the model");
+}
+
+#[tokio::test]
+async fn detect_withheld_updates() {
+    // The bulk load ends below position 50, and the run commits about 120 transactions.
+    let report =
+        run_bench_through_proxy(|update, _| if get_position(&update) < 50 { vec![update] } else { Vec::new() }).await;
+    assert!(report["missing_delivery_count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn follow_a_rewind_and_a_gateway_crash_with_two_workers() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--duration=6 --worker-count=2 --fault=2s:rewind:500ms --fault=4s:kill:gateway";
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert!(report["rewound_commit_count"].as_u64() > Some(0));
+    assert!(report["faults"][0]["reset_count"].as_u64() > Some(0));
+    assert!(report["faults"][1]["recovery_ms"]["count"].as_u64() > Some(0));
+}
