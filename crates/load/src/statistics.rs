@@ -155,6 +155,8 @@ define_mergeable! {
         scheduled_commit_count: u64,
         /// Scheduled commits that were acknowledged no later than 1 s after the window.
         commit_count: u64,
+        /// Scheduled commits that were never acknowledged, because they depended on commits that a rewind discarded.
+        cancelled_commit_count: u64,
         row_count: u64,
         multi_stream_commit_count: u64,
         multi_team_commit_count: u64,

@@ -45,6 +45,7 @@ pub struct Report {
     pub message_bytes_per_s: f64,
     #[serde(flatten)]
     pub checks: CheckCounts,
+    pub cancelled_commit_count: u64,
     pub service_cores: f64,
     pub service_memory_bytes: u64,
     pub latency_ms: Percentiles,
@@ -135,6 +136,7 @@ impl Report {
             deliveries_per_s: per_second(counts.delivery_count),
             messages_per_s: per_second(counts.message_count),
             message_bytes_per_s: per_second(counts.message_bytes),
+            cancelled_commit_count: counts.cancelled_commit_count,
             service_cores: service_usage.cores,
             service_memory_bytes: service_usage.memory_bytes,
             latency_ms: statistics.latency.compute_percentiles(),
@@ -171,7 +173,8 @@ fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Ve
     ];
     let mut failures: Vec<_> =
         counts.iter().filter(|entry| entry.0 > 0).map(|(count, name)| format!("{count} {name}")).collect();
-    let (commit_count, scheduled_count) = (workload.commit_count, workload.scheduled_commit_count);
+    let (commit_count, scheduled_count) =
+        (workload.commit_count, workload.scheduled_commit_count - workload.cancelled_commit_count);
     if (commit_count as f64) < scheduled_count as f64 * ACKNOWLEDGED_SHARE_MIN {
         failures.push(format!("only {commit_count} of {scheduled_count} commits were acknowledged in time"));
     }

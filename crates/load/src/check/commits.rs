@@ -110,11 +110,4 @@ impl CommitLog {
             self.ambiguous_ranges.push(first_version..=Version::new(fork.timeline - 1, u64::MAX));
         }
     }
-
-    /// Gives the unacknowledged commits a version before `fork` that no result can have.
-    pub fn discard_unacknowledged_commits(&mut self, fork: Version, time_us: u64) {
-        while self.has_unacknowledged_commits() {
-            self.acknowledge_commit(Version::new(fork.timeline - 1, u64::MAX), time_us);
-        }
-    }
 }

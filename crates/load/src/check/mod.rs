@@ -91,21 +91,29 @@ impl Checker {
             version > previous_version,
             "the commit after {previous_version} was acknowledged at {version}"
         );
-        let commit = self.commits.acknowledge_commit(version, time_us);
-        if self.recorder.schedule.is_measured(commit.scheduled_time_us) {
-            let latency_us = time_us.saturating_sub(commit.scheduled_time_us);
+        if self.complete_oldest_commit(version, time_us) {
             let is_on_time = time_us <= self.recorder.schedule.end_us + ACK_GRACE_PERIOD_US;
             self.recorder.statistics.workload.commit_count += u64::from(is_on_time);
+        }
+        self.process_events();
+        self.commits.drop_expired_commits(time_us);
+        self.model.set_retained_sequence(self.commits.get_first_sequence());
+        Ok(())
+    }
+
+    /// Gives the oldest unacknowledged commit its version, and returns whether it belongs to the measured window.
+    fn complete_oldest_commit(&mut self, version: Version, time_us: u64) -> bool {
+        let commit = self.commits.acknowledge_commit(version, time_us);
+        let is_measured = self.recorder.schedule.is_measured(commit.scheduled_time_us);
+        if is_measured {
+            let latency_us = time_us.saturating_sub(commit.scheduled_time_us);
             self.recorder.statistics.ack_latency.record_value(latency_us);
             if let Some((second, phase)) = self.recorder.get_periods(time_us) {
                 second.ack_latency.record_value(latency_us);
                 phase.ack_latency.record_value(latency_us);
             }
         }
-        self.process_events();
-        self.commits.drop_expired_commits(time_us);
-        self.model.set_retained_sequence(self.commits.get_first_sequence());
-        Ok(())
+        is_measured
     }
 
     /// Makes the model follow a rewind, and returns whether the unacknowledged transactions are still valid.
@@ -125,7 +133,11 @@ impl Checker {
         let rewound_count = self.commits.get_acknowledged_sequence() - surviving_sequence;
         if rewound_count > 0 {
             self.recorder.statistics.checks.rewound_commit_count += rewound_count;
-            self.commits.discard_unacknowledged_commits(fork, time_us);
+            while self.commits.has_unacknowledged_commits() {
+                // No result can have this version, which sorts just before the fork.
+                let is_measured = self.complete_oldest_commit(Version::new(fork.timeline - 1, u64::MAX), time_us);
+                self.recorder.statistics.workload.cancelled_commit_count += u64::from(is_measured);
+            }
             self.model.revert_to(surviving_sequence);
             let write_set = self.model.finish_transaction();
             self.commits.append_commit(Commit { is_rewind: true, ..Commit::new(time_us, false) });
