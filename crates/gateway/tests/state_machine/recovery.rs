@@ -219,3 +219,25 @@ fn drain_connections_gradually() {
     }
     assert!(cluster.gateway.is_drained());
 }
+
+#[test]
+fn apply_no_earlier_frontier_to_a_view_that_has_just_opened() {
+    let mut cluster = Cluster::start();
+    cluster.stall_list(0);
+    cluster.commit_change(0);
+    // An engine reports no exception before the view opens, and then sends its answer and a delta in one batch.
+    let mut answers = Vec::new();
+    cluster.batch_editor = Some(Box::new(move |batch| {
+        batch.exceptions.clear();
+        answers.append(&mut batch.events);
+        if answers.len() == 2 {
+            batch.events = std::mem::take(&mut answers);
+        }
+        !batch.events.is_empty()
+    }));
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.clear_stalls();
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+    assert_eq!((cluster.metrics.frontier_violations.get(), cluster.metrics.fetches.get()), (0, 1));
+}
