@@ -1,7 +1,8 @@
 //! Measures the write path alone: one primary and three log servers with fsync, without engines or gateways.
 //!
 //! It loads rows, and then commits at each rate with open-loop arrivals. A transaction has an idempotency key, and
-//! inserts, updates and deletes one row each. CPU times come from `/proc`.
+//! inserts, updates and deletes one row each. CPU times come from `/proc`; that of the HTTP threads is too low
+//! for a run during which an idle blocking thread exits.
 
 #[path = "../tests/support/mod.rs"]
 mod support;

@@ -23,14 +23,23 @@ pub(super) struct Page {
     pub partition: PartitionId,
     /// Bit `i` is set if slot `i` holds an entry.
     used_slots: u32,
-    garbage_bytes: usize,
+    garbage_bytes: u32,
+    /// How often the buffer was full after a delete or an update.
+    overflow_count: u8,
     bytes: Vec<u8>,
     offsets: [u32; SLOT_COUNT],
 }
 
 impl Page {
     pub fn new(partition: PartitionId) -> Self {
-        Self { partition, used_slots: 0, garbage_bytes: 0, bytes: Vec::new(), offsets: [0; SLOT_COUNT] }
+        Self {
+            partition,
+            used_slots: 0,
+            garbage_bytes: 0,
+            overflow_count: 0,
+            bytes: Vec::new(),
+            offsets: [0; SLOT_COUNT],
+        }
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
@@ -84,10 +93,9 @@ impl Page {
     /// Returns the slot of the new entry. The page must not be full.
     pub fn insert_entry(&mut self, entry: Entry<'_>) -> usize {
         let slot = self.used_slots.trailing_ones() as usize;
-        // A page that is being filled doubles, and is trimmed once it is full, since most pages never change again.
-        let is_filling = self.garbage_bytes == 0;
-        self.write_entry(slot, entry, if is_filling { 1 } else { 4 });
-        if is_filling && self.is_full() {
+        self.write_entry(slot, entry);
+        // Most pages never change after they are first filled.
+        if self.is_full() && self.is_append_only() {
             self.compact_entries(0);
         }
         slot
@@ -101,7 +109,7 @@ impl Page {
             self.bytes[end - entry.row.len()..end].copy_from_slice(entry.row);
         } else {
             self.release_slot(slot);
-            self.write_entry(slot, entry, 4);
+            self.write_entry(slot, entry);
         }
     }
 
@@ -111,25 +119,40 @@ impl Page {
     }
 
     fn release_slot(&mut self, slot: usize) {
-        self.garbage_bytes += self.decode_entry(slot).1.len();
+        self.garbage_bytes += self.decode_entry(slot).1.len() as u32;
         self.used_slots &= !(1 << slot);
     }
 
     fn get_live_bytes(&self) -> usize {
-        self.bytes.len() - self.garbage_bytes
+        self.bytes.len() - self.garbage_bytes as usize
     }
 
     fn shrink_if_sparse(&mut self) {
-        if self.garbage_bytes * 3 > self.bytes.len() {
+        if self.garbage_bytes as usize * 3 > self.bytes.len() {
+            self.overflow_count = self.overflow_count.max(1);
             self.compact_entries(self.get_live_bytes() / 8);
         }
     }
 
-    /// If `entry` does not fit, the new buffer has `1 / slack_divisor` of the live bytes to spare.
-    fn write_entry(&mut self, slot: usize, entry: Entry<'_>, slack_divisor: usize) {
+    fn is_append_only(&self) -> bool {
+        self.garbage_bytes == 0 && self.overflow_count == 0
+    }
+
+    /// Returns the spare capacity of the next buffer. An append-only page doubles. Any other gets a sixteenth more
+    /// with each overflow, up to a quarter, so that rarely changed pages stay small and busy ones are rarely copied.
+    fn record_overflow(&mut self) -> usize {
+        if self.is_append_only() {
+            return self.get_live_bytes();
+        }
+        self.overflow_count = (self.overflow_count + 1).min(4);
+        self.get_live_bytes() * usize::from(self.overflow_count) / 16
+    }
+
+    fn write_entry(&mut self, slot: usize, entry: Entry<'_>) {
         let required_bytes = HEADER_BYTES_MAX + entry.key.len() + entry.row.len();
         if self.bytes.capacity() - self.bytes.len() < required_bytes {
-            self.compact_entries(required_bytes + self.get_live_bytes() / slack_divisor);
+            let spare_bytes = self.record_overflow();
+            self.compact_entries(required_bytes + spare_bytes);
         }
         self.offsets[slot] = u32::try_from(self.bytes.len()).expect("the rows of a page are smaller than 4 GiB");
         self.used_slots |= 1 << slot;
