@@ -54,6 +54,11 @@ empty streams took about 1 ms (14 ms once). Compaction wrote 1.2 to 2.8 bytes pe
 first merge of the bulk load and is inflated by the small streams. No run reached 300 records per second (92 to 222),
 since the benchmark waits for two fsyncs per record and does not pipeline.
 
+In a real cluster (`livejoin bench --scale 0.01 --history-scale 0.1`, load average about 40), the cost is per record and
+not per part: at 300 records per second with about two commits each, the leader used 0.25 cores, two thirds of it in
+system calls. It made 1.7 journal writes per record, of 1.7 ms each, and `fdatasync` was 29% of its samples, a third of
+that for the inode, whose size every append changes.
+
 ## Not tried
 
 - An append-only memtable, grouped by stream in the flush job, which would remove the event loop's largest cache miss.
