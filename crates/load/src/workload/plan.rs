@@ -34,7 +34,7 @@ const USERS_PER_PROJECT: f64 = 5.3;
 const TABS_PER_ONLINE_USER: f64 = 1.5;
 const PROJECT_COMMITS_PER_S_MAX: f64 = 100.0;
 /// The mean number of tabs on the project of an automated commit. It yields the specified 500,000 deliveries/s.
-const TABS_PER_AUTOMATED_COMMIT: f64 = 3.5;
+const TABS_PER_AUTOMATED_COMMIT: f64 = 3.75;
 const PAIRING_CANDIDATE_COUNT: usize = 200;
 const HOT_BOARD_COMMITS_PER_S: f64 = 1.0;
 const HOT_VIEW_USER_COUNT: u32 = 100;
