@@ -1,0 +1,184 @@
+//! What a gateway may send, given the committed history: results, resets and errors.
+//!
+//! After a restore from a backup, one version can name a lost record and a new one. A result must then be exact for
+//! one of them, and any reset is allowed.
+
+use std::time::Duration;
+
+use livejoin_progress::Version;
+use livejoin_protocol::client::error_code;
+use livejoin_protocol::view::ResetReason;
+
+use crate::model::{History, RecordId, ResultRow, View};
+
+pub struct Rules<'a> {
+    pub history: &'a History,
+    pub now: Duration,
+    pub partition_count: u32,
+    /// How long a resume token must be honored, less the time that clock jumps have skipped.
+    pub resume_window: Duration,
+    /// Whether a message below a frontier was injected.
+    pub has_late_message: bool,
+}
+
+/// One step of a subscription.
+pub struct Transition<'a> {
+    pub view: View,
+    pub old_version: Version,
+    pub old_rows: &'a [ResultRow],
+    pub new_version: Version,
+    pub reset: Option<ResetReason>,
+}
+
+impl Rules<'_> {
+    /// Returns why `rows` cannot be shown for `view` at record `id`, if they cannot.
+    pub fn find_result_error(&self, view: View, id: RecordId, rows: &[ResultRow]) -> Option<String> {
+        let record = &self.history.records[id];
+        let (database, version) = (self.history.get_database(record), record.point.version);
+        if view.get_definition(record.deployment).is_none() {
+            return Some(format!("wrong result: {view:?} is not defined at {version}"));
+        }
+        if !view.is_allowed(database, record.deployment) {
+            return Some(format!("guard leak: {view:?} is forbidden at {version}"));
+        }
+        let expected = view.evaluate_query(database, record.deployment);
+        let format_rows = |rows| serde_json::json!(rows).to_string();
+        (expected.as_deref() != Some(rows)).then(|| {
+            let (actual, expected) = (format_rows(Some(rows)), format_rows(expected.as_deref()));
+            format!("wrong result: {view:?} at {version} is {actual}, expected {expected}")
+        })
+    }
+
+    /// Checks that `rows` are the result at `version`, and returns the record that ends there.
+    pub fn check_result(&self, view: View, version: Version, rows: &[ResultRow]) -> RecordId {
+        let mut message = format!("uncommitted version: no committed record ends at {version}");
+        for &id in self.history.find_records(version) {
+            match self.find_result_error(view, id, rows) {
+                Some(error) => message = error,
+                None => return id,
+            }
+        }
+        panic!("{message}");
+    }
+
+    /// Checks that the query ends with `code` at some version from `minimum_version` on.
+    pub fn check_error(&self, view: View, minimum_version: Version, code: &str) {
+        let minimum_version = if self.history.has_lost_records { Version::INITIAL } else { minimum_version };
+        let is_justified = self.history.list_records_from(minimum_version).any(|record| {
+            let (database, deployment) = (self.history.get_database(record), record.deployment);
+            match code {
+                error_code::FORBIDDEN => !view.is_allowed(database, deployment),
+                error_code::UNKNOWN_QUERY => view.get_definition(deployment).is_none(),
+                "division_by_zero" => view.evaluate_query(database, deployment).is_none(),
+                _ => false,
+            }
+        });
+        assert!(
+            is_justified,
+            "unjustified error: {view:?} got {code}, but no version from {minimum_version} causes it"
+        );
+    }
+
+    pub fn check_rewound(&self, version: Version) {
+        let mut later_timelines = self.history.list_records_from(Version::new(version.timeline + 1, 0));
+        let is_discarded =
+            later_timelines.any(|record| record.is_fork && record.point.version.position < version.position);
+        assert!(is_discarded, "unjustified error: {version} was reported as rewound, but no fork discards it");
+    }
+
+    /// Checks that the subscription was reset if it had to be, and otherwise only for a reason that holds.
+    pub fn check_reset(&self, transition: &Transition<'_>, new_record: RecordId) {
+        let Transition { view, old_version, new_version, reset, .. } = *transition;
+        let interval = Interval::new(self.history, transition, new_record);
+        match reset {
+            None => assert!(
+                !interval.requires_reset(),
+                "missing reset: {view:?} moved from {old_version} to {new_version} without one"
+            ),
+            Some(reason) => {
+                let is_allowed = match reason {
+                    ResetReason::Rewind => interval.is_discarded() && interval.has_touched_stream(self.partition_count),
+                    ResetReason::QueryChanged => interval.has_changed_query(),
+                    ResetReason::Expired => interval.get_superseded_time() + self.resume_window <= self.now,
+                    ResetReason::FrontierViolation => self.has_late_message,
+                    ResetReason::UnknownHistory => false,
+                };
+                assert!(
+                    is_allowed || self.history.has_lost_records,
+                    "forbidden reset: {view:?} got {reason:?} between {old_version} and {new_version}"
+                );
+            }
+        }
+    }
+}
+
+/// The records that a transition passes.
+struct Interval<'a> {
+    history: &'a History,
+    transition: &'a Transition<'a>,
+    new_record: RecordId,
+    /// The newest position of the old version that the new version contains.
+    surviving_position: u64,
+}
+
+impl<'a> Interval<'a> {
+    fn new(history: &'a History, transition: &'a Transition<'a>, new_record: RecordId) -> Self {
+        let mut interval =
+            Self { history, transition, new_record, surviving_position: transition.old_version.position };
+        let fork_positions = interval.list_forks().map(|(position, _)| position);
+        interval.surviving_position = fork_positions.fold(interval.surviving_position, u64::min);
+        interval
+    }
+
+    /// Returns the position of each fork, and the record before it.
+    fn list_forks(&self) -> impl Iterator<Item = (u64, RecordId)> + use<'a> {
+        let (records, old_version) = (self.history.list_record_ancestors(self.new_record), self.transition.old_version);
+        let forks =
+            records.take_while(move |record| record.point.version > old_version).filter(|record| record.is_fork);
+        forks.filter_map(|fork| Some((fork.point.version.position, fork.previous?)))
+    }
+
+    fn is_discarded(&self) -> bool {
+        self.surviving_position < self.transition.old_version.position
+    }
+
+    fn requires_reset(&self) -> bool {
+        let (history, Transition { view, old_version, old_rows, .. }) = (self.history, self.transition);
+        let record = &history.records[self.new_record];
+        let is_query_changed = |&id: &RecordId| {
+            view.get_definition(history.records[id].deployment) != view.get_definition(record.deployment)
+        };
+        let is_result_discarded = || {
+            let surviving_commit = &history.commits[history.find_commit_at(record.commit, self.surviving_position)];
+            view.evaluate_query(&surviving_commit.database, record.deployment).as_deref() != Some(old_rows)
+        };
+        history.find_records(*old_version).iter().all(is_query_changed) || self.is_discarded() && is_result_discarded()
+    }
+
+    fn has_touched_stream(&self, partition_count: u32) -> bool {
+        self.list_forks().any(|(position, previous)| {
+            let commits = self.history.list_commit_ancestors(self.history.records[previous].commit);
+            let discarded = commits.take_while(|(_, commit)| commit.version.position > position);
+            let mut changes = discarded.flat_map(|(_, commit)| &commit.changes);
+            changes.any(|&(table, team_id)| self.transition.view.reads_stream(table, team_id, partition_count))
+        })
+    }
+
+    fn has_changed_query(&self) -> bool {
+        let Transition { view, old_version, .. } = *self.transition;
+        let definition = view.get_definition(self.history.records[self.new_record].deployment);
+        let records = self.history.list_record_ancestors(self.new_record);
+        let mut records = records.take_while(|record| record.point.version >= old_version);
+        records.any(|record| view.get_definition(record.deployment) != definition)
+    }
+
+    /// Returns when the log first moved past the old version, or past its surviving position if it was discarded.
+    fn get_superseded_time(&self) -> Duration {
+        let is_later = |version: Version| match self.is_discarded() {
+            true => version.position > self.surviving_position,
+            false => version > self.transition.old_version,
+        };
+        let later_records = self.history.list_record_ancestors(self.new_record).filter(|it| is_later(it.point.version));
+        later_records.map(|record| record.committed_at).min().unwrap_or(Duration::MAX / 2)
+    }
+}

@@ -1,0 +1,255 @@
+//! The real state machines on simulated hosts. A host runs when input arrives, a disk job ends or a deadline passes.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use livejoin_cluster::{Environment, Node, Role};
+use livejoin_dataflow::Limits;
+use livejoin_engine::{Engine, EngineConfig, EngineMetrics};
+use livejoin_gateway::{Authenticator, Gateway, GatewayMetrics};
+use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
+use livejoin_primary::{Primary, PrimaryConfig, PrimaryMetrics};
+use livejoin_protocol::Address;
+use livejoin_protocol::record::LogTopology;
+use prometheus_client::registry::Registry;
+use rand::Rng;
+
+use crate::SimulationConfig;
+use crate::client::{JWT_SECRET, Sockets};
+use crate::model::Variant;
+use crate::network::{Endpoint, Network, get_address};
+
+const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub enum Process {
+    Log(Box<LogServer>),
+    Primary(Box<Primary>),
+    Engine(Box<Engine>),
+    Gateway(Box<Gateway<Sockets>>),
+}
+
+impl Process {
+    pub fn get_node_mut(&mut self) -> &mut dyn Node {
+        match self {
+            Self::Log(node) => node.as_mut(),
+            Self::Primary(node) => node.as_mut(),
+            Self::Engine(node) => node.as_mut(),
+            Self::Gateway(node) => node.as_mut(),
+        }
+    }
+}
+
+pub struct Host {
+    pub name: String,
+    pub role: Role,
+    pub process: Option<Process>,
+    /// Counts the starts of the process.
+    pub start_count: u64,
+    pub is_paused: bool,
+    /// Whether the process has been ready since its start.
+    pub has_been_ready: bool,
+    /// Present while the process is draining.
+    pub drain_deadline: Option<Duration>,
+    pub disk: MemoryDisk,
+    pub is_disk_stalled: bool,
+    disk_job_time: Option<Duration>,
+    poll_time: Duration,
+    busy_until: Duration,
+}
+
+pub struct Cluster {
+    pub config: SimulationConfig,
+    pub network: Network,
+    /// Indexed by node: log servers, primaries, engines, gateways.
+    pub hosts: Vec<Host>,
+    /// Shared by all engines.
+    pub engine_metrics: EngineMetrics,
+    /// Shared by all gateways.
+    pub gateway_metrics: GatewayMetrics,
+}
+
+impl Cluster {
+    pub fn start(config: SimulationConfig, seed: u64) -> Self {
+        let roles = [
+            (Role::Log, "log", config.log_server_count),
+            (Role::Primary, "primary", config.primary_count),
+            (Role::Engine, "engine", config.engine_count),
+            (Role::Gateway, "gateway", config.gateway_count),
+        ];
+        let hosts: Vec<_> = roles
+            .into_iter()
+            .flat_map(|(role, name, count)| (0..count).map(move |index| Host::new(format!("{name}-{index}"), role)))
+            .collect();
+        let mut network = Network::new(seed, hosts.len(), config.conditions);
+        network.sent_messages = Some(Vec::new());
+        let gateway_metrics = GatewayMetrics::register(&mut Registry::default());
+        let mut cluster = Self { config, network, hosts, engine_metrics: EngineMetrics::default(), gateway_metrics };
+        (0..cluster.hosts.len()).for_each(|node| cluster.start_process(node).expect("an empty disk opens"));
+        cluster
+    }
+
+    pub fn list_nodes(&self, role: Role) -> Range<usize> {
+        let start = self.hosts.iter().position(|host| host.role == role).expect("every role has a host");
+        start..start + self.hosts[start..].iter().take_while(|host| host.role == role).count()
+    }
+
+    pub fn choose_node(&mut self, role: Role) -> usize {
+        let nodes = self.list_nodes(role);
+        self.network.random.random_range(nodes)
+    }
+
+    pub fn get_topology(&self) -> LogTopology {
+        LogTopology { servers: self.list_log_addresses(), shard_count: self.config.shard_count }
+    }
+
+    fn list_log_addresses(&self) -> Vec<Address> {
+        self.list_nodes(Role::Log).map(get_address).collect()
+    }
+
+    pub fn start_process(&mut self, node: usize) -> Result<(), LogError> {
+        let process = self.create_process(node)?;
+        let host = &mut self.hosts[node];
+        (host.process, host.poll_time) = (Some(process), self.network.now);
+        host.start_count += 1;
+        self.network.connect_node(node);
+        Ok(())
+    }
+
+    fn create_process(&mut self, node: usize) -> Result<Process, LogError> {
+        let (config, host, log_servers) = (&self.config, &self.hosts[node], self.list_log_addresses());
+        let (name, seed) = (host.name.clone(), self.network.random.random());
+        let SimulationConfig { retention, flush_bytes, record_bytes_max, undo_bytes_max, .. } = *config;
+        let SimulationConfig { history_bytes_max, pending_bytes_max, .. } = *config;
+        Ok(match host.role {
+            Role::Log => {
+                let default = LogConfig::new(self.get_topology(), node);
+                let config = LogConfig { retention, flush_bytes, record_bytes_max, ..default };
+                let random = &mut self.network.random;
+                Process::Log(LogServer::open(config, host.disk.clone(), LogMetrics::default(), random)?.into())
+            }
+            Role::Primary => {
+                let source = Variant::default().create_source(config.partition_count);
+                let config = PrimaryConfig { undo_bytes_max, ..PrimaryConfig::new(name, log_servers, source, seed) };
+                Process::Primary(Primary::new(config, PrimaryMetrics::default()).into())
+            }
+            Role::Engine => {
+                let limits = Limits::default();
+                let config = EngineConfig { name, log_servers, seed, history_bytes_max, pending_bytes_max, limits };
+                Process::Engine(Engine::new(config, self.engine_metrics.clone()).into())
+            }
+            Role::Gateway => {
+                let mut authenticator = Authenticator::new(Vec::new(), Vec::new());
+                authenticator.add_secret(JWT_SECRET).expect("the secret is long enough");
+                let (metrics, now) = (self.gateway_metrics.clone(), self.network.get_endpoint(node).get_time());
+                let gateway = Gateway::new(config.gateway, authenticator, metrics, Sockets::default(), seed, now);
+                Process::Gateway(gateway.into())
+            }
+        })
+    }
+
+    /// Ends the process of `node`, and loses or tears the writes that its disk has not finished.
+    pub fn crash_process(&mut self, node: usize, is_power_loss: bool) {
+        let host = &mut self.hosts[node];
+        let (disk, start_count) = (host.disk.clone(), host.start_count);
+        *host = Host { disk, start_count, ..Host::new(host.name.clone(), host.role) };
+        host.disk.crash(&mut self.network.random);
+        self.network.disconnect_node(node, is_power_loss);
+    }
+
+    pub fn drain_process(&mut self, node: usize) {
+        if self.hosts[node].drain_deadline.is_none()
+            && let Some((process, mut endpoint)) = self.access_process(node)
+        {
+            process.get_node_mut().start_draining(&mut endpoint);
+            self.hosts[node].drain_deadline = Some(self.network.now + DRAIN_TIMEOUT);
+        }
+    }
+
+    /// Returns the process of `node` unless it is down or paused, and schedules the poll that follows any input.
+    pub fn access_process(&mut self, node: usize) -> Option<(&mut Process, Endpoint<'_>)> {
+        let host = Some(&mut self.hosts[node]).filter(|host| !host.is_paused)?;
+        host.poll_time = self.network.now;
+        Some((host.process.as_mut()?, self.network.get_endpoint(node)))
+    }
+
+    pub fn is_ready(&mut self, node: usize) -> bool {
+        self.hosts[node].process.as_mut().is_some_and(|process| process.get_node_mut().is_ready())
+    }
+
+    /// Returns the host that runs next, and when.
+    pub fn find_next_run(&self) -> Option<(Duration, usize)> {
+        let running_hosts = self.hosts.iter().enumerate().filter(|(_, host)| host.process.is_some() && !host.is_paused);
+        let get_run_time = |(node, host): (usize, &Host)| {
+            let input_times =
+                [self.network.get_next_arrival(node), host.disk_job_time.filter(|_| !host.is_disk_stalled)];
+            (input_times.into_iter().flatten().fold(host.poll_time, Duration::min).max(host.busy_until), node)
+        };
+        running_hosts.map(get_run_time).min()
+    }
+
+    /// Applies the input of `node` and polls it.
+    pub fn run_host(&mut self, node: usize) {
+        let (host, now) = (&mut self.hosts[node], self.network.now);
+        let _span = tracing::error_span!("host", name = %host.name, ?now).entered();
+        let state_machine = host.process.as_mut().expect("only a started host runs").get_node_mut();
+        if !host.is_disk_stalled && host.disk_job_time.take_if(|time| *time <= now).is_some() {
+            host.disk.run_job(self.network.random.random_range(0..host.disk.get_queued_job_count()));
+        }
+        let mut endpoint = self.network.get_endpoint(node);
+        while let Some((link, message)) = endpoint.network.receive_message(node) {
+            tracing::trace!(link = link.0, received = ?message);
+            match message {
+                Some(message) => state_machine.handle_message(&mut endpoint, link, message),
+                None => state_machine.handle_link_closed(&mut endpoint, link),
+            }
+        }
+        host.poll_time = now + state_machine.poll(&mut endpoint).saturating_duration_since(endpoint.get_time());
+        host.has_been_ready |= state_machine.is_ready();
+        let random = &mut self.network.random;
+        host.busy_until = now + random.random_range(BUSY_DURATION_MIN..=self.config.busy_duration_max);
+        if host.disk_job_time.is_none() && host.disk.get_queued_job_count() > 0 {
+            host.disk_job_time = Some(now + random.random_range(Duration::ZERO..=self.config.disk_delay_max));
+        }
+        if host.drain_deadline.is_some_and(|deadline| deadline <= now || state_machine.is_drained()) {
+            self.crash_process(node, false);
+        } else if let Some(Process::Log(server)) = &host.process
+            && let Some(failure) = server.get_failure()
+        {
+            let is_disk_full =
+                matches!(failure, LogError::Io { cause, .. } if cause.kind() == std::io::ErrorKind::StorageFull);
+            assert!(is_disk_full, "{} failed: {failure}", host.name);
+            self.crash_process(node, false);
+        }
+    }
+
+    pub fn describe_hosts(&mut self) -> String {
+        let describe_host = |(node, host): (usize, &mut Host)| match host.process.as_mut().map(Process::get_node_mut) {
+            Some(state_machine) => {
+                let status = state_machine.get_status(&self.network.get_endpoint(node));
+                format!("{}: is_ready={} {status}\n", host.name, state_machine.is_ready())
+            }
+            None => format!("{}: down\n", host.name),
+        };
+        self.hosts.iter_mut().enumerate().map(describe_host).collect()
+    }
+}
+
+impl Host {
+    fn new(name: String, role: Role) -> Self {
+        Self {
+            name,
+            role,
+            process: None,
+            start_count: 0,
+            is_paused: false,
+            has_been_ready: false,
+            drain_deadline: None,
+            disk: MemoryDisk::default(),
+            is_disk_stalled: false,
+            disk_job_time: None,
+            poll_time: Duration::ZERO,
+            busy_until: Duration::ZERO,
+        }
+    }
+}

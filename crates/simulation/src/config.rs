@@ -1,0 +1,109 @@
+//! The size, limits and load of a simulated cluster.
+
+use std::time::Duration;
+
+use livejoin_gateway::GatewayConfig;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::network::Conditions;
+
+#[derive(Clone, Debug)]
+pub struct SimulationConfig {
+    pub log_server_count: usize,
+    pub primary_count: usize,
+    pub engine_count: usize,
+    pub gateway_count: usize,
+    pub shard_count: u32,
+    pub partition_count: u32,
+    pub team_count: i64,
+    pub tab_count: usize,
+    /// Transactions arrive in bursts, so that a record covers several commits.
+    pub bursts_per_second: f64,
+    /// How often each tab subscribes, unsubscribes, syncs, queries or reconnects.
+    pub tab_actions_per_second: f64,
+    pub conditions: Conditions,
+    /// The longest time that a node is busy after a round of work, during which its input accumulates.
+    pub busy_duration_max: Duration,
+    pub disk_delay_max: Duration,
+    pub retention: Duration,
+    pub flush_bytes: usize,
+    pub record_bytes_max: usize,
+    pub undo_bytes_max: usize,
+    pub history_bytes_max: usize,
+    pub pending_bytes_max: usize,
+    pub gateway: GatewayConfig,
+}
+
+impl Default for SimulationConfig {
+    /// Has the product's default limits.
+    fn default() -> Self {
+        Self {
+            log_server_count: 3,
+            primary_count: 2,
+            engine_count: 3,
+            gateway_count: 2,
+            shard_count: 8,
+            partition_count: 4,
+            team_count: 4,
+            tab_count: 6,
+            bursts_per_second: 20.0,
+            tab_actions_per_second: 0.0,
+            conditions: Conditions::default(),
+            busy_duration_max: Duration::from_micros(100),
+            disk_delay_max: Duration::from_millis(2),
+            retention: Duration::from_secs(360),
+            flush_bytes: 32 << 20,
+            record_bytes_max: 64 << 20,
+            undo_bytes_max: 128 << 20,
+            history_bytes_max: 256 << 20,
+            pending_bytes_max: 256 << 20,
+            gateway: GatewayConfig::default(),
+        }
+    }
+}
+
+impl SimulationConfig {
+    /// Makes each limit either the default or so low that a few seconds of load reach it.
+    pub fn generate(random: &mut impl Rng) -> Self {
+        let default = Self::default();
+        let convert_ms = Duration::from_millis;
+        Self {
+            log_server_count: choose_value(random, &[3, 3, 5]),
+            primary_count: choose_value(random, &[1, 2, 2, 2]),
+            engine_count: random.random_range(1..=4),
+            gateway_count: random.random_range(1..=3),
+            shard_count: choose_value(random, &[1, 3, 8]),
+            partition_count: choose_value(random, &[1, 3, 6]),
+            team_count: random.random_range(2..=5),
+            tab_count: random.random_range(2..=6),
+            bursts_per_second: choose_value(random, &[1.0, 5.0, 15.0, 30.0]),
+            tab_actions_per_second: choose_value(random, &[0.1, 0.5, 3.0]),
+            conditions: Conditions {
+                delay_max: convert_ms(choose_value(random, &[0, 1, 5, 20])),
+                long_delay_probability: choose_value(random, &[0.0, 0.002, 0.02]),
+                frame_fault_probability: 0.0,
+                queued_bytes_factor: choose_value(random, &[1, 1, 20_000]),
+            },
+            busy_duration_max: Duration::from_micros(choose_value(random, &[100, 1000, 5000])),
+            disk_delay_max: convert_ms(choose_value(random, &[1, 5, 40])),
+            retention: choose_value(random, &[convert_ms(1500), convert_ms(4000), default.retention]),
+            flush_bytes: choose_value(random, &[3000, 20_000, default.flush_bytes]),
+            record_bytes_max: choose_value(random, &[3000, 20_000, default.record_bytes_max]),
+            undo_bytes_max: choose_value(random, &[0, 2000, default.undo_bytes_max]),
+            history_bytes_max: choose_value(random, &[500, 5000, default.history_bytes_max]),
+            pending_bytes_max: choose_value(random, &[1000, 10_000, default.pending_bytes_max]),
+            gateway: GatewayConfig {
+                min_update_interval_ms: choose_value(random, &[0, 4, 100]),
+                max_fetches_in_flight: choose_value(random, &[2, 128]),
+                max_view_buffer_bytes: choose_value(random, &[300, default.gateway.max_view_buffer_bytes]),
+                max_buffer_bytes: choose_value(random, &[3000, default.gateway.max_buffer_bytes]),
+                ..default.gateway
+            },
+        }
+    }
+}
+
+pub(crate) fn choose_value<Value: Copy>(random: &mut impl Rng, values: &[Value]) -> Value {
+    *values.choose(random).expect("values is not empty")
+}

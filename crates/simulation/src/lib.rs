@@ -1,0 +1,16 @@
+//! A deterministic simulation of a whole cluster: the real log servers, primaries, engines and gateways, with simulated
+//! links, disks and clocks, all driven by one seed on one thread. See `docs/simulation.md`.
+
+mod client;
+mod cluster;
+mod config;
+pub mod membership;
+mod model;
+pub mod network;
+mod simulation;
+mod writers;
+
+pub use client::TabStatistics;
+pub use config::SimulationConfig;
+pub use model::{Query, Table, View};
+pub use simulation::{Simulation, Traffic};

@@ -1,0 +1,212 @@
+//! The committed history, reconstructed from the messages on the network.
+//!
+//! Writers' messages tell which records exist and which transaction is at each position; the model applies those
+//! transactions itself. A record counts as committed as soon as any log server says so to anyone. From then on every
+//! such statement must agree with it, or a committed record was lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use livejoin_data::{ChangeReader, Row};
+use livejoin_progress::Version;
+use livejoin_protocol::Message;
+use livejoin_protocol::reader::{Batch, FeedStart, ReaderResponse};
+use livejoin_protocol::record::{Part, Record, RecordBody, RecordPoint};
+use livejoin_protocol::writer::{WriterRequest, WriterResponse};
+
+use super::{Database, Deployment, Operation, Table, Variant};
+
+/// An index into `History::records`.
+pub type RecordId = usize;
+
+/// An index into `History::commits`.
+pub type CommitId = usize;
+
+pub struct Commit {
+    pub version: Version,
+    pub transaction_id: Option<usize>,
+    pub database: Database,
+    /// The table and the team of every changed row.
+    pub changes: Vec<(Table, i64)>,
+    previous: Option<CommitId>,
+}
+
+pub struct CommittedRecord {
+    pub point: RecordPoint,
+    pub is_fork: bool,
+    /// The newest commit that is visible at the record's version.
+    pub commit: CommitId,
+    pub deployment: Deployment,
+    pub committed_at: Duration,
+    pub previous: Option<RecordId>,
+}
+
+pub struct History {
+    /// The operations of every transaction, by id.
+    pub transactions: Vec<Vec<Operation>>,
+    /// Every commit and record that was ever committed, each after its predecessor.
+    pub commits: Vec<Commit>,
+    pub records: Vec<CommittedRecord>,
+    /// The log's records, by record index.
+    pub chain: Vec<RecordId>,
+    /// Whether the log was ever restored from a backup. Only then can two records have the same version.
+    pub has_lost_records: bool,
+    /// The transaction at each position of the parts of `receipts`, by checksum.
+    receipts: BTreeMap<u64, Vec<(u64, usize)>>,
+    /// By hash, with their id once they are committed.
+    proposed_records: BTreeMap<u64, (Record, Option<RecordId>)>,
+    record_ids: BTreeMap<Version, Vec<RecordId>>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        let (version, database) = (Version::INITIAL, Database::default());
+        let origin = CommittedRecord {
+            point: RecordPoint::ORIGIN,
+            is_fork: false,
+            commit: 0,
+            deployment: Deployment::default(),
+            committed_at: Duration::ZERO,
+            previous: None,
+        };
+        Self {
+            transactions: Vec::new(),
+            commits: vec![Commit { version, transaction_id: None, database, changes: Vec::new(), previous: None }],
+            records: vec![origin],
+            chain: vec![0],
+            has_lost_records: false,
+            receipts: BTreeMap::new(),
+            proposed_records: BTreeMap::new(),
+            record_ids: BTreeMap::new(),
+        }
+    }
+}
+
+impl History {
+    pub fn get_head_id(&self) -> RecordId {
+        *self.chain.last().expect("the chain starts with the origin")
+    }
+
+    pub fn get_head(&self) -> &CommittedRecord {
+        &self.records[self.get_head_id()]
+    }
+
+    pub fn get_database(&self, record: &CommittedRecord) -> &Database {
+        &self.commits[record.commit].database
+    }
+
+    /// Returns the committed records that end at `version`.
+    pub fn find_records(&self, version: Version) -> &[RecordId] {
+        self.record_ids.get(&version).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the committed records that end at or above `version`.
+    pub fn list_records_from(&self, version: Version) -> impl Iterator<Item = &CommittedRecord> {
+        self.record_ids.range(version..).flat_map(|(_, ids)| ids).map(|&id| &self.records[id])
+    }
+
+    /// Returns record `id` and its predecessors, newest first.
+    pub fn list_record_ancestors(&self, id: RecordId) -> impl Iterator<Item = &CommittedRecord> + Clone {
+        std::iter::successors(Some(&self.records[id]), |record| record.previous.map(|id| &self.records[id]))
+    }
+
+    /// Returns commit `id` and the earlier commits that it contains, newest first.
+    pub fn list_commit_ancestors(&self, id: CommitId) -> impl Iterator<Item = (CommitId, &Commit)> {
+        std::iter::successors(Some(id), |&id| self.commits[id].previous).map(|id| (id, &self.commits[id]))
+    }
+
+    /// Returns the newest commit at or below `position` among the ancestors of commit `id`.
+    pub fn find_commit_at(&self, id: CommitId, position: u64) -> CommitId {
+        let commit = self.list_commit_ancestors(id).find(|(_, commit)| commit.version.position <= position);
+        commit.expect("the first commit is at position 0").0
+    }
+
+    pub fn observe_message(&mut self, message: &Message, now: Duration) {
+        match message {
+            Message::WriterRequest(WriterRequest::StoreParts { parts, .. }) => {
+                parts.iter().for_each(|part| self.observe_part(part));
+            }
+            Message::WriterRequest(WriterRequest::Append(record)) => {
+                self.proposed_records.entry(record.compute_point().hash).or_insert_with(|| (record.clone(), None));
+            }
+            Message::WriterResponse(WriterResponse::Committed { head })
+            | Message::ReaderResponse(ReaderResponse::HeadConfirmed { head, .. }) => self.observe_commit(*head, now),
+            Message::WriterResponse(WriterResponse::EpochGranted { state, .. })
+            | Message::ReaderResponse(ReaderResponse::FeedOpened(
+                FeedStart::Restarted { state } | FeedStart::Diverged { state },
+            )) => self.observe_commit(state.head, now),
+            Message::ReaderResponse(ReaderResponse::Batch(Batch { records: Some(range), .. })) => {
+                self.observe_commit(range.through, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_part(&mut self, part: &Part) {
+        if part.stream == Table::Receipts.get_stream(0, 1) {
+            let get_receipt = |change: livejoin_data::Change<'_>| {
+                (change.position, Row::new(change.key).get(0).as_integer().expect("an id is an integer") as usize)
+            };
+            self.receipts
+                .insert(part.compute_id().checksum, ChangeReader::new(&part.changes).map(get_receipt).collect());
+        }
+    }
+
+    fn observe_commit(&mut self, point: RecordPoint, now: Duration) {
+        let (mut new_hashes, mut ancestor) = (Vec::new(), point);
+        while ancestor.index as usize >= self.chain.len() {
+            new_hashes.push(ancestor.hash);
+            ancestor = self.proposed_records.get(&ancestor.hash).expect("a committed record was proposed").0.previous;
+        }
+        let committed = self.records[self.chain[ancestor.index as usize]].point;
+        assert!(committed == ancestor, "committed record lost: the log had {committed:?} and now has {ancestor:?}");
+        for hash in new_hashes.into_iter().rev() {
+            let (record, id) = self.proposed_records.remove(&hash).expect("found above");
+            let id = id.unwrap_or_else(|| self.apply_record(&record, now));
+            self.proposed_records.insert(hash, (record, Some(id)));
+            self.chain.push(id);
+        }
+    }
+
+    /// Applies `record` to the head, and returns its id.
+    fn apply_record(&mut self, record: &Record, now: Duration) -> RecordId {
+        let CommittedRecord { mut commit, mut deployment, .. } = *self.get_head();
+        match &record.body {
+            RecordBody::Fork => commit = self.find_commit_at(commit, record.version.position),
+            RecordBody::Deploy(application) => deployment = deployment.deploy_variant(Variant::decode(application)),
+            RecordBody::Commits(entries) => {
+                let receipts = entries.iter().filter_map(|entry| self.receipts.get(&entry.checksum)).flatten();
+                for (position, transaction_id) in receipts.copied().collect::<Vec<_>>() {
+                    let version = Version::new(record.version.timeline, position);
+                    assert!(record.previous.version < version && version <= record.version, "{version} in {record:?}");
+                    commit = self.apply_transaction(commit, version, transaction_id, deployment);
+                }
+            }
+        }
+        let (point, is_fork, id) = (record.compute_point(), record.body == RecordBody::Fork, self.records.len());
+        tracing::debug!(?now, index = point.index, version = %point.version, ?deployment, "committed");
+        let previous = Some(self.get_head_id());
+        self.records.push(CommittedRecord { point, is_fork, commit, deployment, committed_at: now, previous });
+        self.record_ids.entry(point.version).or_default().push(id);
+        id
+    }
+
+    fn apply_transaction(
+        &mut self,
+        previous: CommitId,
+        version: Version,
+        id: usize,
+        deployment: Deployment,
+    ) -> CommitId {
+        if let Some((_, commit)) = self.list_commit_ancestors(previous).find(|(_, it)| it.transaction_id == Some(id)) {
+            panic!("transaction applied twice: transaction {id} is at {} and at {version}", commit.version);
+        }
+        let operations = &self.transactions[id];
+        let Some((database, changes)) = self.commits[previous].database.apply_transaction(operations, deployment)
+        else {
+            panic!("invalid transaction committed: {operations:?} at {version}");
+        };
+        self.commits.push(Commit { version, transaction_id: Some(id), database, changes, previous: Some(previous) });
+        self.commits.len() - 1
+    }
+}

@@ -1,0 +1,13 @@
+//! What the cluster should show: the committed history, the rows after every commit, and the result of every query.
+//!
+//! Nothing here uses the product's SQL evaluation, operators or row store.
+
+mod application;
+mod database;
+mod history;
+mod queries;
+
+pub use application::{Deployment, Variant};
+pub use database::{Database, Operation, Table, generate_transaction};
+pub use history::{History, RecordId};
+pub use queries::{Query, ResultRow, View};
