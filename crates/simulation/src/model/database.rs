@@ -222,7 +222,7 @@ impl<Random: Rng> Generator<'_, Random> {
                 table.list_columns().iter().map(|&column| (column, self.generate_value(column))).collect();
             return Operation { action: Action::Insert, table, id: new_id, assignments };
         }
-        let (id, column) = (choose_value(self.random, &ids), choose_value(self.random, &table.list_columns()[..]));
+        let (id, column) = (choose_value(self.random, &ids), choose_value(self.random, table.list_columns()));
         let has_estimates = table == Table::Issues && self.deployment.variant.has_estimates();
         let assignment = match self.random.random_range(0..20) {
             0..3 => return Operation { action: Action::Delete, table, id, assignments: Vec::new() },
