@@ -54,8 +54,20 @@ fn match_bound(predicate: &Scalar) -> Option<Bound<'_>> {
     Some(Bound { column, location, value, is_lower, is_upper })
 }
 
+/// Returns `And` or `Or` with operands that are together true exactly when `predicate` is.
+fn match_connective(predicate: &Scalar) -> Option<(&Function, &[Scalar])> {
+    match predicate.as_call()? {
+        call @ (Function::And | Function::Or, _) => Some(call),
+        // The planner writes this before a conjunct that can fail.
+        (Function::Coalesce, [operand, default]) if default.as_literal() == Some(false.into()) => {
+            Some((&Function::And, std::slice::from_ref(operand)))
+        }
+        _ => None,
+    }
+}
+
 fn count_bounds<'a>(predicate: &'a Scalar, counts: &mut BTreeMap<(u32, &'a DataType), usize>) {
-    if let Some((Function::And | Function::Or, operands)) = predicate.as_call() {
+    if let Some((_, operands)) = match_connective(predicate) {
         operands.iter().for_each(|operand| count_bounds(operand, counts));
     } else if let Some(bound) = match_bound(predicate).filter(|bound| classify_columns(bound.value).0) {
         *counts.entry((bound.location.column, &bound.column.data_type)).or_default() += 1;
@@ -82,7 +94,7 @@ impl RangeCondition {
         environment: Environment<'_>,
         buffers: &mut Buffers,
     ) -> Option<Interval> {
-        if let Some((connective @ (Function::And | Function::Or), operands)) = predicate.as_call() {
+        if let Some((connective, operands)) = match_connective(predicate) {
             let mut intervals = operands.iter().map(|operand| self.compute_interval(operand, environment, buffers));
             return match connective {
                 Function::And => intervals.try_fold(ALL_POINTS, |left, right| intersect_intervals(&left, &right?)),
@@ -115,4 +127,35 @@ fn intersect_intervals(left: &Interval, right: &Interval) -> Option<Interval> {
 
 fn span_intervals(left: &Interval, right: &Interval) -> Interval {
     *left.start().min(right.start())..=*left.end().max(right.end())
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::encode_row;
+    use livejoin_sql::plan::Variable;
+
+    use super::*;
+    use crate::tests::compile_application;
+
+    /// Returns the priorities from 0 to 9 that the interval of `condition` contains, with `:n` bound to 3.
+    fn list_contained_priorities(condition: &str) -> Vec<i64> {
+        let application = compile_application(&format!("-- name: main\nSELECT id FROM issues WHERE {condition};"));
+        let scan = application.list_queries()[0].plan.list_scans()[0];
+        let locate = |variable: &Variable| match scan.columns.iter().find(|column| column.1 == *variable) {
+            Some(&(column, _)) => Location { source: 0, column: column as u32 },
+            None => Location { source: Location::BINDING_SOURCE, column: 0 },
+        };
+        let filter = scan.filter.as_ref().unwrap().map_columns(&mut |variable| locate(variable));
+        let condition = RangeCondition::from_filter(&filter).unwrap();
+        let environment = Environment { binding: &Some(StoredRow::new(&encode_row([3.into()]), &[])), tuple: &[] };
+        let interval = condition.compute_interval(&filter, environment, &mut Buffers::default()).unwrap();
+        (0..10).filter(|&value| interval.contains(&condition.encode_point(value.into(), &mut Vec::new()))).collect()
+    }
+
+    #[test]
+    fn derive_narrow_intervals_from_planned_filters() {
+        assert_eq!(list_contained_priorities("priority BETWEEN :n AND :n + 2"), [3, 4, 5]);
+        assert_eq!(list_contained_priorities(":n >= priority AND status <> 'done'"), [0, 1, 2, 3]);
+        assert_eq!(list_contained_priorities("priority < :n OR (priority = :n AND id > 7)"), [0, 1, 2, 3]);
+    }
 }

@@ -10,3 +10,5 @@ mod limits;
 mod progress;
 mod properties;
 mod reference;
+
+pub(crate) use fixture::compile_application;

@@ -35,6 +35,9 @@ SELECT i.status, c.body FROM issues i JOIN comments c ON c.author_id = i.assigne
 -- name: range
 SELECT id, priority FROM issues WHERE team_id = :team AND priority > :low AND priority <= :high;
 
+-- name: computed_range
+SELECT id FROM issues WHERE priority BETWEEN :low AND :low + 1;
+
 -- name: open_range
 SELECT id FROM issues WHERE :low <= priority AND status <> 'done' ORDER BY id;
 
