@@ -28,7 +28,7 @@ about 3 × 10^-8 for a binding with a million rows. Lookup keys are always compa
 
 ## Measurements
 
-All runs shared a 32-vCPU machine with a load average of 35 to 90, and one 32 MiB L3 cache. Times are thread CPU time,
+All runs shared a 32-vCPU machine with a load average of 35 to 90 (lower for the final figures), and one 32 MiB L3 cache. Times are thread CPU time,
 which excludes waiting for a core but not contention for caches. Differences below about 20% are noise.
 
 **Wrong guess: 1 µs per commit.** The estimate counted instructions and a few cache misses. The first version took 9 µs
@@ -53,8 +53,8 @@ prefetching is within the noise here, where an input gets 2 to 10 changes per re
 batches are full, but was not measured on them. Prefetching the next instance showed nothing at 100 commits per record
 (52, 52, 60 against 52, 49, 68), so it was dropped. After these changes no source line has more than 5% of the samples.
 
-**Against differential-dataflow** the operators reach 2x only at 10 commits per record, and lose at 1,000. Its cost per
-commit falls fivefold from 10 to 1,000 commits per tick; ours hardly depends on the record's size. The likely reason is
+**Against differential-dataflow** the operators reach 2x only at 10 commits per record, and at best draw at 1,000. Its cost per
+commit falls three- to fivefold from 10 to 1,000 commits per tick; ours hardly depends on the record's size. The likely reason is
 that it sorts a batch and merges sequentially, while we follow pointers. An engine at peak sees small records, but the
 target is missed for large ones. Untried: prefetching across the items of an operator's queue, storing a join's left
 row and its links in one cache line, and keeping the bindings of closed issues for a while.
@@ -64,6 +64,6 @@ did not finish in three minutes. The planner wraps a conjunct in `coalesce(..., 
 the range analysis did not look inside it, so every update visited every view. Results were right. The analysis now
 does, and a test checks the intervals of planned filters.
 
-**Memory** extrapolates to 53 GiB per replica, against 45. Stored rows take 36 GiB, of which the values themselves are
-about 25. Views take 17 GiB, mostly boards (690 bytes per row) and inboxes, which keep all their comments in two joins
+**Memory** extrapolates to 53 GiB per replica, against 45. Stored rows take 37 GiB, of which the values themselves are
+about 25. Views take 16 GiB, mostly boards (over 600 bytes per row) and inboxes, which keep all their comments in two joins
 and one window. Nothing has been tried against this yet.
