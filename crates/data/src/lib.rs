@@ -40,7 +40,7 @@ pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use row::{EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, encode_row};
-pub use schema::{Column, Schema, Table, get_partition};
+pub use schema::{Column, Schema, Table, UnsupportedObject, get_partition};
 pub use sort_key::{SortOrder, append_sort_key};
 pub use stream::{InputId, PartitionId, StreamId, TableId};
 pub use text::{VALUE_BYTES_MAX, append_text, parse_text};

@@ -14,6 +14,19 @@ pub struct Schema {
     pub next_table_id: TableId,
     /// The number of partitions of every partitioned table. At least 1.
     pub partition_count: u32,
+    /// Declared in `schema.sql`, but not in `tables`.
+    #[serde(default)]
+    pub unsupported: Vec<UnsupportedObject>,
+}
+
+/// A table or column that is not stored. Only a query or write that names it is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum UnsupportedObject {
+    #[error("table \"{table}\" cannot be used: {cause}")]
+    Table { table: String, cause: String },
+    /// `index` counts all declared columns of the table.
+    #[error("column \"{column}\" of table \"{table}\" cannot be used: {cause}")]
+    Column { table: String, column: String, index: usize, cause: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +54,7 @@ pub struct Column {
 
 impl Default for Schema {
     fn default() -> Self {
-        Self { tables: Vec::new(), next_table_id: TableId(1), partition_count: 1 }
+        Self { tables: Vec::new(), next_table_id: TableId(1), partition_count: 1, unsupported: Vec::new() }
     }
 }
 
@@ -52,6 +65,14 @@ impl Schema {
 
     pub fn find_table(&self, name: &str) -> Option<&Table> {
         self.tables.iter().find(|table| table.name == name)
+    }
+
+    /// Returns the reason why the table `table_name`, or else its column `column_name`, is not stored.
+    pub fn find_unsupported(&self, table_name: &str, column_name: Option<&str>) -> Option<&UnsupportedObject> {
+        self.unsupported.iter().find(|object| match object {
+            UnsupportedObject::Table { table, .. } => table == table_name,
+            UnsupportedObject::Column { table, column, .. } => table == table_name && Some(&**column) == column_name,
+        })
     }
 
     /// Returns the partition of a value of the partition column.

@@ -11,6 +11,9 @@ pub enum ApiError {
     UnknownTable { table: String },
     #[error("column \"{column}\" of table \"{table}\" does not exist")]
     UnknownColumn { table: String, column: String },
+    /// The table or column is declared, but is not stored.
+    #[error("{0}")]
+    Unsupported(String),
     #[error("column \"{column}\" of table \"{table}\": {cause}")]
     InvalidValue { table: String, column: String, cause: EvaluationError },
     #[error("column \"{column}\" of table \"{table}\" must not be NULL")]
@@ -50,6 +53,7 @@ impl ApiError {
             Self::MalformedRequest(_) => (400, "malformed_request"),
             Self::UnknownTable { .. } => (400, "unknown_table"),
             Self::UnknownColumn { .. } => (400, "unknown_column"),
+            Self::Unsupported(_) => (400, "unsupported"),
             Self::InvalidValue { .. } => (400, "invalid_value"),
             Self::NullValue { .. } => (400, "null_value"),
             Self::InvalidApplication(_) => (400, "invalid_application"),

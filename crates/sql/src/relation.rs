@@ -197,6 +197,23 @@ impl Item {
         }
     }
 
+    /// Replaces the outermost subexpressions for which `find_replacement` has a result, in the conditions and
+    /// computed columns at any depth.
+    pub fn replace_subexpressions(&mut self, find_replacement: &impl Fn(&Scalar) -> Option<Scalar>) {
+        let replace_in_scalar = |scalar: &mut Scalar| scalar.replace_subexpressions(find_replacement);
+        match self {
+            Self::Map(_, expression) | Self::Left { gate: Some(expression), .. } => replace_in_scalar(expression),
+            Self::Reduce(reduce) => {
+                reduce.aggregates.iter_mut().flat_map(|aggregate| &mut aggregate.filter).for_each(replace_in_scalar);
+            }
+            _ => {}
+        }
+        for input in self.list_inputs_mut() {
+            input.predicates.iter_mut().for_each(replace_in_scalar);
+            input.items.iter_mut().for_each(|item| item.replace_subexpressions(find_replacement));
+        }
+    }
+
     fn list_scalars(&self) -> Vec<&Scalar> {
         match self {
             Self::Map(_, expression) => vec![expression],

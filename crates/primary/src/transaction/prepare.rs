@@ -31,7 +31,7 @@ pub(super) fn prepare_operations(
 pub(super) fn prepare_load(schema: &Schema, json: &[u8]) -> Result<Operations, ApiError> {
     let load: LoadJson<'_> = serde_json::from_str(decode_utf8(json)?)?;
     let (table_index, table) = find_table(schema, &load.table.0)?;
-    let columns = load.columns.iter().map(|name| find_column(table, &name.0)).collect::<Result<Vec<_>, _>>()?;
+    let columns = load.columns.iter().map(|name| find_column(schema, table, &name.0)).collect::<Result<Vec<_>, _>>()?;
     let mut encoder = Encoder::new(schema, load.rows.len(), json.len())?;
     for (index, row) in load.rows.iter().enumerate() {
         encoder.add_loaded_row(table_index, &columns, row).map_err(|error| error.add_operation_index(index))?;
@@ -46,11 +46,17 @@ fn decode_utf8(json: &[u8]) -> Result<&str, ApiError> {
 
 fn find_table<'a>(schema: &'a Schema, name: &str) -> Result<(usize, &'a Table), ApiError> {
     let found = schema.tables.iter().enumerate().find(|(_, table)| table.name == name);
-    found.ok_or_else(|| ApiError::UnknownTable { table: name.to_owned() })
+    found.ok_or_else(|| match schema.find_unsupported(name, None) {
+        Some(object) => ApiError::Unsupported(object.to_string()),
+        None => ApiError::UnknownTable { table: name.to_owned() },
+    })
 }
 
-fn find_column(table: &Table, name: &str) -> Result<usize, ApiError> {
-    let create_error = || ApiError::UnknownColumn { table: table.name.clone(), column: name.to_owned() };
+fn find_column(schema: &Schema, table: &Table, name: &str) -> Result<usize, ApiError> {
+    let create_error = || match schema.find_unsupported(&table.name, Some(name)) {
+        Some(object) => ApiError::Unsupported(object.to_string()),
+        None => ApiError::UnknownColumn { table: table.name.clone(), column: name.to_owned() },
+    };
     table.find_column(name).map(|(index, _)| index).ok_or_else(create_error)
 }
 
@@ -106,7 +112,8 @@ impl<'a> Encoder<'a> {
 
     fn set_fields(&mut self, table: &Table, member: &str, fields: &Option<Fields<'a>>) -> Result<(), ApiError> {
         let fields = fields.as_ref().ok_or_else(|| ApiError::MalformedRequest(format!("\"{member}\" is missing")))?;
-        self.set_values(table, fields.0.iter().map(|(name, value)| Ok((find_column(table, &name.0)?, *value))))
+        let schema = self.schema;
+        self.set_values(table, fields.0.iter().map(|(name, value)| Ok((find_column(schema, table, &name.0)?, *value))))
     }
 
     fn set_values(

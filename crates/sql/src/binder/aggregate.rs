@@ -38,7 +38,12 @@ impl ExpressionBinder<'_, '_> {
         let filter = syntax.filter.map(|filter| inner.bind_boolean(filter, "FILTER")).transpose()?;
         inner.guards.extend(filter.clone());
         let arguments = inner.bind_expressions(syntax.arguments.iter().copied())?;
-        let sort_values = inner.bind_expressions(syntax.order_by.iter().map(|element| &element.expr))?;
+        // Binding a subquery again would give other variables, which DISTINCT could not match with the argument.
+        let bind_sort_value = |element: &OrderByExpr| match syntax.arguments.first() {
+            Some(&argument) if *argument == element.expr => Ok(arguments[0].clone()),
+            _ => inner.bind_expression(&element.expr),
+        };
+        let sort_values: Vec<Scalar> = syntax.order_by.iter().map(bind_sort_value).collect::<Result<_>>()?;
         let mut references: VariableSet = inner.items.iter().flat_map(|item| item.list_free_variables()).collect();
         let subquery_columns: VariableSet = inner.items.iter().flat_map(|item| item.list_outputs()).collect();
         references.extend(arguments.iter().chain(&filter).chain(&sort_values).flat_map(Scalar::list_variables));

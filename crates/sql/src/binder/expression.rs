@@ -157,7 +157,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             [relation, name] | [_, relation, name] => self.scope.resolve_column(Some(relation), name)?,
             _ => bail!(location, "a column reference has at most 3 parts, not {}", identifiers.len()),
         };
-        Ok(self.binder.variables.build_reference(variable))
+        self.binder.read_column(variable, location)
     }
 
     /// The parser represents `relation.column[index]` as one chain of accesses to `relation`.

@@ -1,6 +1,6 @@
 //! `FROM` clauses: tables, derived tables and joins.
 
-use livejoin_data::resolve_operator;
+use livejoin_data::{DataType, UnsupportedObject, resolve_operator};
 use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableWithJoins};
 use sqlparser::tokenizer::Location;
 
@@ -104,7 +104,7 @@ impl Binder<'_> {
         }
         let mut merged_values = Vec::new();
         for pair in &using_pairs {
-            let operands = pair.map(|variable| self.variables.build_reference(variable)).to_vec();
+            let operands = vec![self.read_column(pair[0], location)?, self.read_column(pair[1], location)?];
             other.add_predicate(resolve_operator("=", operands.clone()).map_err(attach_location(location))?);
             let mut values = unify_types("JOIN/USING", operands).map_err(attach_location(location))?;
             merged_values.push(values.swap_remove(usize::from(outer_side == OuterSide::Right)));
@@ -171,6 +171,9 @@ impl Binder<'_> {
         if let Some((table, scope)) = scope.find_common_table(&name).filter(|_| object_name.0.len() == 1) {
             return self.bind_common_table(table, scope);
         }
+        if let Some(table) = self.schema.find_unsupported(&name, None) {
+            bail!(location, "{table}");
+        }
         let Some(table) = self.schema.find_table(&name) else {
             let suggestion = format_suggestion(&name, self.schema.tables.iter().map(|table| table.name.as_str()));
             bail!(location, "table \"{name}\" does not exist{suggestion}");
@@ -185,6 +188,15 @@ impl Binder<'_> {
             self.non_null_variables.extend((!column.is_nullable).then_some(variable));
             reference.columns.push((index, variable));
             columns.push(NamedColumn { name: column.name.clone(), variable });
+        }
+        for object in &self.schema.unsupported {
+            if let UnsupportedObject::Column { table: table_name, column, index, .. } = object
+                && *table_name == table.name
+            {
+                let variable = self.variables.create_variable(column, DataType::Unknown);
+                self.unsupported_columns.insert(variable, object);
+                columns.insert(columns.len().min(*index), NamedColumn { name: column.clone(), variable });
+            }
         }
         self.table_references.push(reference.clone());
         let namespace = Namespace { relations: vec![(relation_name, columns.clone())], columns };

@@ -13,10 +13,12 @@ mod select;
 mod subquery;
 mod syntax;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use livejoin_data::{DataType, Schema, TypeError, Value, coerce_implicitly, find_common_type, resolve_default};
+use livejoin_data::{
+    DataType, Schema, TypeError, UnsupportedObject, Value, coerce_implicitly, find_common_type, resolve_default,
+};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use self::expression::ExpressionBinder;
@@ -113,6 +115,8 @@ struct Binder<'a> {
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
     table_references: Vec<TableReference>,
+    /// Columns that take part in name resolution, but that no item defines.
+    unsupported_columns: BTreeMap<Variable, &'a UnsupportedObject>,
     /// The `WITH` queries that were bound, by the location of their names.
     used_common_tables: BTreeSet<Location>,
     /// The start of the innermost construct that has a location, for errors in those that have none.
@@ -129,6 +133,7 @@ impl<'a> Binder<'a> {
             variables: Variables { parameter_count: parameters.len(), infos: parameters },
             non_null_variables: VariableSet::new(),
             table_references: Vec::new(),
+            unsupported_columns: BTreeMap::new(),
             used_common_tables: BTreeSet::new(),
             location,
             depth: 0,
@@ -164,6 +169,14 @@ impl<'a> Binder<'a> {
             bail!(location, "the query exceeds the limit of {RELATION_COUNT_MAX} table references and SELECT blocks");
         }
         Ok(())
+    }
+
+    /// Returns a reference to a column that a name or `*` at `location` resolved to.
+    fn read_column(&self, variable: Variable, location: Location) -> Result<Scalar> {
+        match self.unsupported_columns.get(&variable) {
+            Some(column) => Err(SqlError::new(location, column)),
+            None => Ok(self.variables.build_reference(variable)),
+        }
     }
 
     /// Assigns the types that resolution inferred in `expression` to the parameters that have none yet.

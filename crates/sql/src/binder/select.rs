@@ -24,6 +24,8 @@ struct Target {
     value: Scalar,
     /// The subqueries whose results `value` reads.
     items: Vec<Item>,
+    /// The syntax of an expression with subqueries. Binding it again would give other variables.
+    subquery_syntax: Option<Expr>,
     location: Location,
 }
 
@@ -70,7 +72,7 @@ impl Binder<'_> {
             block.items.extend(condition.items);
             block.add_predicate(condition.value);
         }
-        let define_target = |Target { name, value, items, location }| {
+        let define_target = |Target { name, value, items, location, .. }| {
             block.items.extend(items);
             self.define_output(&mut block, name, value, location)
         };
@@ -121,9 +123,8 @@ impl Binder<'_> {
             target.value.replace_subexpressions(&find_key);
             let mut references = target.value.list_variables();
             for item in &mut target.items {
-                if let Item::Left { gate: Some(gate), .. } = item {
-                    gate.replace_subexpressions(&find_key);
-                }
+                // The left operand of IN is inside the subquery's item. Its parameters must stay recognizable.
+                item.replace_subexpressions(&|it| find_key(it).filter(|_| !self.variables.is_view_constant(it)));
                 references.extend(item.list_free_variables());
             }
             for &variable in references.intersection(&input_columns) {
@@ -174,7 +175,9 @@ impl Binder<'_> {
 
 impl ExpressionBinder<'_, '_> {
     fn finish_target(&mut self, expression: &Expr, name: String, value: Scalar) -> Target {
-        Target { name, value, items: std::mem::take(&mut self.items), location: self.get_location(expression) }
+        let subquery_syntax = (!self.items.is_empty()).then(|| strip_parentheses(expression).clone());
+        let (items, location) = (std::mem::take(&mut self.items), self.get_location(expression));
+        Target { name, value, items, subquery_syntax, location }
     }
 
     fn bind_select_list(&mut self, projection: &[SelectItem]) -> Result<Vec<Target>> {
@@ -209,13 +212,11 @@ impl ExpressionBinder<'_, '_> {
         if columns.is_empty() {
             bail!(location, "SELECT * needs a FROM clause with at least one column");
         }
-        let build_target = |NamedColumn { name, variable }: &NamedColumn| Target {
-            name: name.clone(),
-            value: self.binder.variables.build_reference(*variable),
-            items: Vec::new(),
-            location,
+        let build_target = |NamedColumn { name, variable }: &NamedColumn| {
+            let value = self.binder.read_column(*variable, location)?;
+            Ok(Target { name: name.clone(), value, items: Vec::new(), subquery_syntax: None, location })
         };
-        Ok(columns.iter().map(build_target).collect())
+        columns.iter().map(build_target).collect()
     }
 
     /// Returns the index of the target to sort by, which is appended if no existing one has the same value.
@@ -238,6 +239,10 @@ impl ExpressionBinder<'_, '_> {
 }
 
 fn find_target(expression: &Expr, selected: &[Target], clause: &str) -> Result<Option<usize>> {
+    let has_same_syntax = |target: &Target| target.subquery_syntax.as_ref() == Some(strip_parentheses(expression));
+    if let Some(index) = selected.iter().position(has_same_syntax) {
+        return Ok(Some(index));
+    }
     let names: Vec<&str> = selected.iter().map(|target| target.name.as_str()).collect();
     find_output_column(expression, &names, clause, |first, second| selected[first].value == selected[second].value)
 }

@@ -1,7 +1,7 @@
 //! Conditions and subqueries. A subquery becomes an item of the enclosing block, and its expression reads the item.
 
 use livejoin_data::{AggregateCall, DataType, Datum, Function, resolve_aggregate, resolve_function};
-use sqlparser::ast::{self, BinaryOperator, Expr, InTarget};
+use sqlparser::ast::{self, BinaryOperator, Expr, GroupByExpr, InTarget, SelectItem, SetExpr};
 
 use super::expression::ExpressionBinder;
 use super::operator::compare_rows;
@@ -68,19 +68,38 @@ impl ExpressionBinder<'_, '_> {
         };
         self.binder.location = self.get_location(conjunct);
         let operands = operand.map(|operand| self.bind_row(operand)).transpose()?;
-        let mut query = self.binder.bind_query(query, self.scope)?;
-        if let Some(operands) = operands {
-            let comparison = self.compare_with_columns("=", operands, &query)?;
-            query.block.add_predicate(comparison);
-        }
-        self.items.push(Item::Semi(query.block));
+        let block = match operands {
+            Some(operands) => {
+                let mut query = self.binder.bind_query(query, self.scope)?;
+                let comparison = self.compare_with_columns("=", operands, &query)?;
+                query.block.add_predicate(comparison);
+                query.block
+            }
+            None => self.bind_rows_without_columns(query)?,
+        };
+        self.items.push(Item::Semi(block));
         Ok(true)
     }
 
     pub(super) fn bind_exists(&mut self, query: &ast::Query) -> Result<Scalar> {
-        let query = self.binder.bind_query(query, self.scope)?;
-        let [exists] = self.test_rows(query.block, [None]);
+        let block = self.bind_rows_without_columns(query)?;
+        let [exists] = self.test_rows(block, [None]);
         Ok(exists)
+    }
+
+    /// Binds the query of `EXISTS`. Its `*` reads no column, so it may cover one of an unsupported type.
+    fn bind_rows_without_columns(&mut self, query: &ast::Query) -> Result<Block> {
+        let mut query = query.clone();
+        if let SetExpr::Select(select) = &mut *query.body
+            && let [item @ SelectItem::Wildcard(_)] = select.projection.as_mut_slice()
+            && !select.from.is_empty()
+            && select.distinct.is_none()
+            && matches!(&select.group_by, GroupByExpr::Expressions(elements, _) if elements.is_empty())
+            && query.order_by.is_none()
+        {
+            *item = SelectItem::UnnamedExpr(Expr::value(ast::Value::Null));
+        }
+        Ok(self.binder.bind_query(&query, self.scope)?.block)
     }
 
     pub(super) fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Scalar> {

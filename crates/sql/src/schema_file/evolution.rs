@@ -3,7 +3,7 @@
 //! Stored rows are never rewritten. A change is accepted only if every stored row, read under the new schema with
 //! NULL in the added columns, is the row that PostgreSQL would hold, in the stream where the new schema expects it.
 
-use livejoin_data::{Column, DataType, Schema, Table, TableId};
+use livejoin_data::{Column, DataType, Schema, Table, TableId, UnsupportedObject};
 
 use super::SchemaFile;
 use super::table::{ColumnDefinition, TableDefinition};
@@ -17,7 +17,8 @@ pub(crate) fn build_schema(
 ) -> Result<Schema> {
     let partition_count = partitioning.map_or(1, |partitioning| partitioning.count);
     let partition_column_name = partitioning.map(|partitioning| partitioning.column.as_str());
-    let mut schema = Schema { tables: Vec::new(), next_table_id: previous.next_table_id, partition_count };
+    let unsupported = list_unsupported(file, previous)?;
+    let mut schema = Schema { tables: Vec::new(), next_table_id: previous.next_table_id, partition_count, unsupported };
     for definition in &file.tables {
         let table = if let Some(old_table) = previous.find_table(&definition.name) {
             let table =
@@ -34,6 +35,22 @@ pub(crate) fn build_schema(
     }
     schema.tables.sort_by_key(|table| table.id);
     Ok(schema)
+}
+
+/// Fails if one of them is stored in `previous`, because leaving it out would discard its values.
+fn list_unsupported(file: &SchemaFile, previous: &Schema) -> Result<Vec<UnsupportedObject>> {
+    for (location, object) in &file.unsupported {
+        let is_stored = match object {
+            UnsupportedObject::Table { table, .. } => previous.find_table(table).is_some(),
+            UnsupportedObject::Column { table, column, .. } => {
+                previous.find_table(table).is_some_and(|table| table.find_column(column).is_some())
+            }
+        };
+        if is_stored {
+            bail!(*location, "{object}; to discard its stored values, remove it in a deploy of its own");
+        }
+    }
+    Ok(file.unsupported.iter().map(|(_, object)| object.clone()).collect())
 }
 
 fn build_table(

@@ -2,18 +2,18 @@
 //!
 //! Only tables, enums and domains determine a result. Statements about other objects are recognized by their first
 //! keywords and skipped, so their syntax does not need a parser. A statement that changes a table in a way that is
-//! not understood is refused.
+//! not understood is refused. A table or column that cannot be stored is left out, and refused only where it is used.
 
 mod evolution;
 mod table;
 
 use std::sync::Arc;
 
-use livejoin_data::{DataType, EnumType};
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use livejoin_data::{DataType, EnumType, UnsupportedObject};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
-use self::table::TableDefinition;
+use self::table::{INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, tokenize_text};
 use crate::type_name::{UserTypes, read_type_name};
@@ -36,6 +36,7 @@ const SKIPPED_OBJECT_KINDS: &[&str] = &[
 #[derive(Default)]
 pub(crate) struct SchemaFile {
     tables: Vec<TableDefinition>,
+    unsupported: Vec<(Location, UnsupportedObject)>,
     user_types: UserTypes,
     /// PostgreSQL partitions, whose rows are read through their parent table.
     partition_names: Vec<String>,
@@ -52,10 +53,33 @@ impl SchemaFile {
             file.apply_statement(read_statement(&mut cursor))?;
         }
         file.tables.retain(|table| !file.partition_names.contains(&table.name));
-        if let Some(table) = file.tables.iter().find(|table| table.primary_key.is_empty()) {
-            bail!(table.location, "table \"{}\" has no primary key; every table needs one", table.name);
-        }
         Ok(file)
+    }
+
+    /// Moves the tables and columns that cannot be stored to `unsupported`.
+    pub fn separate_unsupported(&mut self, partition_column: Option<&str>) {
+        let parent_names: Vec<_> = self.tables.iter().flat_map(|table| table.parent_names.clone()).collect();
+        for mut table in std::mem::take(&mut self.tables) {
+            let unsupported_partition_column =
+                table.unsupported_columns.iter().find(|column| Some(&*column.name) == partition_column);
+            let cause = (table.unsupported_cause.take())
+                .or_else(|| parent_names.contains(&table.name).then(|| INHERITANCE_CAUSE.to_owned()))
+                .or_else(|| table.primary_key.is_empty().then(|| "it has no primary key".to_owned()))
+                .or_else(|| {
+                    unsupported_partition_column.map(|it| format!("in its partition column, {}", it.cause.message))
+                });
+            if let Some(cause) = cause {
+                self.unsupported.push((table.location, UnsupportedObject::Table { table: table.name, cause }));
+                continue;
+            }
+            for UnsupportedColumn { name: column, index, cause } in table.unsupported_columns.drain(..) {
+                let object =
+                    UnsupportedObject::Column { table: table.name.clone(), column, index, cause: cause.message };
+                self.unsupported.push((cause.location, object));
+            }
+            self.tables.push(table);
+        }
+        self.warnings.extend(self.unsupported.iter().map(|(location, object)| SqlError::new(*location, object)));
     }
 
     pub fn list_column_names(&self) -> impl Iterator<Item = &str> {

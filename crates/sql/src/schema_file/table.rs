@@ -1,10 +1,10 @@
 //! `CREATE TABLE` and the actions of `ALTER TABLE`.
 
-use livejoin_data::Column;
-use sqlparser::tokenizer::Location;
+use livejoin_data::{Column, DataType};
+use sqlparser::tokenizer::{Location, Token};
 
 use crate::binder::evaluate_default;
-use crate::error::{Result, bail, format_suggestion};
+use crate::error::{Result, SqlError, bail, format_suggestion};
 use crate::tokens::Cursor;
 use crate::type_name::{UserTypes, read_type_name};
 
@@ -14,12 +14,12 @@ const COLUMN_CONSTRAINT_KEYWORDS: &[&str] = &[
     "deferrable", "not deferrable", "initially",
 ];
 
-/// Clauses that affect only storage, or which rows the primary database accepts.
+/// Clauses that affect only storage, or which rows the primary database accepts, and one that is read beforehand.
 #[rustfmt::skip]
 const SKIPPED_COLUMN_CLAUSES: &[&str] = &[
     "null", "unique nulls not distinct", "unique nulls distinct", "unique", "check", "no inherit", "deferrable",
     "not deferrable", "initially deferred", "initially immediate", "match full", "match simple", "stored", "virtual",
-    "with", "include",
+    "with", "include", "primary key",
 ];
 
 #[rustfmt::skip]
@@ -28,11 +28,25 @@ const SKIPPED_TABLE_ACTIONS: &[&str] = &[
     "alter constraint",
 ];
 
+pub(super) const INHERITANCE_CAUSE: &str = "table inheritance is not supported";
+
 pub(super) struct TableDefinition {
     pub name: String,
     pub location: Location,
     pub columns: Vec<ColumnDefinition>,
     pub primary_key: Vec<String>,
+    pub unsupported_columns: Vec<UnsupportedColumn>,
+    /// Why the whole table cannot be stored.
+    pub unsupported_cause: Option<String>,
+    /// The tables of `INHERITS`.
+    pub parent_names: Vec<String>,
+}
+
+pub(super) struct UnsupportedColumn {
+    pub name: String,
+    /// Among all declared columns.
+    pub index: usize,
+    pub cause: SqlError,
 }
 
 pub(super) struct ColumnDefinition {
@@ -45,17 +59,27 @@ pub(super) struct ColumnDefinition {
 impl TableDefinition {
     /// Parses what follows the table's name in `CREATE TABLE`.
     pub fn parse(name: String, location: Location, mut cursor: Cursor<'_>, user_types: &UserTypes) -> Result<Self> {
-        if cursor.starts_with_any(&["as", "of"]) {
+        if cursor.starts_with_any(&["as"]) {
             bail!(cursor.get_location(), "CREATE TABLE must list the columns of table \"{name}\"");
         }
-        let mut table = Self { name, location, columns: Vec::new(), primary_key: Vec::new() };
+        let (columns, primary_key, unsupported_columns, unsupported_cause, parent_names) = Default::default();
+        let mut table =
+            Self { name, location, columns, primary_key, unsupported_columns, unsupported_cause, parent_names };
+        if cursor.starts_with_any(&["of"]) {
+            table.unsupported_cause = Some("typed tables are not supported".to_owned());
+            return Ok(table);
+        }
+        let elements = cursor.read_list()?;
+        if cursor.consume_keywords("inherits") {
+            table.parent_names =
+                cursor.read_list()?.iter_mut().map(Cursor::read_qualified_name).collect::<Result<_>>()?;
+            table.unsupported_cause = Some(INHERITANCE_CAUSE.to_owned());
+            return Ok(table);
+        }
         // A constraint may precede the columns that it names.
-        let (constraints, columns): (Vec<_>, Vec<_>) = cursor.read_list()?.into_iter().partition(is_table_constraint);
+        let (constraints, columns): (Vec<_>, Vec<_>) = elements.into_iter().partition(is_table_constraint);
         columns.into_iter().try_for_each(|element| table.add_column(element, user_types))?;
         constraints.into_iter().try_for_each(|element| table.add_constraint(element))?;
-        if cursor.starts_with_any(&["inherits"]) {
-            bail!(cursor.get_location(), "table inheritance is not supported");
-        }
         while !cursor.is_empty() {
             if cursor.consume_any(&["partition by", "using", "tablespace"]) {
                 cursor.read_identifier()?;
@@ -70,7 +94,7 @@ impl TableDefinition {
     /// Applies one comma-separated action of `ALTER TABLE`.
     pub fn apply_action(&mut self, mut cursor: Cursor<'_>, user_types: &UserTypes) -> Result<()> {
         let location = cursor.get_location();
-        if cursor.consume_any(SKIPPED_TABLE_ACTIONS) {
+        if self.unsupported_cause.is_some() || cursor.consume_any(SKIPPED_TABLE_ACTIONS) {
             return Ok(());
         }
         if cursor.consume_keywords("add") {
@@ -81,6 +105,9 @@ impl TableDefinition {
             return self.add_column(cursor, user_types);
         }
         if cursor.consume_any(&["alter column", "alter"]) {
+            if self.find_unsupported_column(cursor).is_some() {
+                return Ok(());
+            }
             let definition = self.read_column(&mut cursor)?;
             if cursor.consume_keywords("set default") {
                 return definition.set_default(cursor, user_types);
@@ -98,6 +125,12 @@ impl TableDefinition {
             return Ok(());
         }
         bail!(location, "this ALTER TABLE action is not supported; edit the definition of table \"{}\"", self.name)
+    }
+
+    /// Returns the unsupported column that the next token of `cursor` names.
+    fn find_unsupported_column(&self, mut cursor: Cursor<'_>) -> Option<&UnsupportedColumn> {
+        let name = cursor.read_identifier().ok()?;
+        self.unsupported_columns.iter().find(|column| column.name == name)
     }
 
     fn read_column(&mut self, cursor: &mut Cursor<'_>) -> Result<&mut ColumnDefinition> {
@@ -118,7 +151,9 @@ impl TableDefinition {
         if cursor.consume_keywords("primary key") {
             self.set_primary_key(location, cursor.read_list()?)?;
         } else if cursor.consume_keywords("not null") {
-            self.read_column(&mut cursor)?.column.is_nullable = false;
+            if self.find_unsupported_column(cursor).is_none() {
+                self.read_column(&mut cursor)?.column.is_nullable = false;
+            }
         } else if !cursor.consume_any(&["unique", "check", "foreign key", "exclude"]) {
             return Err(cursor.create_syntax_error("a table constraint"));
         }
@@ -128,6 +163,12 @@ impl TableDefinition {
     fn set_primary_key(&mut self, location: Location, elements: Vec<Cursor<'_>>) -> Result<()> {
         if !self.primary_key.is_empty() {
             bail!(location, "table \"{}\" has more than one primary key", self.name);
+        }
+        if let Some(UnsupportedColumn { name, cause, .. }) =
+            elements.iter().find_map(|it| self.find_unsupported_column(*it))
+        {
+            self.unsupported_cause = Some(format!("its primary key has column \"{name}\", whose {}", cause.message));
+            return Ok(());
         }
         for mut element in elements {
             let column = &mut self.read_column(&mut element)?.column;
@@ -152,29 +193,37 @@ impl TableDefinition {
         }
         let name_cursor = Cursor::new(cursor.tokens.get(..1).unwrap_or_default());
         let name = cursor.read_identifier()?;
-        if self.columns.iter().any(|definition| definition.column.name == name) {
+        if self.find_unsupported_column(name_cursor).is_some()
+            || self.columns.iter().any(|definition| definition.column.name == name)
+        {
             bail!(location, "column \"{name}\" of table \"{}\" is already defined", self.name);
         }
         let is_serial =
             cursor.starts_with_any(&["serial", "smallserial", "bigserial", "serial2", "serial4", "serial8"]);
-        let column = Column { is_nullable: !is_serial, ..Column::new(name, read_type_name(&mut cursor, user_types)?) };
-        let mut definition = ColumnDefinition { column, location, has_computed_default: is_serial };
-        let mut is_primary_key = false;
-        while !cursor.is_empty() {
-            if cursor.consume_keywords("primary key") {
-                is_primary_key = true;
-            } else {
-                definition.read_clause(&mut cursor, user_types)?;
+        let is_primary_key = find_clause(cursor, "primary key").is_some();
+        if !matches!(cursor.peek_token(), Token::Word(_)) || cursor.starts_with_any(COLUMN_CONSTRAINT_KEYWORDS) {
+            return Err(cursor.create_syntax_error("a type"));
+        }
+        match read_column_type(&mut cursor, user_types) {
+            Ok(data_type) => {
+                let column = Column { is_nullable: !is_serial, ..Column::new(name, data_type) };
+                let mut definition = ColumnDefinition { column, location, has_computed_default: is_serial };
+                while !cursor.is_empty() {
+                    definition.read_clause(&mut cursor, user_types)?;
+                }
+                self.columns.push(definition);
+            }
+            Err(cause) => {
+                let index = self.columns.len() + self.unsupported_columns.len();
+                self.unsupported_columns.push(UnsupportedColumn { name, index, cause });
             }
         }
-        self.columns.push(definition);
         if is_primary_key { self.set_primary_key(location, vec![name_cursor]) } else { Ok(()) }
     }
 }
 
 impl ColumnDefinition {
     fn read_clause(&mut self, cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<()> {
-        let location = cursor.get_location();
         if cursor.consume_keywords("not null") {
             self.column.is_nullable = false;
         } else if cursor.consume_keywords("default") {
@@ -186,12 +235,7 @@ impl ColumnDefinition {
         } else if cursor.consume_any(&["generated always as", "generated by default as"]) {
             self.has_computed_default = true;
             self.column.is_nullable &= !cursor.consume_keywords("identity");
-        } else if cursor.consume_keywords("collate") {
-            let name = cursor.read_qualified_name()?;
-            if !matches!(name.as_str(), "C" | "POSIX" | "default") {
-                bail!(location, "collation \"{name}\" is not supported; text is compared under collation \"C\"");
-            }
-        } else if cursor.consume_any(&["constraint", "references", "storage", "compression"]) {
+        } else if cursor.consume_any(&["collate", "constraint", "references", "storage", "compression"]) {
             cursor.read_qualified_name()?;
         } else if cursor.consume_any(&["on delete", "on update"]) {
             cursor.consume_any(&["cascade", "restrict", "no action", "set null", "set default"]);
@@ -210,6 +254,28 @@ impl ColumnDefinition {
         self.column.default = value.filter(|value| !value.as_datum().is_null());
         Ok(())
     }
+}
+
+/// Returns what follows `keywords` outside parentheses.
+fn find_clause<'a>(mut cursor: Cursor<'a>, keywords: &str) -> Option<Cursor<'a>> {
+    cursor.read_until(|rest| rest.starts_with_any(&[keywords]));
+    cursor.consume_keywords(keywords).then_some(cursor)
+}
+
+/// Fails if livejoin does not implement the type, or the collation among the column's clauses.
+fn read_column_type(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
+    let data_type = read_type_name(cursor, user_types)?;
+    if data_type == DataType::Interval && cursor.starts_with_any(&["year", "month", "day", "hour", "minute", "second"])
+    {
+        bail!(cursor.get_location(), "type interval with fields is not supported");
+    }
+    if let Some(mut clause) = find_clause(*cursor, "collate") {
+        let (location, name) = (clause.get_location(), clause.read_qualified_name()?);
+        if !matches!(name.trim_start_matches("pg_catalog."), "C" | "POSIX" | "default") {
+            bail!(location, "collation \"{name}\" is not supported; text is compared under collation \"C\"");
+        }
+    }
+    Ok(data_type)
 }
 
 fn is_table_constraint(cursor: &Cursor<'_>) -> bool {
