@@ -1,0 +1,87 @@
+//! Decides whether the two systems agree.
+
+use livejoin_data::{Bump, DataType, encode_key};
+use livejoin_sql::Query;
+use livejoin_test_postgres::postgres::Statement;
+use livejoin_test_postgres::postgres::types::{Kind, Type};
+
+use crate::oracle::{Outcome, TextRow, parse_datum};
+use crate::replay::Outcomes;
+use crate::{QueryCase, Report};
+
+fn format_type(postgres_type: &Type) -> String {
+    match postgres_type.kind() {
+        Kind::Array(element_type) => format!("{}[]", format_type(element_type)),
+        Kind::Enum(_) => postgres_type.name().to_owned(),
+        _ => DataType::from_name(postgres_type.name(), &[]).map_or_else(|error| error.to_string(), |it| it.to_string()),
+    }
+}
+
+/// Compares the types of the parameters, and the names and types of the columns.
+pub fn compare_types(query: &Query, statement: &Statement) -> Result<(), String> {
+    let parameters = query.parameters.iter().map(|parameter| parameter.data_type.strip_modifiers().to_string());
+    let columns = query.columns.iter().map(|column| format!("{} {}", column.name, column.data_type.strip_modifiers()));
+    let actual: Vec<_> = parameters.chain(columns).collect();
+    let columns = statement.columns().iter().map(|column| format!("{} {}", column.name(), format_type(column.type_())));
+    let expected: Vec<_> = statement.params().iter().map(format_type).chain(columns).collect();
+    if actual == expected { Ok(()) } else { Err(format!("expected types {expected:?}, got {actual:?}")) }
+}
+
+/// Compares after `convert_row`, and in order only if the query has `ORDER BY`.
+fn are_rows_equal<T: Ord>(query: &Query, results: [&[TextRow]; 2], convert_row: impl Fn(&TextRow) -> T) -> bool {
+    let [left, right] = results.map(|rows| {
+        let mut rows: Vec<T> = rows.iter().map(&convert_row).collect();
+        if !query.is_ordered() {
+            rows.sort();
+        }
+        rows
+    });
+    left == right
+}
+
+/// Encodes `row` so that byte equality is SQL equality.
+fn encode_row_key(query: &Query, row: &TextRow) -> Vec<u8> {
+    let arena = Bump::new();
+    encode_key(row.iter().zip(&query.columns).map(|(text, column)| parse_datum(text, &column.data_type, &arena)))
+}
+
+pub fn compare_view(
+    case: &QueryCase,
+    query: &Query,
+    expected: &[Outcome],
+    actual: &Outcomes,
+    report: &mut Report,
+) -> Result<(), String> {
+    for (&index, outcome) in actual {
+        report.result_count += 1;
+        match (&expected[index], outcome) {
+            (Outcome::Rows(expected_rows), Outcome::Rows(rows)) => {
+                if !are_rows_equal(query, [expected_rows, rows], TextRow::clone) {
+                    if !are_rows_equal(query, [expected_rows, rows], |row| encode_row_key(query, row)) {
+                        let (expected_rows, rows) = (format!("{expected_rows:?}"), format!("{rows:?}"));
+                        return Err(format!(
+                            "after transaction {index}: expected {expected_rows:.500}, got {rows:.500}"
+                        ));
+                    }
+                    report.equivalent_result_count += 1;
+                }
+                let previous = index.checked_sub(1).and_then(|index| actual.get(&index));
+                report.non_empty_result_count += usize::from(!rows.is_empty());
+                report.changed_result_count += usize::from(previous.is_some_and(|previous| previous != outcome));
+            }
+            (Outcome::TooLarge, _) | (_, Outcome::TooLarge) => report.skipped_result_count += 1,
+            (Outcome::Error(expected_message), Outcome::Error(message))
+                if expected_message == message || case.has_order_dependent_errors =>
+            {
+                report.error_result_count += 1;
+            }
+            (Outcome::Error(_), _) if case.has_order_dependent_errors => report.postgres_error_count += 1,
+            (_, Outcome::Error(_)) if case.has_order_dependent_errors => report.livejoin_error_count += 1,
+            (expected, _) => {
+                let (expected, outcome) = (format!("{expected:?}"), format!("{outcome:?}"));
+                return Err(format!("after transaction {index}: expected {expected:.200}, got {outcome:.200}"));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,16 @@
+//! Differential tests of the planner and the dataflow against a real PostgreSQL. Used only by tests.
+//!
+//! PostgreSQL executes a scenario's transactions and answers each view's query after each of them. The changes of its
+//! tables are then replayed through a dataflow, and a client that applies the deltas must hold the same result at
+//! every version.
+
+mod compare;
+mod generate;
+mod oracle;
+mod replay;
+mod report;
+mod scenario;
+
+pub use generate::{Random, generate_arguments, generate_scenario, generate_transactions};
+pub use report::Report;
+pub use scenario::{Arguments, QueryCase, Scenario, run_scenario};

@@ -1,0 +1,159 @@
+//! The livejoin side: feeds records to a dataflow as an engine does, and applies deltas as a client does.
+//!
+//! Views start at different versions, and the dataflow runs after a random number of records and with random fuel.
+//! A view that fails is created again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use livejoin_data::{Bump, Change, Datum, InputId, encode_row};
+use livejoin_dataflow::{Dataflow, Delta, Limits, PlanId, RowKey, ViewEvent, ViewId};
+use livejoin_progress::{Frontier, Version};
+use livejoin_sql::Application;
+
+use crate::oracle::{Outcome, Record, TextRow, parse_datum};
+use crate::{Arguments, Random};
+
+/// By record index. An index at which the view did not exist has no entry.
+pub type Outcomes = BTreeMap<usize, Outcome>;
+
+struct Subscription {
+    plan: PlanId,
+    parameters: Vec<u8>,
+    view: Option<ViewId>,
+    /// `None` until the first result.
+    rows: Option<Vec<(RowKey, TextRow)>>,
+    outcomes: Outcomes,
+}
+
+fn get_version(record_index: usize) -> Version {
+    Version::new(1, record_index as u64 + 1)
+}
+
+fn format_datum(datum: Datum<'_>) -> Option<String> {
+    (!datum.is_null()).then(|| datum.to_string())
+}
+
+fn apply_delta(rows: &mut Vec<(RowKey, TextRow)>, delta: &Delta) {
+    let mut rows_by_key: BTreeMap<RowKey, TextRow> = rows.iter().cloned().collect();
+    for key in &delta.deleted_keys {
+        rows_by_key.remove(key).expect("a deleted key is present");
+    }
+    for (key, columns) in delta.iter_updated() {
+        let row = rows_by_key.get_mut(&key).expect("an updated key is present");
+        columns.for_each(|(column, datum)| row[column] = format_datum(datum));
+    }
+    for (key, row) in delta.iter_inserted() {
+        assert_eq!(rows_by_key.insert(key, row.iter().map(format_datum).collect()), None, "an inserted key is new");
+    }
+    let mut take_row = |key: RowKey| rows_by_key.remove_entry(&key);
+    let indexed_rows: Vec<_> = delta.indexes.iter().map(|&(key, index)| (index, take_row(key).unwrap())).collect();
+    *rows = rows.iter().filter_map(|(key, _)| take_row(*key)).collect();
+    indexed_rows.into_iter().for_each(|(index, row)| rows.insert(index as usize, row));
+    rows.extend(rows_by_key);
+    assert_eq!(rows.len(), delta.row_count as usize);
+}
+
+impl Subscription {
+    /// Records the current rows for every record index from the last recorded one to `end`, exclusive.
+    fn extend_outcomes(&mut self, end: usize) {
+        if let (Some(rows), Some((&last_index, _))) = (&self.rows, self.outcomes.last_key_value()) {
+            let outcome = Outcome::Rows(rows.iter().map(|(_, row)| row.clone()).collect());
+            self.outcomes.extend((last_index + 1..end).map(|index| (index, outcome.clone())));
+        }
+    }
+
+    fn apply_result(&mut self, record_index: usize, delta: &Delta) {
+        self.extend_outcomes(record_index);
+        let rows = self.rows.get_or_insert_default();
+        apply_delta(rows, delta);
+        let previous = self.outcomes.insert(record_index, Outcome::Rows(rows.iter().map(|it| it.1.clone()).collect()));
+        assert_eq!(previous, None, "a version has one delta");
+    }
+
+    fn handle_event(&mut self, event: &ViewEvent<'_>, newest_index: usize) {
+        match event {
+            ViewEvent::Changed { version, delta, .. } if self.rows.is_some() => {
+                self.apply_result(version.position as usize - 1, delta);
+            }
+            ViewEvent::Hydrated { .. } | ViewEvent::Changed { .. } => {}
+            ViewEvent::Failed { version, error } => {
+                // A query that reads no table fails at the initial version.
+                let record_index = (version.position as usize).checked_sub(1).unwrap_or(newest_index);
+                self.extend_outcomes(record_index);
+                let is_too_large = error.get_code() == "result_too_large";
+                let outcome = if is_too_large { Outcome::TooLarge } else { Outcome::Error(error.to_string()) };
+                self.outcomes.insert(record_index, outcome);
+                (self.view, self.rows) = (None, None);
+            }
+            ViewEvent::Invalidated => panic!("a view is invalidated although no history was discarded"),
+        }
+    }
+}
+
+fn list_changes(record: &Record, record_index: usize, input: InputId) -> Vec<Change<'_>> {
+    let position = get_version(record_index).position;
+    let entries = record
+        .iter()
+        .filter(|((stream, _), _)| [InputId::Stream(*stream), InputId::Table(stream.table)].contains(&input));
+    let mut changes: Vec<_> = entries.map(|((_, key), row)| Change { position, key, row: row.as_deref() }).collect();
+    changes.sort_by_key(|change| change.row.is_some());
+    changes
+}
+
+/// Returns the outcomes of each of `views` of the application's only query.
+pub fn replay_records<'a>(
+    application: &Arc<Application>,
+    views: impl Iterator<Item = &'a Arguments>,
+    records: &[Record],
+    random: &mut Random,
+) -> Vec<Outcomes> {
+    let (query, arena) = (&application.list_queries()[0], Bump::new());
+    let create_subscription = |arguments: &Arguments| {
+        let values = query.parameters.iter().map(|it| parse_datum(&arguments[&it.name], &it.data_type, &arena));
+        let parameters = encode_row(values);
+        let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&parameters) };
+        Subscription { plan, parameters, view: None, rows: None, outcomes: Outcomes::new() }
+    };
+    let mut subscriptions: Vec<_> = views.map(create_subscription).collect();
+    let mut inputs: Vec<_> = subscriptions.iter().flat_map(|it| query.get_inputs(it.plan.partition)).collect();
+    inputs.sort();
+    inputs.dedup();
+    let mut dataflow = Dataflow::new(application.clone(), [7; 16], Limits::default());
+    for (index, record) in records.iter().enumerate() {
+        for &input in &inputs {
+            let changes = list_changes(record, index, input);
+            if index == 0 {
+                dataflow.load_rows(input, changes);
+                dataflow.finish_load(input, get_version(0), 1);
+            } else if !changes.is_empty() {
+                dataflow.apply_changes(input, get_version(index - 1), get_version(index), changes).unwrap();
+            }
+        }
+        for (view_index, subscription) in subscriptions.iter_mut().enumerate() {
+            if subscription.view.is_none() && (view_index == 0 || random.draw_percent(60)) {
+                subscription.view = Some(dataflow.create_view(subscription.plan, &subscription.parameters).unwrap());
+            }
+        }
+        if index == 0 || index + 1 == records.len() || random.draw_percent(70) {
+            run_dataflow(&mut dataflow, &mut subscriptions, index, *random.choose_item(&[1, 10, usize::MAX]));
+        }
+    }
+    subscriptions.into_iter().map(|subscription| subscription.outcomes).collect()
+}
+
+fn run_dataflow(dataflow: &mut Dataflow, subscriptions: &mut [Subscription], newest_index: usize, fuel: usize) {
+    let frontiers = |_: InputId| Frontier::after(get_version(newest_index));
+    while dataflow.step(&frontiers, fuel, &mut |view, event| {
+        let subscribers = subscriptions.iter_mut().filter(|subscription| subscription.view == Some(view));
+        subscribers.for_each(|subscription| subscription.handle_event(&event, newest_index));
+    }) {}
+    for subscription in subscriptions {
+        match subscription.view {
+            Some(view) if subscription.rows.is_none() => {
+                subscription.apply_result(newest_index, &dataflow.get_result(view));
+            }
+            _ => subscription.extend_outcomes(newest_index + 1),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! `LIVEJOIN_TEST_SEED` selects the first seed, and `LIVEJOIN_TEST_SCALE` multiplies the number of scenarios.
+
+use std::path::Path;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use livejoin_differential::{
+    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_scenario, generate_transactions,
+    run_scenario,
+};
+use livejoin_sql::{Application, ApplicationSource, CompileError};
+use livejoin_test_postgres::TestPostgres;
+
+const QUERIES_PER_SCENARIO: usize = 50;
+const THREAD_COUNT_MAX: usize = 8;
+
+static SERVER: LazyLock<TestPostgres> = LazyLock::new(TestPostgres::start);
+
+fn read_number(variable: &str) -> u64 {
+    std::env::var(variable).map_or(1, |text| text.parse().unwrap_or_else(|_| panic!("{variable} is not a number")))
+}
+
+fn run_scenarios(scenario_count: u64, create_scenario: impl Fn(u64) -> Scenario + Sync) -> Report {
+    let first_seed = read_number("LIVEJOIN_TEST_SEED");
+    let (next_seed, end_seed) =
+        (AtomicU64::new(first_seed), first_seed + scenario_count * read_number("LIVEJOIN_TEST_SCALE"));
+    let run_worker = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        let reports =
+            seeds.take_while(|&seed| seed < end_seed).map(|seed| run_scenario(&SERVER, &create_scenario(seed)));
+        reports.fold(Report::default(), Report::merge_report)
+    };
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(THREAD_COUNT_MAX);
+    let report = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_worker)).collect();
+        workers.into_iter().map(|worker| worker.join().unwrap()).fold(Report::default(), Report::merge_report)
+    });
+    println!("{report}");
+    report.assert_no_failures();
+    report
+}
+
+#[test]
+fn match_postgres_on_generated_queries() {
+    let report = run_scenarios(60, |seed| generate_scenario(seed, QUERIES_PER_SCENARIO));
+    assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
+    assert!(report.non_empty_result_count * 2 > report.result_count, "too many results are empty");
+    assert!(report.changed_result_count * 3 > report.result_count, "too few results change");
+}
+
+#[test]
+fn match_postgres_on_each_query_of_the_tracker() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tracker");
+    let source = ApplicationSource::read_directory(&directory).unwrap();
+    let application = Application::compile(&source, None).unwrap();
+    for (query, text) in application.list_queries().iter().zip(source.queries_sql.split("-- name: ").skip(1)) {
+        let sql = text.lines().skip(1).filter(|line| !line.starts_with("--")).collect::<Vec<_>>().join("\n");
+        // Most filters of the search are optional, and a row must pass all of them.
+        let null_percent = if query.name == "issue_search" { 65 } else { 10 };
+        println!("{}", query.name);
+        let report = run_scenarios(2, |seed| {
+            let random = &mut Random::new(seed);
+            let views = (0..30).map(|_| generate_arguments(random, &query.parameters, null_percent)).collect();
+            Scenario {
+                seed,
+                prefers_changing_views: false,
+                schema_sql: source.schema_sql.clone(),
+                config_toml: source.config_toml.clone(),
+                transactions: generate_transactions(random, application.get_schema(), 30, 12),
+                queries: vec![QueryCase { sql: sql.clone(), views, has_order_dependent_errors: false }],
+            }
+        });
+        assert!(report.changed_query_count > 0, "no result of query {} changes", query.name);
+    }
+}
+
+/// Each paragraph of the file is a comment, a schema, one line per transaction, and a query.
+#[test]
+fn match_postgres_on_regression_cases() {
+    for case in include_str!("regressions.sql").split("\n\n") {
+        let lines: Vec<_> = case.lines().filter(|line| !line.starts_with("--")).collect();
+        let [schema_sql, transactions @ .., sql] = lines.as_slice() else { panic!("malformed case: {case}") };
+        let scenario = Scenario {
+            schema_sql: schema_sql.to_string(),
+            transactions: transactions.iter().map(|statements| vec![statements.to_string()]).collect(),
+            queries: vec![QueryCase { sql: sql.to_string(), views: vec![Arguments::new()], ..QueryCase::default() }],
+            ..Scenario::default()
+        };
+        let report = run_scenario(&SERVER, &scenario);
+        report.assert_no_failures();
+        assert_eq!(report.compared_query_count, 1, "{case}");
+    }
+}
+
+#[test]
+fn load_a_real_dump_and_refuse_only_queries_that_need_unsupported_objects() {
+    let server = TestPostgres::start();
+    server.connect().batch_execute(include_str!("legacy_schema.sql")).unwrap();
+    let schema_sql = server.run_program("pg_dump", &["--schema-only"]);
+    let compile_query = |sql: &str| {
+        let (schema_sql, queries_sql) = (schema_sql.clone(), format!("-- name: main\n{sql}"));
+        let application =
+            Application::compile(&ApplicationSource { schema_sql, queries_sql, config_toml: None }, None)?;
+        Ok(Application::decode(&application.encode()).unwrap())
+    };
+    for sql in [
+        r#"SELECT a.id, "displayName", is_internal, s.country FROM "Accounts" a JOIN sessions s ON s.account_id = a.id"#,
+        r#"SELECT id FROM sessions s WHERE NOT EXISTS (SELECT * FROM "Accounts" WHERE id = s.account_id)"#,
+        r#"SELECT name FROM "Accounts" AS a (key, image, name)"#,
+        "SELECT key FROM cache",
+    ] {
+        compile_query(sql).unwrap_or_else(|error: CompileError| panic!("{error}"));
+    }
+    for (sql, expected_message) in [
+        (r#"SELECT * FROM "Accounts""#, r#"column "avatar" of table "Accounts" cannot be used: type "bytea""#),
+        (r#"SELECT (SELECT country FROM "Accounts") FROM sessions"#, r#"type "character""#),
+        (r#"SELECT 1 FROM "Accounts" NATURAL JOIN sessions"#, r#"column "country" of table "Accounts" cannot be used"#),
+        (r#"SELECT id FROM "Accounts" ORDER BY sorted_name"#, "ucs_basic\" is not supported"),
+        ("SELECT payload FROM audit.events", r#"table "audit.events" cannot be used: it has no primary key"#),
+        ("SELECT reason FROM blocked_hosts", r#"its primary key has column "address", whose type "inet""#),
+        ("SELECT name FROM vehicles", "table inheritance is not supported"),
+    ] {
+        let message = compile_query(sql).map(drop).unwrap_err().message;
+        assert!(message.contains(expected_message), "{sql}: {message}");
+    }
+}
