@@ -1,0 +1,47 @@
+//! The offline checker.
+//!
+//! It orders the acknowledged commits by version, replays them in SQLite to compute each subscribed view at every
+//! version, and then replays each tab's messages against those results. The whole history is held in memory.
+
+mod commits;
+mod deadlines;
+mod oracle;
+mod queries;
+mod report;
+mod rows;
+mod tabs;
+
+use anyhow::{Result, bail};
+
+use self::commits::CommitLog;
+use self::deadlines::Deadlines;
+pub use self::deadlines::read_fault_intervals;
+use self::oracle::Oracle;
+pub use self::report::{Guarantee, Report};
+use crate::event::{Entry, Event, FORMAT_VERSION};
+
+/// What the checks of tabs and one-shot queries compare with.
+struct Reference {
+    log: CommitLog,
+    oracle: Oracle,
+    deadlines: Deadlines,
+}
+
+/// Checks `entries`. `fault_intervals` are pairs of Unix times; they extend deadlines, and excuse no wrong result.
+pub fn check_history(entries: &[Entry], fault_intervals: &[(f64, f64)]) -> Result<Report> {
+    let Some(Event::Started { format_version: FORMAT_VERSION, unix_time }) = entries.first().map(|entry| &entry.event)
+    else {
+        bail!("the history does not start with a `started` event of format version {FORMAT_VERSION}");
+    };
+    let Some(Entry { event: Event::Finished { .. }, .. }) = entries.last() else {
+        bail!("the history does not end with a `finished` event");
+    };
+    let mut report = Report::default();
+    let deadlines = Deadlines::new(*unix_time, fault_intervals);
+    let log = CommitLog::build(entries, &deadlines, &mut report);
+    let oracle = Oracle::build(entries, &log, &mut report)?;
+    let reference = Reference { log, oracle, deadlines };
+    tabs::check_tabs(entries, &reference, &mut report);
+    queries::check_queries(entries, &reference, &mut report);
+    Ok(report)
+}
