@@ -10,7 +10,8 @@ mod runtime;
 mod secret;
 mod transport;
 
-pub use http::build_error_response;
+pub use http::{HttpServer, ServerTls, build_error_response};
+pub use metrics::create_latency_histogram;
 pub use node::{Environment, LinkId, Member, MemberState, Node};
 pub use options::{LinkEncryption, NodeOptions, Role};
 pub use placement::Placement;

@@ -1,6 +1,7 @@
 //! The command-line options that all roles share.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use livejoin_protocol::Address;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,14 @@ pub struct NodeOptions {
     /// Address on which to serve HTTP: the role's API, /metrics, /healthz and /readyz
     #[arg(long, env = "LIVEJOIN_HTTP_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     pub http_listen: SocketAddr,
+
+    /// PEM file with the certificate chain for --http-listen; enables TLS
+    #[arg(long, env = "LIVEJOIN_HTTP_TLS_CERTIFICATE", value_name = "FILE", requires = "http_tls_key")]
+    pub http_tls_certificate: Option<PathBuf>,
+
+    /// PEM file with the private key of --http-tls-certificate
+    #[arg(long, env = "LIVEJOIN_HTTP_TLS_KEY", value_name = "FILE", requires = "http_tls_certificate")]
+    pub http_tls_key: Option<PathBuf>,
 
     /// Link addresses of all log servers, in the same order on every node; also the seeds of membership
     #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]

@@ -257,6 +257,11 @@ impl Dataflow {
         self.inputs.get_history_bytes()
     }
 
+    /// Returns the rows that the operators of a query have processed, for new views and for changes.
+    pub fn get_processed_row_count(&self, fingerprint: u64) -> u64 {
+        self.programs.get(&fingerprint).map_or(0, |program| program.processed_row_count.get())
+    }
+
     /// Visits every input and instance.
     pub fn get_statistics(&self) -> Statistics {
         let arrangements = || self.resources.arrangements.iter().map(|(_, arrangement)| arrangement);
@@ -294,6 +299,7 @@ impl Dataflow {
                 }
                 sink(view, event);
             });
+        instance.circuit.program.processed_row_count.update(|row_count| row_count + (quantum - fuel) as u64);
         match outcome {
             Outcome::Idle if instance.has_views() => {}
             Outcome::OutOfFuel => self.scheduler.set_ready(slot),

@@ -34,7 +34,7 @@ pub(crate) struct PendingFetch {
     pub request: Fetch,
     subscriber: Subscriber,
     generation: u64,
-    received_at: Instant,
+    pub received_at: Instant,
     /// The result at a position, read from the log.
     pub past_result: Option<Box<(u64, PastResult)>>,
 }
@@ -89,6 +89,10 @@ impl Fetches {
 
     pub fn get_waiting_count(&self) -> usize {
         self.queue.len() + self.recently_blocked.len() + self.long_blocked.len()
+    }
+
+    pub fn list_waiting_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
+        self.long_blocked.iter().chain(&self.queue)
     }
 
     pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version) {
@@ -225,7 +229,9 @@ impl Fetches {
             FetchKind::Resumed => metrics.resumes.inc(),
             FetchKind::Reset(_) => metrics.resets.inc(),
         };
-        let change = replica.views.get_query(plan.fingerprint).encoder.encode_change(&delta);
+        let query = replica.views.get_query(plan.fingerprint);
+        query.fetch_count += 1;
+        let change = query.encode_change(&delta);
         replica.views.start_deltas(view, fetch.subscriber);
         let Fetch { view, request_id, .. } = fetch.request;
         gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });

@@ -1,5 +1,6 @@
 use livejoin_reader::ReaderMetrics;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
@@ -14,6 +15,7 @@ pub struct EngineMetrics {
     pub resets: Counter,
     pub invalidated_views: Counter,
     pub failed_views: Counter,
+    pub query_processed_rows: Family<[(&'static str, String); 1], Counter>,
     pub views: Gauge,
     pub waiting_fetches: Gauge,
     pub loading_inputs: Gauge,
@@ -49,7 +51,9 @@ impl EngineMetrics {
         ] {
             registry.register(name, help, gauge.clone());
         }
-        let help = "Age of the oldest commit record with a part that has not arrived";
+        let help = "Rows that a query's operators have processed or that were encoded for its results";
+        registry.register("query_processed_rows", help, self.query_processed_rows.clone());
+        let help = "Longest time for which a view has waited for a stream or for processing";
         registry.register("frontier_lag_seconds", help, self.frontier_lag_seconds.clone());
     }
 }

@@ -118,7 +118,9 @@ impl Replica {
             ViewEvent::Hydrated { .. } => {}
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 metrics.deltas.inc();
-                views.send_delta(gateways, id, version, previous_checksum, delta);
+                let record = reader.get_record_times().find_record_from(version);
+                let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
+                views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
             }
             ViewEvent::Failed { version, error } => {
                 metrics.failed_views.inc();

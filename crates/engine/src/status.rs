@@ -1,72 +1,103 @@
 //! The engine's gauges, and its part of the operator's view.
 
-use std::cmp::Reverse;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
-use livejoin_reader::StalledInput;
+use livejoin_data::StreamId;
 use serde_json::{Value, json};
 
+use crate::delays::{DelayedInput, REPORTED_DELAY_MIN};
 use crate::engine::Engine;
 use crate::replica::Replica;
+use crate::views::QueryState;
 
-/// Parts routinely trail their record by less than this.
-const REPORTED_DELAY_MIN: Duration = Duration::from_millis(50);
 const REPORTED_INPUT_COUNT_MAX: usize = 100;
 
 impl Engine {
-    pub(crate) fn update_gauges(&self, now: Instant) {
+    pub(crate) fn update_gauges(&mut self, now: Instant) {
         let (Some(replica), metrics) = (&self.replica, &self.metrics) else { return };
-        let oldest_stall = self.reader.get_stalled_inputs().map(|stalled| stalled.since).min();
-        metrics.frontier_lag_seconds.set(oldest_stall.map_or(0.0, |since| (now - since).as_secs_f64()));
+        let oldest_stall = self.list_delayed_inputs(replica, now).first().map(|input| input.since);
+        let oldest_delay = self.list_backlogs(replica).map(|(_, since)| since).chain(oldest_stall).min();
+        metrics.frontier_lag_seconds.set(oldest_delay.map_or(0.0, |since| (now - since).as_secs_f64()));
         metrics.position.set(self.reader.get_committed_frontier().get_complete_version().position as i64);
         metrics.views.set(replica.views.get_view_count() as i64);
         metrics.waiting_fetches.set(self.fetches.get_waiting_count() as i64);
         metrics.loading_inputs.set(replica.supply.get_loading_count() as i64);
         metrics.delayed_plans.set(self.published.exceptions.len() as i64);
         metrics.history_bytes.set(replica.dataflow.get_history_bytes() as i64);
+        self.export_query_work();
+    }
+
+    fn export_query_work(&mut self) {
+        let Some(Replica { views, dataflow, .. }) = &mut self.replica else { return };
+        for (fingerprint, state) in &mut views.queries {
+            let row_count = dataflow.get_processed_row_count(*fingerprint) + state.encoded_row_count;
+            let increase = row_count - std::mem::replace(&mut state.exported_row_count, row_count);
+            self.metrics.query_processed_rows.get_or_create(&[("query", state.query.name.clone())]).inc_by(increase);
+        }
     }
 
     pub(crate) fn describe_status(&self, now: Instant) -> Value {
         let Some(replica) = &self.replica else { return json!({}) };
-        let mut stalled_inputs: Vec<_> =
-            self.reader.get_stalled_inputs().filter(|stalled| stalled.since + REPORTED_DELAY_MIN <= now).collect();
-        stalled_inputs.sort_by_key(|stalled| stalled.since);
-        stalled_inputs.truncate(REPORTED_INPUT_COUNT_MAX);
-        let mut queries: Vec<_> = replica.views.queries.values().collect();
-        queries.sort_by_key(|state| Reverse(state.encoded_bytes));
-        let queries = queries.into_iter().map(|state| {
+        let delayed_inputs = self.list_delayed_inputs(replica, now);
+        let mut shard_lag_ms = BTreeMap::new();
+        for input in &delayed_inputs {
+            shard_lag_ms.entry(self.get_shard(input.stream)).or_insert(get_age_ms(input.since, now));
+        }
+        let mut backlog_ms = BTreeMap::new();
+        for (plan, since) in self.list_backlogs(replica).filter(|(_, since)| *since + REPORTED_DELAY_MIN <= now) {
+            let longest_ms = backlog_ms.entry(plan.fingerprint).or_default();
+            *longest_ms = get_age_ms(since, now).max(*longest_ms);
+        }
+        let describe_query = |state: &QueryState| {
             json!({
                 "name": state.query.name,
                 "view_count": state.view_count,
+                "processed_row_count": replica.dataflow.get_processed_row_count(state.query.fingerprint) + state.encoded_row_count,
                 "delta_count": state.delta_count,
+                "fetch_count": state.fetch_count,
                 "encoded_bytes": state.encoded_bytes,
+                "backlog_ms": backlog_ms.get(&state.query.fingerprint).unwrap_or(&0),
             })
-        });
+        };
+        let reported_inputs = delayed_inputs.iter().take(REPORTED_INPUT_COUNT_MAX);
+        let statistics = replica.dataflow.get_statistics();
         json!({
             "version": self.reader.get_committed_frontier().get_complete_version(),
             "feed": self.reader.get_current_feed(),
             "input_count": replica.supply.get_followed_count(),
             "loading_input_count": replica.supply.get_loading_count(),
+            "row_count": statistics.row_count,
+            "arrangement_bytes": statistics.arrangement_bytes,
             "view_count": replica.views.get_view_count(),
             "gateway_count": self.gateways.links.len(),
-            "queries": queries.collect::<Vec<_>>(),
-            "stalled_streams": stalled_inputs.iter().map(|stalled| self.describe_stall(replica, stalled, now)).collect::<Vec<_>>(),
+            "queries": replica.views.queries.values().map(describe_query).collect::<Vec<_>>(),
+            "shard_lag_ms": shard_lag_ms,
+            "stalled_streams": reported_inputs.map(|input| self.describe_delay(replica, input, now)).collect::<Vec<_>>(),
         })
     }
 
-    /// Names the stream and shard that a stalled input waits on, and the queries that it delays.
-    fn describe_stall(&self, replica: &Replica, stalled: &StalledInput, now: Instant) -> Value {
-        let plans = replica.dataflow.list_readers(stalled.input).into_iter();
-        let mut query_names: Vec<_> = plans.map(|plan| &replica.views.queries[&plan.fingerprint].query.name).collect();
-        query_names.sort();
-        query_names.dedup();
+    fn get_shard(&self, stream: StreamId) -> u32 {
+        self.reader.get_log_state().expect("a replica follows a log").topology.get_shard(stream)
+    }
+
+    /// Names the stream and shard that a delayed input waits on, and the queries that it delays.
+    fn describe_delay(&self, replica: &Replica, delayed: &DelayedInput, now: Instant) -> Value {
+        let readers = replica.dataflow.list_readers(delayed.input).into_iter().map(|plan| plan.fingerprint);
+        let fingerprints = readers.chain(delayed.waiting_fingerprints.iter().copied());
+        let query_names: BTreeSet<_> = fingerprints.map(|it| &replica.views.queries[&it].query.name).collect();
         json!({
-            "table": replica.application.get_schema().get_table(stalled.stream.table).map(|table| &table.name),
-            "partition": stalled.stream.partition,
-            "shard": self.reader.get_log_state().map(|state| state.topology.get_shard(stalled.stream)),
-            "complete_version": stalled.frontier.get_complete_version(),
-            "delay_ms": (now - stalled.since).as_millis() as u64,
+            "table": replica.application.get_schema().get_table(delayed.stream.table).map(|table| &table.name),
+            "partition": delayed.stream.partition,
+            "shard": self.get_shard(delayed.stream),
+            "cause": delayed.cause,
+            "complete_version": delayed.complete_version,
+            "delay_ms": get_age_ms(delayed.since, now),
             "delayed_queries": query_names,
         })
     }
+}
+
+fn get_age_ms(since: Instant, now: Instant) -> u64 {
+    (now - since).as_millis() as u64
 }

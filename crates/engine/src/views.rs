@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, ViewEvent};
+use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
 use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -23,7 +23,22 @@ pub(crate) struct QueryState {
     pub encoder: ChangeEncoder,
     pub view_count: usize,
     pub delta_count: u64,
+    pub fetch_count: u64,
+    /// The rows and bytes of deltas and of answers to fetches.
+    pub encoded_row_count: u64,
     pub encoded_bytes: u64,
+    /// The rows that the metric of processed rows has counted.
+    pub exported_row_count: u64,
+}
+
+impl QueryState {
+    pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
+        let change = self.encoder.encode_change(delta);
+        self.encoded_row_count +=
+            (delta.iter_inserted().len() + delta.iter_updated().len() + delta.deleted_keys.len()) as u64;
+        self.encoded_bytes += change.members.len() as u64;
+        change
+    }
 }
 
 #[derive(Default)]
@@ -43,7 +58,10 @@ impl Views {
                 encoder: ChangeEncoder::new(log_tag, query),
                 view_count: 0,
                 delta_count: 0,
+                fetch_count: 0,
+                encoded_row_count: 0,
                 encoded_bytes: 0,
+                exported_row_count: 0,
             });
             self.queries.insert(query.fingerprint, QueryState { query: query.clone(), ..state });
         }
@@ -90,19 +108,21 @@ impl Views {
         &mut self,
         gateways: &mut Gateways,
         id: ViewId,
-        version: Version,
+        (version, commit_unix_time_us): (Version, u64),
         previous_checksum: u64,
         delta: &Delta,
     ) {
         let view = self.views[id.0 as usize].as_ref().expect("a view without subscribers is dropped");
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         let started_count = view.subscribers.iter().filter(|(_, is_started)| *is_started).count();
-        let change = state.encoder.encode_change(delta);
+        let change = state.encode_change(delta);
         state.delta_count += 1;
-        state.encoded_bytes += change.members.len() as u64;
         let subscribers = view.subscribers.iter().filter(|(_, is_started)| *is_started);
         for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, started_count)) {
-            gateways.add_event(*link, ViewEvent::Delta { view: *view, version, previous_checksum, change });
+            gateways.add_event(
+                *link,
+                ViewEvent::Delta { view: *view, version, commit_unix_time_us, previous_checksum, change },
+            );
         }
     }
 

@@ -179,7 +179,13 @@ fn main() {
                 for _ in 0..deltas_per_view {
                     driver.version.position += 1;
                     let change = create_change(r#","update":{"0123456789a":{"title":"Crash on export","priority":2}}"#);
-                    events.push(ViewEvent::Delta { view, version: driver.version, previous_checksum: 0, change });
+                    events.push(ViewEvent::Delta {
+                        view,
+                        version: driver.version,
+                        commit_unix_time_us: 0,
+                        previous_checksum: 0,
+                        change,
+                    });
                 }
             }
             elapsed += driver.send_batch(events);

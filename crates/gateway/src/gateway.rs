@@ -74,6 +74,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             timers: BTreeSet::new(),
             now,
             unix_time_s: 0,
+            unix_time_us: 0,
         };
         Self {
             transport,
@@ -171,7 +172,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     fn read_clocks(&mut self, environment: &dyn Environment) {
         self.services.now = environment.get_time();
-        self.services.unix_time_s = environment.get_unix_time_us() / 1_000_000;
+        self.services.unix_time_us = environment.get_unix_time_us();
+        self.services.unix_time_s = self.services.unix_time_us / 1_000_000;
     }
 
     fn enqueue_connection(&mut self, id: ConnectionId) {

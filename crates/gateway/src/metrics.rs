@@ -1,10 +1,11 @@
 //! The gateway's Prometheus metrics.
 
+use livejoin_cluster::create_latency_histogram;
 use livejoin_protocol::view::ResetReason;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 type LabeledCounter = Family<[(&'static str, String); 1], Counter>;
@@ -32,6 +33,7 @@ pub struct GatewayMetrics {
     pub resets: LabeledCounter,
     pub client_errors: LabeledCounter,
     pub first_result_seconds: Histogram,
+    pub delivery_latency_seconds: Histogram,
 }
 
 impl GatewayMetrics {
@@ -46,7 +48,7 @@ impl GatewayMetrics {
             (@create) => { Default::default() };
             (@create $metric:expr) => { $metric };
         }
-        register_metrics! {
+        let metrics = register_metrics! {
             connections, "Open WebSockets and one-shot queries";
             subscriptions, "Subscriptions, including guards";
             views, "Distinct views that subscriptions read";
@@ -66,13 +68,20 @@ impl GatewayMetrics {
             frontier_violations, "Changes received at or below a promised frontier";
             resets, "Resets sent to clients";
             client_errors, "Errors sent to clients, and refused connections";
-            first_result_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 14)), "Time to answer a subscribe";
+            first_result_seconds = create_latency_histogram(), "Time to answer a subscribe";
+            delivery_latency_seconds = create_latency_histogram(), "Time from a commit record to sending its change";
+        };
+        // A series that first appears with the value 1 shows no increase.
+        use ResetReason::*;
+        for reason in [Rewind, FrontierViolation, Expired, QueryChanged, UnknownHistory] {
+            metrics.count_resets(reason, 0);
         }
+        metrics
     }
 
-    pub(crate) fn count_reset(&self, reason: ResetReason) {
+    pub(crate) fn count_resets(&self, reason: ResetReason, reset_count: u64) {
         let name = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
-        self.resets.get_or_create(&[("reason", name)]).inc();
+        self.resets.get_or_create(&[("reason", name)]).inc_by(reset_count);
     }
 
     pub(crate) fn count_client_error(&self, code: &str) {

@@ -370,6 +370,7 @@ impl Node for LogServer {
         let state = self.replica.get_state();
         serde_json::json!({
             "server_index": config.server_index,
+            "shard_count": config.topology.shard_count,
             "is_voter": config.is_voter(),
             "is_leader": self.is_leader(),
             "leader_index": consensus.get_leader_index(),

@@ -103,6 +103,8 @@ pub struct FilteredRecord {
     pub index: u64,
     pub previous_version: Version,
     pub version: Version,
+    /// The writer's wall clock, for latency metrics only.
+    pub unix_time_us: u64,
     pub body: RecordBody,
 }
 

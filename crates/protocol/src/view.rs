@@ -100,7 +100,8 @@ pub struct FrontierException {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ViewEvent {
     /// The change that one record made to the result. `previous_checksum` chains it to the view's previous event.
-    Delta { view: ViewId, version: Version, previous_checksum: u64, change: ResultChange },
+    /// `commit_unix_time_us` is the writer's wall clock at that record, for latency metrics only.
+    Delta { view: ViewId, version: Version, commit_unix_time_us: u64, previous_checksum: u64, change: ResultChange },
     /// Brings one subscription to `version`. The view's deltas above `version` follow.
     Fetched { view: ViewId, request_id: u64, version: Version, kind: FetchKind, change: ResultChange },
     /// The view is closed and its unanswered fetches are cancelled. Earlier batches' frontiers still hold for it.

@@ -14,6 +14,7 @@ use crate::event::{InvalidationCause, ReaderEvent, RestartCause};
 use crate::inputs::{Input, InputSource, Phase};
 use crate::loads::LoadPoint;
 use crate::reader::LogReader;
+use crate::record_times::RecordTime;
 
 /// Background inputs start in groups of about this many streams, while fewer than `ACTIVE_STREAM_COUNT_MAX` load.
 /// That bounds the parts that wait for their input's rows, and the time that an urgent load queues.
@@ -182,8 +183,9 @@ impl LogReader {
     }
 
     fn apply_record(&mut self, record: FilteredRecord, now: Instant) -> Result<(), ProgressError> {
-        let FilteredRecord { index, previous_version, version, body } = record;
+        let FilteredRecord { index, previous_version, version, unix_time_us, body } = record;
         self.inputs.tracker.advance_to(previous_version)?;
+        self.record_times.add_record(RecordTime { version, unix_time_us, received_at: now });
         let state = self.state.as_mut().expect("the feed is open");
         // The hash is known only at the end of the range; loads that start at this record do not use it.
         state.head = RecordPoint { index, version, hash: 0 };

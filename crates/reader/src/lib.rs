@@ -11,9 +11,11 @@ mod loads;
 mod metrics;
 mod parts;
 mod reader;
+mod record_times;
 mod servers;
 
 pub use event::{InvalidationCause, ReaderEvent, RestartCause, SnapshotId, StalledInput};
 pub use inputs::{InputSource, Priority};
 pub use metrics::ReaderMetrics;
 pub use reader::{LogReader, ReaderConfig};
+pub use record_times::{RecordTime, RecordTimes};

@@ -92,6 +92,13 @@ impl Loads {
         self.unsent.len() + self.requests.values().map(|request| request.loads.len()).sum::<usize>()
     }
 
+    /// Returns the unfinished streams of followed inputs. Those that wait for a retry come last.
+    pub fn list_unfinished_streams(&self) -> impl Iterator<Item = (InputId, StreamId)> {
+        let requested = self.requests.values().flat_map(|request| request.loads.values().flatten());
+        let loads = requested.chain(&self.unsent).chain(&self.delayed).filter(|load| load.target.snapshot.is_none());
+        loads.map(|load| (load.target.input, load.stream))
+    }
+
     pub fn uses_server(&self, server_index: usize) -> bool {
         self.requests.values().any(|request| request.server_index == server_index)
     }

@@ -9,7 +9,7 @@ use livejoin_progress::{Frontier, Frontiers, Version};
 use livejoin_protocol::Address;
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
 use livejoin_protocol::record::{LogState, RecordPoint};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, StalledInput};
 use crate::feed::Feed;
@@ -17,6 +17,7 @@ use crate::inputs::{InputSource, Inputs, Phase, Priority};
 use crate::loads::{LoadPoint, LoadResult, LoadTarget, Loads};
 use crate::metrics::ReaderMetrics;
 use crate::parts::Parts;
+use crate::record_times::RecordTimes;
 use crate::servers::Servers;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,6 +43,7 @@ pub struct LogReader {
     pub(crate) inputs: Inputs,
     pub(crate) parts: Parts,
     pub(crate) loads: Loads,
+    pub(crate) record_times: RecordTimes,
     pub(crate) withheld_streams: FxHashSet<StreamId>,
     pub(crate) events: VecDeque<ReaderEvent>,
     pub(crate) metrics: ReaderMetrics,
@@ -57,6 +59,7 @@ impl LogReader {
             inputs: Inputs::new(Version::INITIAL),
             parts: Parts::default(),
             loads: Loads::default(),
+            record_times: RecordTimes::default(),
             withheld_streams: FxHashSet::default(),
             events: VecDeque::new(),
             metrics,
@@ -96,6 +99,15 @@ impl LogReader {
 
     pub fn get_stalled_inputs(&self) -> impl Iterator<Item = StalledInput> {
         self.inputs.get_stalled_inputs()
+    }
+
+    pub fn get_record_times(&self) -> &RecordTimes {
+        &self.record_times
+    }
+
+    /// Returns a stream whose rows each loading input lacks, preferring one that no server could serve.
+    pub fn map_loading_streams(&self) -> FxHashMap<InputId, StreamId> {
+        self.loads.list_unfinished_streams().collect()
     }
 
     /// Returns the feed's server, if it is in contact with the leader and not behind the others.
@@ -274,6 +286,7 @@ impl LogReader {
         self.inputs = Inputs::new(state.head.version);
         self.parts = Parts::new(&state.topology);
         self.loads = Loads::default();
+        self.record_times = RecordTimes::default();
         self.events.clear();
         self.state = Some(state);
     }

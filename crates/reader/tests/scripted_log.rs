@@ -140,8 +140,13 @@ impl Script {
     fn append_record(&mut self, version: Version, body: RecordBody, pushed_parts: Vec<Part>) {
         let previous = self.head;
         self.head = RecordPoint { index: previous.index + 1, version, hash: previous.hash + 1 };
-        let records =
-            vec![FilteredRecord { index: self.head.index, previous_version: previous.version, version, body }];
+        let records = vec![FilteredRecord {
+            index: self.head.index,
+            previous_version: previous.version,
+            version,
+            unix_time_us: 0,
+            body,
+        }];
         self.send_batch(FEED, Some(RecordRange { previous, records, through: self.head }), pushed_parts);
     }
 

@@ -4,7 +4,7 @@ mod driver;
 mod handle;
 mod links;
 
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use crate::membership::{Identity, MembershipService, NodeState};
 use crate::metrics::RuntimeMetrics;
 use crate::transport::{Authenticator, Purpose, bind_link_sockets, bind_listener};
-use crate::{Environment, Member, Node, NodeOptions, Role};
+use crate::{Environment, HttpServer, Member, Node, NodeOptions, Role, ServerTls};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -56,7 +56,7 @@ pub struct NodeRuntime<N> {
     remote_handle: RemoteHandle<N>,
     membership: Rc<MembershipService>,
     poll_hook: PollHook<N>,
-    http_server: Option<(TcpListener, Router)>,
+    http_server: Option<HttpServer>,
     /// Aborted when the runtime is dropped.
     tasks: JoinSet<()>,
 }
@@ -64,11 +64,15 @@ pub struct NodeRuntime<N> {
 impl<N: Node + 'static> NodeRuntime<N> {
     /// Binds the node's sockets and adds the common metrics to `registry`. Must be called inside `block_on_local`.
     pub fn new(options: &NodeOptions, role: Role, node: N, mut registry: Registry) -> anyhow::Result<Self> {
+        let tls = ServerTls::read_files(options.http_tls_certificate.as_deref(), options.http_tls_key.as_deref())?;
         let (link_listener, gossip_socket) = bind_link_sockets(options.listen)?;
         let http_listener = bind_listener(options.http_listen)?;
         let (link_address, http_address) = (link_listener.local_addr()?, http_listener.local_addr()?);
         let advertised_address = resolve_advertised_address(options, link_address)?;
         tracing::info!(name = options.name, role = role.get_name(), %link_address, %http_address, "listening");
+        if tls.is_none() && options.admin_token.is_some() && !http_address.ip().is_loopback() {
+            tracing::warn!(%http_address, "without --http-tls-certificate, requests carry the admin token unencrypted");
+        }
 
         let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
         let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
@@ -83,7 +87,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
         tasks.spawn_local(serve_calls);
         tasks.spawn_local(accept_connections(local_handle.0.clone(), membership.clone(), link_listener));
         tasks.spawn_local(run_membership(local_handle.clone(), membership.clone(), node_list_receiver));
-        let http_server = Some((http_listener, router));
+        let http_server = Some(HttpServer { listener: http_listener, tls, router });
         Ok(Self { local_handle, remote_handle, membership, poll_hook: Box::new(|_, _| {}), http_server, tasks })
     }
 
@@ -103,12 +107,12 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     /// Serves `routes` beside the common endpoints, on the node's thread.
     pub fn add_routes(&mut self, routes: Router) {
-        let (listener, router) = self.take_http_server();
-        self.http_server = Some((listener, router.merge(routes)));
+        let server = self.take_http_server();
+        self.http_server = Some(HttpServer { router: server.router.merge(routes), ..server });
     }
 
-    /// Returns the non-blocking HTTP listener and the routes added so far, for a role that serves HTTP itself.
-    pub fn take_http_server(&mut self) -> (TcpListener, Router) {
+    /// Returns the HTTP server with the routes added so far, for a role that runs it on other threads.
+    pub fn take_http_server(&mut self) -> HttpServer {
         self.http_server.take().expect("the HTTP server has already been taken")
     }
 
@@ -119,9 +123,8 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     /// Runs the node until `shutdown` completes, then drains it.
     pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        if let Some((listener, router)) = self.http_server.take() {
-            let server = axum::serve(tokio::net::TcpListener::from_std(listener)?, router);
-            self.tasks.spawn_local(async { _ = server.await });
+        if let Some(server) = self.http_server.take() {
+            self.tasks.spawn_local(async { _ = server.serve_requests().await });
         }
         let remote_handle = self.remote_handle.clone();
         let is_finished = move |node: &N| remote_handle.is_draining() && node.is_drained();

@@ -35,6 +35,7 @@ pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hash
         scans: Vec::new(),
         joins: Vec::new(),
         operator_factories: Vec::new(),
+        processed_row_count: Default::default(),
         output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
     };
     let mut compiler = Compiler { plan, schema, program };

@@ -73,6 +73,8 @@ pub(crate) struct Program {
     pub joins: Vec<Join>,
     pub operator_factories: Vec<Box<dyn Fn() -> Box<dyn Operator>>>,
     pub output: OutputDefinition,
+    /// The fuel that all instances have used.
+    pub processed_row_count: std::cell::Cell<u64>,
 }
 
 impl Program {

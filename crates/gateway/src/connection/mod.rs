@@ -48,6 +48,7 @@ pub(crate) struct Services {
     pub timers: BTreeSet<(Instant, ConnectionId)>,
     pub now: Instant,
     pub unix_time_s: u64,
+    pub unix_time_us: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -116,7 +116,7 @@ impl Subscription {
 
     /// Appends the subscription's entry to the started message, if it has changes through `version`.
     pub fn append_result(&self, services: &mut Services, version: Version) -> Result<(), MergeError> {
-        let Services { upstream, output, metrics, .. } = services;
+        let Services { upstream, output, metrics, unix_time_us, .. } = services;
         let (kind, changes) = upstream.read_changes(self.result, version);
         let Some((last_index, last_change)) = changes.clone().enumerate().last() else { return Ok(()) };
         let members: &[u8] = if last_index == 0 {
@@ -128,8 +128,11 @@ impl Subscription {
         let (handle, is_first) = (last_change.handle, !self.is_active);
         output.append_result(ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, members });
         metrics.deliveries.inc();
+        if let Some(commit_time_us) = upstream.get_oldest_commit_time_us(self.result, version) {
+            metrics.delivery_latency_seconds.observe(unix_time_us.saturating_sub(commit_time_us) as f64 / 1e6);
+        }
         if let Some(FetchKind::Reset(reason)) = kind {
-            metrics.count_reset(reason);
+            metrics.count_resets(reason, 1);
         }
         Ok(())
     }

@@ -6,22 +6,15 @@ mod socket;
 mod websocket;
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use livejoin_cluster::{LocalHandle, NodeOptions, NodeRuntime, Role, bind_listener};
+use livejoin_cluster::{LocalHandle, NodeOptions, NodeRuntime, Role, ServerTls, bind_listener};
 use prometheus_client::registry::Registry;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use self::keys::AuthenticationOptions;
 use self::socket::SocketTransport;
@@ -29,8 +22,6 @@ use crate::{Gateway, GatewayConfig, GatewayMetrics};
 
 /// The pause after a failed `accept`, whose usual cause is the descriptor limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The kernel closes a connection whose peer has accepted no data for this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(120);
@@ -63,14 +54,13 @@ pub struct GatewayOptions {
 struct Server {
     gateway: LocalHandle<Gateway<SocketTransport>>,
     config: GatewayConfig,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<ServerTls>,
 }
 
 /// Runs a gateway until SIGTERM. Must be called inside `livejoin_cluster::block_on_local`.
 pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let authenticator = options.authentication.create_authenticator()?;
-    let tls_files = options.tls_certificate.as_deref().zip(options.tls_key.as_deref());
-    let tls_acceptor = tls_files.map(|(certificate, key)| create_tls_acceptor(certificate, key)).transpose()?;
+    let tls = ServerTls::read_files(options.tls_certificate.as_deref(), options.tls_key.as_deref())?;
     let listener = bind_client_listener(options.client_listen)?;
     tracing::info!(client_address = %listener.local_addr()?, "serving clients");
 
@@ -79,7 +69,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let transport = SocketTransport::default();
     let gateway = Gateway::new(options.config, authenticator, metrics, transport, rand::random(), Instant::now());
     let runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
-    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config: options.config, tls_acceptor });
+    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config: options.config, tls });
     if let Some(url) = options.authentication.jwks_url {
         spawn_local(keys::refresh_key_set(server.clone(), keys::create_http_client()?, url));
     }
@@ -96,21 +86,6 @@ fn bind_client_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     Ok(TcpListener::from_std(listener)?)
 }
 
-fn create_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot read --tls-key {}", key_path.display()))?;
-    let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates, key)
-        .context("--tls-certificate and --tls-key are not a usable pair")?;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
-}
-
 async fn accept_clients(server: Rc<Server>, listener: TcpListener) {
     loop {
         match listener.accept().await {
@@ -124,10 +99,8 @@ async fn accept_clients(server: Rc<Server>, listener: TcpListener) {
 }
 
 async fn serve_client(server: Rc<Server>, stream: TcpStream) {
-    let Some(acceptor) = server.tls_acceptor.clone() else { return http::serve_http(server, stream).await };
-    match tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-        Ok(Ok(stream)) => http::serve_http(server, stream).await,
-        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-        Err(_) => tracing::debug!("a TLS handshake timed out"),
+    let Some(tls) = server.tls.clone() else { return http::serve_http(server, stream).await };
+    if let Some(stream) = tls.accept_stream(stream).await {
+        http::serve_http(server, stream).await;
     }
 }

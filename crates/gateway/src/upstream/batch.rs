@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{Batch, EndCause, ResetReason, ResultChange, ViewEvent};
+use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
 
 use super::cursor::{CursorState, Failure};
 use super::view::{Delta, Head};
@@ -42,8 +42,12 @@ impl Upstream {
         // The event of a view that is no longer listed crossed its `Close`.
         let Some(&key) = self.links[link_key].views.get(view) else { return };
         match event {
-            ViewEvent::Delta { version, previous_checksum, change, .. } => {
-                self.apply_delta(key, version, previous_checksum, change);
+            ViewEvent::Delta { version, commit_unix_time_us, previous_checksum, change, .. } => {
+                self.apply_delta(
+                    key,
+                    previous_checksum,
+                    Delta { version, commit_unix_time_us, change, reader_count: 0 },
+                );
             }
             ViewEvent::Fetched { request_id, version, kind, change, .. } => {
                 let checksum = change.handle.checksum;
@@ -63,7 +67,8 @@ impl Upstream {
         }
     }
 
-    fn apply_delta(&mut self, key: ViewKey, version: Version, previous_checksum: u64, change: ResultChange) {
+    fn apply_delta(&mut self, key: ViewKey, previous_checksum: u64, delta: Delta) {
+        let version = delta.version;
         self.metrics.deltas.inc();
         // No cursor is attached before the first answer.
         let Some(head) = self.get_head(key) else { return };
@@ -89,9 +94,9 @@ impl Upstream {
             self.metrics.frontier_violations.inc();
             return self.reopen_view(key, Some(ResetReason::FrontierViolation));
         }
-        self.set_head(key, version, change.handle.checksum);
+        self.set_head(key, version, delta.change.handle.checksum);
         if reader_count > 0 {
-            let (view, delta) = (&mut self.views[key], Delta { version, change, reader_count });
+            let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
             view.buffered_bytes += delta.get_size_bytes();
             self.buffered_bytes += delta.get_size_bytes();
             view.deltas.push_back(delta);

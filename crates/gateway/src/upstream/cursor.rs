@@ -182,6 +182,14 @@ impl Upstream {
         (kind, answer.map(|answer| &answer.change).into_iter().chain(deltas))
     }
 
+    /// Returns the commit time of the oldest delta that an attached cursor has not consumed.
+    pub fn get_oldest_commit_time_us(&self, id: CursorId, through: Version) -> Option<u64> {
+        let cursor = &self.cursors[id];
+        let CursorState::Attached { version, .. } = cursor.state else { return None };
+        let view = &self.views[cursor.view];
+        view.find_deltas(version, through).next().map(|index| view.deltas[index].commit_unix_time_us)
+    }
+
     /// Records that the client has the cursor's result at `through`, which is in the cursor's readable range.
     pub fn consume_changes(&mut self, id: CursorId, through: Version) {
         let cursor = &mut self.cursors[id];

@@ -42,6 +42,7 @@ pub(super) struct Head {
 
 pub(super) struct Delta {
     pub version: Version,
+    pub commit_unix_time_us: u64,
     pub change: ResultChange,
     pub reader_count: u32,
 }

@@ -69,7 +69,7 @@ pub struct Feeds {
 
 fn filter_record(record: &Record, body: RecordBody) -> FilteredRecord {
     let (index, previous_version) = (record.previous.index + 1, record.previous.version);
-    FilteredRecord { index, previous_version, version: record.version, body }
+    FilteredRecord { index, previous_version, version: record.version, unix_time_us: record.unix_time_us, body }
 }
 
 impl Feeds {

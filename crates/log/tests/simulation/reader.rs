@@ -188,7 +188,13 @@ impl Reader {
             }
             if body != RecordBody::Commits(Vec::new()) {
                 let (index, previous_version) = (proposal.point.index, record.previous.version);
-                expected.push(FilteredRecord { index, previous_version, version: record.version, body });
+                expected.push(FilteredRecord {
+                    index,
+                    previous_version,
+                    version: record.version,
+                    unix_time_us: record.unix_time_us,
+                    body,
+                });
             }
         }
         assert_eq!(range.records, expected);

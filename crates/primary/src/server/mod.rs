@@ -6,18 +6,18 @@ mod stream;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use axum::serve::ListenerExt;
-use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret};
+use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, create_latency_histogram};
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::RowCodec;
+use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::{ApiError, Primary, PrimaryConfig, PrimaryMetrics, Request, Response, Transaction};
+use crate::{ApiError, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction};
 
 /// The limit on an HTTP body and on a WebSocket message.
 const REQUEST_BYTES_MAX: usize = 64 << 20;
@@ -71,10 +71,13 @@ pub struct PrimaryOptions {
 pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let (metrics, mut registry) = (PrimaryMetrics::default(), Registry::default());
     metrics.register(&mut registry);
+    let commit_latency = create_latency_histogram();
+    let help = "Time from queuing a request's transactions to their acknowledgement";
+    registry.register("livejoin_primary_commit_latency_seconds", help, commit_latency.clone());
     let primary = Primary::<Caller>::new(create_config(&options)?, metrics);
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
     let (encoding_sender, encoding) = watch::channel(None);
-    runtime.set_poll_hook(move |primary, _| deliver_output(primary, &encoding_sender));
+    runtime.set_poll_hook(move |primary, _| deliver_output(primary, &encoding_sender, &commit_latency));
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
         encoding,
@@ -82,17 +85,13 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
         admin_token: options.node.admin_token.clone(),
     })));
 
-    let (listener, router) = runtime.take_http_server();
     let http_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.http_threads.get())
         .max_blocking_threads(options.http_threads.get())
         .thread_name("primary-http")
         .enable_all()
         .build()?;
-    let server = http_runtime.spawn(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| _ = stream.set_nodelay(true));
-        axum::serve(listener, router).await
-    });
+    let server = http_runtime.spawn(runtime.take_http_server().serve_requests());
     let result = tokio::select! {
         result = runtime.run() => result,
         result = server => Err(anyhow::anyhow!("the HTTP server stopped: {result:?}")),
@@ -122,7 +121,11 @@ struct Encoding {
     codec: Arc<RowCodec>,
 }
 
-fn deliver_output(primary: &mut Primary<Caller>, encoding_sender: &watch::Sender<Option<Encoding>>) {
+fn deliver_output(
+    primary: &mut Primary<Caller>,
+    encoding_sender: &watch::Sender<Option<Encoding>>,
+    commit_latency: &Histogram,
+) {
     if let Some(schema) = primary.get_schema() {
         let codec = primary.get_replica().get_store().get_codec();
         let is_current = |sent: &Encoding| Arc::ptr_eq(&sent.schema, schema) && Arc::ptr_eq(&sent.codec, codec);
@@ -131,6 +134,9 @@ fn deliver_output(primary: &mut Primary<Caller>, encoding_sender: &watch::Sender
         }
     }
     while let Some((caller, response)) = primary.poll_response() {
+        if let Ok(Reply::Transactions(_)) = response {
+            commit_latency.observe(caller.submitted_at.elapsed().as_secs_f64());
+        }
         // A client that has disconnected needs no response.
         _ = caller.sender.send(response);
     }
@@ -138,6 +144,7 @@ fn deliver_output(primary: &mut Primary<Caller>, encoding_sender: &watch::Sender
 
 struct Caller {
     sender: oneshot::Sender<Response>,
+    submitted_at: Instant,
     _capacity: OwnedSemaphorePermit,
 }
 
@@ -179,7 +186,7 @@ impl Service {
         capacity: OwnedSemaphorePermit,
     ) -> impl Future<Output = Response> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let caller = Caller { sender, _capacity: capacity };
+        let caller = Caller { sender, submitted_at: Instant::now(), _capacity: capacity };
         // If the node has stopped, dropping the closure drops `sender`, which `receiver` reports.
         _ = self.primary.send(move |primary, _| primary.submit_request(caller, request)).await;
         async { receiver.await.unwrap_or(Err(STOPPED)) }

@@ -141,6 +141,7 @@ impl Link {
                     cause = Some(EndCause::Invalidated);
                 } else if old_rows != new_rows {
                     self.events.push(ViewEvent::Delta {
+                        commit_unix_time_us: 0,
                         view: id,
                         version: new.version,
                         previous_checksum: log.compute_handle(&view.query, view.list_id, old_rows).checksum,

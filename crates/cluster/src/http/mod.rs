@@ -1,5 +1,8 @@
 //! The HTTP endpoints that every role serves.
 
+mod server;
+mod tls;
+
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
@@ -11,6 +14,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use serde_json::json;
+pub use server::HttpServer;
+pub use tls::ServerTls;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::membership::Identity;
