@@ -3,9 +3,11 @@
 mod http;
 mod membership;
 mod metrics;
+mod monitor;
 mod node;
 mod options;
 mod placement;
+mod report;
 mod runtime;
 mod secret;
 mod transport;
@@ -15,6 +17,8 @@ pub use metrics::create_latency_histogram;
 pub use node::{Environment, LinkId, Member, MemberState, Node};
 pub use options::{LinkEncryption, NodeOptions, Role};
 pub use placement::Placement;
-pub use runtime::{LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, wait_for_termination};
+pub use runtime::{
+    LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,
+};
 pub use secret::Secret;
 pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort, bind_listener};

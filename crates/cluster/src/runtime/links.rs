@@ -11,7 +11,7 @@ use crate::metrics::RuntimeMetrics;
 use crate::transport::{Link, LinkError};
 use crate::{Environment, LinkId};
 
-pub(super) fn get_unix_time_us() -> u64 {
+pub(crate) fn get_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 

@@ -6,13 +6,15 @@ mod links;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
 use driver::{Driver, PollHook};
 pub use handle::{LocalHandle, NodeStoppedError, RemoteHandle};
-use links::{LinkTable, get_unix_time_us};
+use links::LinkTable;
+pub(crate) use links::get_unix_time_us;
 use prometheus_client::registry::Registry;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -20,8 +22,10 @@ use tokio::task::JoinSet;
 
 use crate::membership::{Identity, MembershipService, NodeState};
 use crate::metrics::RuntimeMetrics;
+use crate::monitor::{MemberSource, Monitor};
+use crate::report::Reporter;
 use crate::transport::{Authenticator, Purpose, bind_link_sockets, bind_listener};
-use crate::{Environment, HttpServer, Member, Node, NodeOptions, Role, ServerTls};
+use crate::{Environment, HttpServer, LinkEncryption, Member, Node, NodeOptions, Role, Secret, ServerTls};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -51,6 +55,20 @@ pub fn wait_for_termination() -> std::io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Runs `node` as a client of the cluster, which opens links but is no member, until `is_finished` holds after a poll.
+/// Must be called inside `block_on_local`.
+pub async fn run_client<N: Node + 'static>(
+    cluster_secret: &Secret,
+    link_encryption: LinkEncryption,
+    node: N,
+    is_finished: impl FnMut(&N) -> bool,
+) -> LocalHandle<N> {
+    let authenticator = Authenticator::new(cluster_secret, link_encryption);
+    let driver = Rc::new(Driver::new(node, LinkTable::new(RuntimeMetrics::default()), authenticator));
+    driver.clone().run_polls(Box::new(|_, _| {}), is_finished).await;
+    LocalHandle(driver)
+}
+
 pub struct NodeRuntime<N> {
     local_handle: LocalHandle<N>,
     remote_handle: RemoteHandle<N>,
@@ -78,14 +96,17 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
         let membership = Rc::new(MembershipService::new(options, identity, gossip_socket, authenticator.clone()));
         let table = LinkTable::new(RuntimeMetrics::register(&mut registry));
-        let local_handle = LocalHandle(Rc::new(Driver::new(node, table, authenticator)));
+        let local_handle = LocalHandle(Rc::new(Driver::new(node, table, authenticator.clone())));
         let (remote_handle, serve_calls) = RemoteHandle::new(local_handle.clone());
         let (node_list_requests, node_list_receiver) = mpsc::channel(1);
-        let router = crate::http::build_router(options, role, registry, remote_handle.clone(), node_list_requests);
+        let members = MemberSource(node_list_requests);
+        let monitor = Monitor::start(members.clone(), authenticator, options.log_servers.clone())?;
+        let reporter = Arc::new(Reporter { options: options.clone(), role, registry, handle: remote_handle.clone() });
+        let router = crate::http::build_router(reporter.clone(), members, monitor);
 
         let mut tasks = JoinSet::new();
         tasks.spawn_local(serve_calls);
-        tasks.spawn_local(accept_connections(local_handle.0.clone(), membership.clone(), link_listener));
+        tasks.spawn_local(accept_connections(local_handle.0.clone(), membership.clone(), reporter, link_listener));
         tasks.spawn_local(run_membership(local_handle.clone(), membership.clone(), node_list_receiver));
         let http_server = Some(HttpServer { listener: http_listener, tls, router });
         Ok(Self { local_handle, remote_handle, membership, poll_hook: Box::new(|_, _| {}), http_server, tasks })
@@ -197,6 +218,7 @@ async fn run_membership<N: Node + 'static>(
 async fn accept_connections<N: Node + 'static>(
     driver: Rc<Driver<N>>,
     membership: Rc<MembershipService>,
+    reporter: Arc<Reporter<N>>,
     listener: tokio::net::TcpListener,
 ) {
     loop {
@@ -208,7 +230,7 @@ async fn accept_connections<N: Node + 'static>(
                 continue;
             }
         };
-        let (driver, membership) = (driver.clone(), membership.clone());
+        let (driver, membership, reporter) = (driver.clone(), membership.clone(), reporter.clone());
         tokio::task::spawn_local(async move {
             match driver.authenticator.accept_stream(stream).await {
                 Ok((connection, Purpose::Link)) => driver.accept_link(peer_address, connection),
@@ -217,6 +239,8 @@ async fn accept_connections<N: Node + 'static>(
                         tracing::debug!(peer_address, "membership sync failed: {error:#}");
                     }
                 }
+                // The collector reports a failure, and closing is its normal end.
+                Ok((connection, Purpose::Reports)) => _ = reporter.serve_reports(connection).await,
                 Err(error) => driver.state.borrow().table.report_error(&peer_address, &error.into()),
             }
         });

@@ -27,6 +27,7 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 pub(crate) enum Purpose {
     Link = 0,
     MembershipSync = 1,
+    Reports = 2,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,7 +78,9 @@ impl Hello {
         let [purpose, encryption_flag @ (0 | 1), nonce @ ..] = fields else {
             return Err(HandshakeError::UnknownProtocol);
         };
-        let purpose = [Purpose::Link, Purpose::MembershipSync].into_iter().find(|&known| known as u8 == purpose);
+        let purpose = [Purpose::Link, Purpose::MembershipSync, Purpose::Reports]
+            .into_iter()
+            .find(|&known| known as u8 == purpose);
         Ok(Self {
             purpose: purpose.ok_or(HandshakeError::UnknownProtocol)?,
             requests_encryption: encryption_flag == 1,

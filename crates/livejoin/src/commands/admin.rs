@@ -10,23 +10,12 @@ use reqwest::{Client, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
+use super::connection::{Connection, ConnectionOptions};
 
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[derive(Debug, clap::Args)]
-pub struct ConnectionOptions {
-    /// Primary to connect to; repeatable [default: those of the local cluster]
-    #[arg(long = "url", value_name = "URL")]
-    primary_urls: Vec<String>,
-
-    /// Data directory of `livejoin up`, which holds the admin token unless LIVEJOIN_ADMIN_TOKEN is set
-    #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
-    data_directory: PathBuf,
-}
 
 #[derive(Debug, clap::Args)]
 pub struct DeployOptions {
@@ -93,15 +82,11 @@ struct PrimaryClient {
 
 /// Returns the primary that answers `GET /v1/status`, and its version.
 async fn find_active_primary(options: ConnectionOptions) -> anyhow::Result<(PrimaryClient, Version)> {
-    let urls = match options.primary_urls {
-        urls if urls.is_empty() => Manifest::read(&options.data_directory)?.primary_urls,
-        urls => urls,
-    };
-    let (client, admin_token) = (Client::new(), read_secret(&options.data_directory, ADMIN_TOKEN_VARIABLE)?);
+    let Connection { client, urls, admin_token } = options.resolve_connection(|manifest| manifest.primary_urls)?;
     let deadline = Instant::now() + DISCOVERY_TIMEOUT;
     loop {
         let mut failures = String::new();
-        for url in urls.iter().map(|url| url.trim_end_matches('/')) {
+        for url in &urls {
             let request = client.get(format!("{url}/v1/status")).bearer_auth(&admin_token).timeout(STATUS_TIMEOUT);
             match request.send().await {
                 Ok(response) if response.status() != StatusCode::SERVICE_UNAVAILABLE => {

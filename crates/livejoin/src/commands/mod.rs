@@ -3,7 +3,9 @@
 mod admin;
 mod application;
 mod completions;
+mod connection;
 mod demo;
+mod status;
 mod subscribe;
 mod token;
 mod up;
@@ -28,6 +30,8 @@ pub enum Command {
     Token(token::TokenOptions),
     /// Run the peak workload at any scale, and check every result
     Bench(livejoin_load::BenchOptions),
+    /// Show the nodes, rates, latencies and delays of a running cluster
+    Status(status::StatusOptions),
     /// Replace the application of a running cluster
     Deploy(admin::DeployOptions),
     /// Discard the commits above a position, and start a new timeline
@@ -56,6 +60,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Bench(options) => livejoin_load::run_bench(options).await,
+        Command::Status(options) => status::run_status(options).await,
         Command::Deploy(options) => admin::run_deploy(options).await,
         Command::Rewind(options) => admin::run_rewind(options).await,
         Command::Failover(options) => admin::run_failover(options).await,

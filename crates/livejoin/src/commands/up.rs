@@ -34,11 +34,13 @@ fn format_summary(manifest: &Manifest, data_directory: &Path) -> String {
         "\nlivejoin is ready with {} nodes. Ctrl-C stops it.\n\n  \
          gateways   {}\n  \
          primaries  {}\n  \
+         dashboard  {}/dashboard/ (asks for LIVEJOIN_ADMIN_TOKEN)\n  \
          secrets    {} (those not set in the environment)\n\n\
          Watch a query:  livejoin subscribe --data-dir {} QUERY NAME=VALUE... --claim NAME=VALUE\n",
         manifest.nodes.len(),
         manifest.gateway_urls.join(" "),
         manifest.primary_urls.join(" "),
+        manifest.primary_urls[0],
         secrets_path.display(),
         data_directory.display(),
     )

@@ -118,8 +118,12 @@ fn lock_data_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
 }
 
 async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<()> {
-    let client =
-        reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(READINESS_REPORT_INTERVAL).build()?;
+    let client = reqwest::Client::builder()
+        .tls_certs_only([])
+        .no_proxy()
+        .pool_max_idle_per_host(0)
+        .timeout(READINESS_REPORT_INTERVAL)
+        .build()?;
     let mut report_time = Instant::now() + READINESS_REPORT_INTERVAL;
     for (ready_count, node) in nodes.iter().enumerate() {
         let url = format!("{}/readyz", node.http_url);

@@ -92,5 +92,5 @@ impl PrimaryClient {
 
 /// Returns a client that connects directly, whatever proxy the environment names.
 pub fn create_http_client() -> anyhow::Result<reqwest::Client> {
-    Ok(reqwest::Client::builder().no_proxy().connect_timeout(GET_TIMEOUT).build()?)
+    Ok(reqwest::Client::builder().tls_certs_only([]).no_proxy().connect_timeout(GET_TIMEOUT).build()?)
 }

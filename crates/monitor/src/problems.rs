@@ -1,0 +1,83 @@
+//! Decides what needs an operator's attention. The number of problems does not grow with the number of nodes.
+
+use crate::summary::Reports;
+use crate::{NodeState, NodeSummary, Problem, Severity, Snapshot};
+
+const LAG_WARNING_MS: u64 = 1000;
+const LISTED_NAME_COUNT_MAX: usize = 5;
+
+#[derive(Default)]
+struct Problems(Vec<Problem>);
+
+impl Problems {
+    fn add_problem(&mut self, severity: Severity, message: impl Into<String>) {
+        self.0.push(Problem { severity, message: message.into() });
+    }
+
+    /// Adds one warning that lists `names`, unless there are none.
+    fn add_list(&mut self, description: &str, names: impl Iterator<Item = impl AsRef<str>>) {
+        let names: Vec<_> = names.map(|name| name.as_ref().to_owned()).collect();
+        let (listed, omitted) = names.split_at(names.len().min(LISTED_NAME_COUNT_MAX));
+        let suffix = if omitted.is_empty() { String::new() } else { format!(" and {} more", omitted.len()) };
+        if !listed.is_empty() {
+            self.add_problem(Severity::Warning, format!("{description}: {}{suffix}", listed.join(", ")));
+        }
+    }
+
+    fn check_roles(&mut self, nodes: &[NodeSummary]) {
+        for (role, mode, message) in [
+            ("log", Some("leader"), "The log has no leader, so nothing commits"),
+            ("primary", Some("active"), "No primary is active, so nothing commits"),
+            ("engine", None, "No engine is ready, so no result is delivered"),
+            ("gateway", None, "No gateway is ready, so no client can connect"),
+        ] {
+            let is_serving = |node: &NodeSummary| node.state == NodeState::Ready && node.mode.as_deref() == mode;
+            if !nodes.iter().any(|node| node.role == role && is_serving(node)) {
+                self.add_problem(Severity::Critical, message);
+            }
+        }
+    }
+
+    fn check_nodes(&mut self, nodes: &[NodeSummary], reports: &Reports<'_>) {
+        for (state, description) in [(NodeState::Unreachable, "Unreachable"), (NodeState::CatchingUp, "Catching up")] {
+            self.add_list(description, nodes.iter().filter(|node| node.state == state).map(|node| &node.name));
+        }
+        let lagging_nodes = nodes.iter().filter(|node| node.lag_ms >= Some(LAG_WARNING_MS));
+        self.add_list(&format!("Frontier lag of {LAG_WARNING_MS} ms or more"), lagging_nodes.map(|node| &node.name));
+        for sample in reports.list_samples("primary") {
+            if let Some(error) = &sample.report.status.directory_error {
+                self.add_problem(Severity::Warning, format!("{} cannot deploy its --app: {error}", sample.name));
+            }
+        }
+    }
+
+    fn check_log(&mut self, reports: &Reports<'_>, log_servers: &[String]) {
+        let is_absent = |index| reports.list_samples("log").all(|it| it.report.status.server_index != Some(index));
+        let absent_servers = log_servers.iter().enumerate().filter(|(index, _)| is_absent(*index));
+        let absent_servers = absent_servers.map(|(index, address)| format!("index {index} at {address}"));
+        self.add_list("Log servers without a report", absent_servers);
+        let copying_servers = reports.list_samples("log").filter(|sample| sample.report.status.shard_gap_count > 0);
+        self.add_list("Copying shards from peers", copying_servers.map(|sample| sample.name));
+    }
+
+    fn check_frontiers(&mut self, snapshot: &Snapshot) {
+        if snapshot.history.iter().any(|figures| figures.frontier_violations_per_s > 0.0) {
+            self.add_problem(Severity::Critical, "A frontier was violated recently; the nodes' logs name the stream");
+        }
+        let streams = snapshot.delayed_streams.iter().filter(|stream| stream.delay_ms >= LAG_WARNING_MS);
+        let streams = streams.map(|it| format!("{} partition {} (shard {})", it.table, it.partition, it.shard));
+        self.add_list("Engines wait for streams", streams);
+        let queries = snapshot.queries.iter().filter(|query| query.backlog_ms >= LAG_WARNING_MS);
+        self.add_list("Engines cannot keep up with queries", queries.map(|query| &query.name));
+    }
+}
+
+pub(crate) fn find_problems(snapshot: &Snapshot, reports: &Reports<'_>, log_servers: &[String]) -> Vec<Problem> {
+    let mut problems = Problems::default();
+    problems.check_roles(&snapshot.nodes);
+    problems.check_log(reports, log_servers);
+    problems.check_frontiers(snapshot);
+    problems.check_nodes(&snapshot.nodes, reports);
+    problems.0.sort_by_key(|problem| problem.severity);
+    problems.0
+}

@@ -1,0 +1,77 @@
+//! What one node tells the collector.
+//!
+//! Every field has a default, so that nodes of different releases can be shown together during an upgrade.
+
+use std::collections::BTreeMap;
+
+use livejoin_progress::Version;
+use serde::Deserialize;
+
+use crate::DelayCause;
+use crate::metrics::Metrics;
+
+/// One node of the member list, with its report or the reason for its absence.
+pub struct Answer {
+    pub name: String,
+    pub role: String,
+    pub machine: String,
+    pub address: String,
+    pub report: Result<NodeReport, String>,
+}
+
+/// The body of `/v1/node`, plus the node's metrics in the Prometheus text format.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct NodeReport {
+    #[serde(rename = "version")]
+    pub(crate) release: String,
+    pub(crate) is_ready: bool,
+    pub(crate) is_draining: bool,
+    pub(crate) status: RoleStatus,
+    pub(crate) metrics: Metrics,
+}
+
+/// The fields of all roles that the collector reads.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct RoleStatus {
+    pub version: Option<Version>,
+    /// A gateway's counterpart of `version`.
+    pub frontier: Option<Version>,
+    pub state: Option<String>,
+    pub directory_error: Option<String>,
+    pub is_leader: bool,
+    pub server_index: Option<usize>,
+    pub shard_count: Option<u32>,
+    pub shard_gap_count: u64,
+    pub data_file_bytes: Option<u64>,
+    pub connection_count: Option<u64>,
+    pub view_count: Option<u64>,
+    pub row_count: Option<u64>,
+    pub queries: Vec<QueryStatus>,
+    pub shard_lag_ms: BTreeMap<u32, u64>,
+    pub stalled_streams: Vec<StalledStream>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct QueryStatus {
+    pub name: String,
+    pub view_count: u64,
+    pub processed_row_count: u64,
+    pub delta_count: u64,
+    pub fetch_count: u64,
+    pub encoded_bytes: u64,
+    pub backlog_ms: u64,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct StalledStream {
+    /// `None` if a deploy has dropped the table.
+    pub table: Option<String>,
+    pub partition: u32,
+    pub shard: u32,
+    pub cause: DelayCause,
+    pub delay_ms: u64,
+    pub delayed_queries: Vec<String>,
+}
