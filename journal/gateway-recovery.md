@@ -60,5 +60,6 @@ It is not known whether the engines' speed or the window of 128 fetches per link
 ## Known limits
 
 - A view that one replica reports as stalled is not tried on the other replica. Only a link's own frontier is compared.
+- While one view does not move for 3 s, the other views of its connections are suspended once they hold more than 4 deltas.
 - If one view stays behind by more than another view's buffer limit, the connection does not advance until the lag ends.
 - Fetch answers are not counted in the buffer limits. There is at most one per subscription.

@@ -55,9 +55,9 @@ impl Connection {
     /// Returns whether another step may be possible.
     fn take_step(&mut self, services: &mut Services) -> Result<bool, Termination> {
         let upstream = &mut services.upstream;
-        let Some(active) = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)? else {
-            return Ok(false);
-        };
+        let active = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)?;
+        self.stall.set_waiting(active.is_none_or(|range| range.next_change > Some(range.upper)));
+        let Some(active) = active else { return Ok(false) };
         let mut version_limit = VERSION_MAX;
         for group_index in 0..self.pending_groups.len() {
             if self.try_answer_group(services, group_index, active, &mut version_limit)? {

@@ -2,6 +2,7 @@
 
 mod advance;
 mod requests;
+mod stall;
 mod subscription;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::client::error_code;
 use slotmap::Key;
 
+use self::stall::Stall;
 use self::subscription::Subscription;
 use crate::catalog::Catalog;
 use crate::upstream::{Upstream, Wait};
@@ -84,6 +86,7 @@ pub(crate) struct Connection {
     /// The versions of the unanswered `sync` messages.
     sync_versions: BTreeSet<Version>,
     waits: Vec<Wait>,
+    stall: Stall,
     /// The request rate limit admits requests while this time is less than one burst ahead.
     request_clock: Instant,
     opened_at: Instant,
@@ -108,6 +111,7 @@ impl Connection {
             pending_groups: Vec::new(),
             sync_versions: BTreeSet::new(),
             waits: Vec::new(),
+            stall: Stall::default(),
             request_clock: now,
             opened_at: now,
             next_update_at: now,
@@ -143,6 +147,7 @@ impl Connection {
             let cursors = self.iter_subscriptions().flat_map(Subscription::list_cursors);
             cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
         }
+        self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
         if services.now >= self.empty_update_at {
             self.schedule_empty_update(services.now);
             self.is_empty_update_due = !self.active_subscriptions.is_empty();

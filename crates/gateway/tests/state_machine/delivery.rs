@@ -182,6 +182,22 @@ fn bound_the_deltas_that_a_stalled_connection_holds() {
 }
 
 #[test]
+fn hold_no_deltas_for_a_connection_whose_other_view_does_not_move() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+    cluster.stall_list(1);
+    for _ in 0..100 {
+        cluster.commit_change(0);
+        cluster.run_for_ms(100);
+    }
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["buffered_bytes"], 0);
+    cluster.clear_stalls();
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+    assert_eq!(cluster.metrics.fetches.get(), 3);
+}
+
+#[test]
 fn admit_a_bounded_number_of_fetches_and_time_out_stalled_ones() {
     let mut cluster =
         Cluster::start_with_config(GatewayConfig { max_fetches_in_flight: 1, ..GatewayConfig::default() });

@@ -1,0 +1,65 @@
+//! Frees the deltas that a connection holds while one of its views is stalled.
+//!
+//! A connection advances with its slowest view, so the changes of its other views wait in the gateway. If that view
+//! does not move at all, they are dropped, and fetched later as one difference. A stalled input therefore costs a
+//! gateway at most a few deltas per view. A view that is merely late keeps moving, and its connection keeps its deltas.
+
+use std::time::{Duration, Instant};
+
+use livejoin_progress::Version;
+
+use super::subscription::Subscription;
+use crate::upstream::{CursorStatus, Upstream};
+
+/// Longer than an engine failover, whose answers should not be fetched twice.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// So few changes are cheaper to keep than to fetch again.
+const HELD_CHANGE_COUNT_MAX: usize = 4;
+
+#[derive(Default)]
+pub(super) enum Stall {
+    #[default]
+    None,
+    Waiting,
+    /// The lowest frontier of the connection's views, and since when checks have found it unchanged.
+    Observed(Version, Instant),
+}
+
+impl Stall {
+    /// Records whether the connection has a change or a fetch that it cannot act on yet.
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        match self {
+            _ if !is_waiting => *self = Self::None,
+            Self::None => *self = Self::Waiting,
+            _ => {}
+        }
+    }
+
+    pub fn release_held_changes(&mut self, upstream: &mut Upstream, subscriptions: &[Subscription], now: Instant) {
+        if matches!(self, Self::None) {
+            return;
+        }
+        let list_cursors = || subscriptions.iter().flat_map(Subscription::list_cursors);
+        let frontiers = list_cursors().filter_map(|cursor| match upstream.get_cursor_status(cursor) {
+            CursorStatus::Readable { upper, .. } => Some(upper),
+            CursorStatus::Fetching => Some(Version::INITIAL),
+            CursorStatus::Suspended { .. } | CursorStatus::Diverged => None,
+        });
+        let Some(lowest_frontier) = frontiers.min() else { return };
+        match *self {
+            Self::Observed(frontier, since) if frontier == lowest_frontier && now < since + STALL_TIMEOUT => {}
+            Self::Observed(frontier, _) if frontier == lowest_frontier => {
+                for cursor in list_cursors() {
+                    if let CursorStatus::Readable { upper, .. } = upstream.get_cursor_status(cursor)
+                        && upper > lowest_frontier
+                        && upstream.read_changes(cursor, upper).1.nth(HELD_CHANGE_COUNT_MAX).is_some()
+                    {
+                        upstream.suspend_cursor(cursor);
+                    }
+                }
+            }
+            _ => *self = Self::Observed(lowest_frontier, now),
+        }
+    }
+}
