@@ -20,6 +20,8 @@ NODE is a node's name, a role (its first node; for `primary` the active one), or
   TIME:failover:DURATION              Promote the standby primary, which lags by about that much
   TIME:reconnect                      All tabs reconnect at once
   TIME:stop-reading:PERCENT%:DURATION That share of the tabs stops reading
+  TIME:withhold:TABLE:PERCENT%:DURATION
+                                      No engine receives TABLE's streams in that share of the partitions
   TIME:external                       Mark the time of a fault that you inject yourself";
 
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +35,7 @@ pub enum FaultAction {
     Failover { lag: Duration },
     Reconnect,
     StopReading { share: f64, duration: Duration },
+    Withhold { table: String, share: f64, duration: Duration },
     External,
 }
 
@@ -64,9 +67,9 @@ pub struct Fault {
 impl Fault {
     pub fn get_end_time(&self) -> Duration {
         match self.action {
-            FaultAction::Pause { duration, .. } | FaultAction::StopReading { duration, .. } => {
-                self.time.saturating_add(duration)
-            }
+            FaultAction::Pause { duration, .. }
+            | FaultAction::Withhold { duration, .. }
+            | FaultAction::StopReading { duration, .. } => self.time.saturating_add(duration),
             _ => self.time,
         }
     }
@@ -96,6 +99,11 @@ impl FromStr for Fault {
             ["stop-reading", percent, duration] => {
                 FaultAction::StopReading { share: parse_percent(percent)?, duration: parse_duration(duration)? }
             }
+            ["withhold", table, percent, duration] => FaultAction::Withhold {
+                table: table.into(),
+                share: parse_percent(percent)?,
+                duration: parse_duration(duration)?,
+            },
             ["external"] => FaultAction::External,
             _ => bail!("expected TIME:ACTION, such as 20s:kill:engine; --help lists the actions"),
         };

@@ -25,6 +25,7 @@ pub struct Injector<'a> {
     pub manifest_path: &'a Path,
     pub primary: &'a PrimaryClient,
     pub http: &'a reqwest::Client,
+    pub partition_count: u32,
     /// Converts the duration of a rewind into positions.
     pub commit_rate: f64,
     /// No rewind goes below this position, because the model cannot undo the bulk load.
@@ -73,9 +74,27 @@ impl Injector<'_> {
                 ("/v1/admin/failover", json!({"lag": self.count_recent_positions(*lag).await?.1}))
             }
             FaultAction::RollingRestart { role } => return self.restart_nodes(role.as_deref()).await.map(Some),
+            FaultAction::Withhold { table, share, duration } => {
+                let stream_count = (f64::from(self.partition_count) * share).ceil() as u32;
+                self.withhold_streams(table, stream_count).await?;
+                sleep(*duration).await;
+                self.withhold_streams(table, 0).await?;
+                return Ok(Some(format!("{stream_count} streams")));
+            }
             _ => return self.signal_node(action).await,
         };
         Ok(Some(format!("continued at {}", self.primary.post_request(path, body.to_string().into()).await?)))
+    }
+
+    /// Makes every engine treat the streams of `table` in the first `stream_count` partitions as lost.
+    async fn withhold_streams(&self, table: &str, stream_count: u32) -> anyhow::Result<()> {
+        let streams: Vec<_> =
+            (0..stream_count).map(|partition| json!({"table": table, "partition": partition})).collect();
+        for node in Manifest::read_file(self.manifest_path)?.nodes.iter().filter(|node| node.role == "engine") {
+            let request = self.http.put(format!("{}/v1/faults/withheld-streams", node.http_url));
+            request.bearer_auth(&self.primary.endpoints.admin_token).json(&streams).send().await?.error_for_status()?;
+        }
+        Ok(())
     }
 
     /// Returns the newest version, and the approximate number of positions committed within `duration` before it.

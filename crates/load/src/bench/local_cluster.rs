@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 use tokio::time::Instant;
 
+use super::fault::FaultAction;
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
 use crate::workload::write_boards_application;
@@ -47,6 +48,9 @@ impl LocalCluster {
         command.arg(format!("--log-servers={}", options.log_servers));
         command.arg(format!("--engines={}", options.get_engine_count()));
         command.arg(format!("--gateways={}", options.get_gateway_count()));
+        if options.faults.iter().any(|fault| matches!(fault.action, FaultAction::Withhold { .. })) {
+            command.arg("--engine-arg=--fault-injection");
+        }
         let supervisor =
             command.stdout(log_file.try_clone()?).stderr(log_file).spawn().context("cannot run `livejoin up`")?;
         Ok(Self { access, supervisor, directory, is_temporary: options.data_directory.is_none() })

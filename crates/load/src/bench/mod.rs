@@ -102,8 +102,14 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
     };
     let commit_rate = options.workload.get_commit_rate();
     let load_position = primary.fetch_status().await?.version.position;
-    let injector =
-        Injector { manifest_path: &access.manifest_path, primary: &primary, http: &http, commit_rate, load_position };
+    let injector = Injector {
+        manifest_path: &access.manifest_path,
+        primary: &primary,
+        http: &http,
+        partition_count: options.get_partition_count(),
+        commit_rate,
+        load_position,
+    };
     let (statistics, fault_descriptions, resources) = tokio::try_join!(
         workers.collect_statistics(show_progress),
         injector.inject_faults(&options.faults, start_time),

@@ -111,7 +111,8 @@ impl BenchOptions {
     }
 
     pub(super) fn get_connection_count(&self) -> usize {
-        self.workload.scale_count(specified::CONNECTION_COUNT) + self.workload.hot_view_tabs as usize
+        self.workload.scale_count(specified::CONNECTION_COUNT * self.workload.tab_share)
+            + self.workload.hot_view_tabs as usize
     }
 
     pub(super) fn get_worker_count(&self) -> usize {

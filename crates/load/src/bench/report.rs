@@ -33,6 +33,7 @@ pub struct Report {
     pub failures: Vec<String>,
     pub scale: f64,
     pub history_scale: f64,
+    pub tab_share: f64,
     pub seed: u64,
     pub duration_s: u32,
     pub hot_team_share: f64,
@@ -108,6 +109,7 @@ pub struct SecondReport {
     pub reset_count: u64,
     pub service_cores: f64,
     pub service_memory_bytes: u64,
+    pub buffered_bytes: u64,
 }
 
 fn is_service_node(node: &Node) -> bool {
@@ -126,6 +128,7 @@ impl Report {
             failures: list_failures(&statistics),
             scale: options.workload.scale,
             history_scale: options.workload.history_scale,
+            tab_share: options.workload.tab_share,
             seed: options.workload.seed,
             duration_s: options.duration,
             hot_team_share: options.workload.hot_team_share,
@@ -193,6 +196,7 @@ fn summarize_roles(
     let usage = Usage {
         cores: statistics.final_counts.generator_cpu_us as f64 / 1e6 / f64::from(options.duration),
         memory_bytes: statistics.final_counts.generator_memory_bytes,
+        buffered_bytes: 0,
     };
     let mut roles =
         BTreeMap::from([("generator".to_owned(), RoleReport { process_count: options.get_worker_count(), usage })]);
@@ -259,6 +263,7 @@ fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> V
             reset_count: second.reset_count,
             service_cores: usage.cores,
             service_memory_bytes: usage.memory_bytes,
+            buffered_bytes: usage.buffered_bytes,
         }
     });
     reports.collect()

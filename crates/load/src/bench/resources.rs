@@ -11,15 +11,25 @@ use super::manifest::Node;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(900);
 
+/// The state that grows while an input lags: old row versions, waiting parts, and deltas held for connections.
+const BUFFER_METRICS: [&str; 3] =
+    ["livejoin_engine_history_bytes", "livejoin_reader_pending_bytes", "livejoin_gateway_buffered_bytes"];
+
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Usage {
     pub cores: f64,
     pub memory_bytes: u64,
+    /// The part of `memory_bytes` that `BUFFER_METRICS` report.
+    pub buffered_bytes: u64,
 }
 
 impl Usage {
     pub fn add_usage(self, other: Self) -> Self {
-        Self { cores: self.cores + other.cores, memory_bytes: self.memory_bytes + other.memory_bytes }
+        Self {
+            cores: self.cores + other.cores,
+            memory_bytes: self.memory_bytes + other.memory_bytes,
+            buffered_bytes: self.buffered_bytes + other.buffered_bytes,
+        }
     }
 }
 
@@ -42,14 +52,14 @@ impl ResourceSamples {
             let samples = join_all(nodes.iter().map(|node| fetch_sample(http, node))).await;
             let usages =
                 samples.into_iter().zip(&nodes).zip(&mut previous_cpu_times).map(|((sample, node), previous)| {
-                    let Some((cpu_time, memory_bytes)) = sample else {
+                    let Some((cpu_time, usage)) = sample else {
                         *failed_scrape_counts.entry(node.name.clone()).or_default() += 1;
                         return Usage::default();
                     };
                     // A lower counter means that the node has restarted.
                     let previous_cpu_time = previous.replace(cpu_time).unwrap_or(cpu_time);
                     let cores = if cpu_time < previous_cpu_time { cpu_time } else { cpu_time - previous_cpu_time };
-                    Usage { cores, memory_bytes }
+                    Usage { cores, ..usage }
                 });
             seconds.push(usages.collect());
         }
@@ -72,6 +82,7 @@ impl ResourceSamples {
         Usage {
             cores: seconds.iter().map(|usage| usage.cores).sum::<f64>() / seconds.len() as f64,
             memory_bytes: seconds.iter().map(|usage| usage.memory_bytes).max().unwrap_or(0),
+            buffered_bytes: seconds.iter().map(|usage| usage.buffered_bytes).max().unwrap_or(0),
         }
     }
 }
@@ -80,10 +91,12 @@ pub async fn fetch_metrics(http: &reqwest::Client, node: &Node) -> reqwest::Resu
     http.get(format!("{}/metrics", node.http_url)).timeout(SCRAPE_TIMEOUT).send().await?.text().await
 }
 
-async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(f64, u64)> {
+/// Returns the node's total CPU time, and its memory.
+async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(f64, Usage)> {
     let metrics = fetch_metrics(http, node).await.ok()?;
     let memory_bytes = find_metric(&metrics, "process_resident_memory_bytes")? as u64;
-    Some((find_metric(&metrics, "process_cpu_seconds_total")?, memory_bytes))
+    let buffered_bytes = BUFFER_METRICS.iter().filter_map(|name| find_metric(&metrics, name)).sum::<f64>() as u64;
+    Some((find_metric(&metrics, "process_cpu_seconds_total")?, Usage { cores: 0.0, memory_bytes, buffered_bytes }))
 }
 
 /// Returns the first sample of metric `name` in the Prometheus text format.

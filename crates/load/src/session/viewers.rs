@@ -30,14 +30,20 @@ pub struct Viewers {
 impl Viewers {
     pub fn new(shard: &Shard, options: &WorkloadOptions) -> Self {
         let (mut tabs, mut tab_ranges) = (Vec::new(), Vec::new());
+        // Keeps evenly spaced tabs, so that their number is exact.
+        let mut tab_credit = 0.0;
+        let mut is_open = |_: &Tab| {
+            tab_credit = tab_credit % 1.0 + options.tab_share;
+            tab_credit >= 1.0
+        };
         for (team, plan) in shard.teams.iter().enumerate() {
             let projects = (0..).zip(&plan.projects).flat_map(|(index, plan)| (0..plan.tab_count).map(move |_| index));
             let users = (0..plan.count_online_users() as u16).cycle();
             let first_index = tabs.len();
-            tabs.extend(projects.zip(users).map(|(project, user)| Tab::new(team, user, project)));
+            tabs.extend(projects.zip(users).map(|(project, user)| Tab::new(team, user, project)).filter(&mut is_open));
             tab_ranges.push(first_index..tabs.len());
         }
-        let scale = if options.no_commits { 0.0 } else { options.scale * shard.activity_share };
+        let scale = if options.no_commits { 0.0 } else { options.scale * options.tab_share * shard.activity_share };
         let replacement_rate = specified::NEW_CONNECTIONS_PER_S * scale;
         let subscription_rate =
             specified::NEW_SUBSCRIPTIONS_PER_S * scale - replacement_rate * View::QUERY_NAMES.len() as f64;

@@ -48,6 +48,9 @@ pub struct WorkloadOptions {
     /// Also multiplies the rows that no board shows: closed issues, projects without a viewer, and their comments
     #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.0, 10.0))]
     pub history_scale: f64,
+    /// Open only this share of the tabs, with the same data and commits
+    #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.0001, 1.0))]
+    pub tab_share: f64,
     /// Determines the data, the viewers and the arrivals
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -75,6 +78,7 @@ impl WorkloadOptions {
         Self {
             scale,
             history_scale: 1.0,
+            tab_share: 1.0,
             seed,
             partition_count: None,
             no_commits: false,
