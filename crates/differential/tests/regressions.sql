@@ -21,3 +21,9 @@ CREATE TABLE items (id integer PRIMARY KEY, amount integer)
 INSERT INTO items VALUES (1, 1), (2, 1), (3, 4)
 DELETE FROM items WHERE id = 2
 SELECT DISTINCT (SELECT max(id) FROM items o WHERE o.amount = i.amount), count(*) FROM items i GROUP BY (SELECT max(id) FROM items o WHERE o.amount = i.amount) ORDER BY (SELECT max(id) FROM items o WHERE o.amount = i.amount)
+
+-- A grouped widening cast is the left operand of IN.
+CREATE TABLE items (id integer PRIMARY KEY, amount integer)
+INSERT INTO items VALUES (1, 1), (2, 1), (3, 4), (4, NULL)
+UPDATE items SET id = 6 WHERE id = 1
+SELECT amount::bigint IN (SELECT id FROM items) AS is_id, '1' IN (SELECT amount FROM items) AS has_one FROM items GROUP BY amount::bigint

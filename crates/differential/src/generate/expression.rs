@@ -104,11 +104,21 @@ impl Generator<'_> {
             _ if depth == 0 => return self.generate_leaf(scope, family),
             0..55 => return self.generate_leaf(scope, family),
             55..70 if family == Family::Integer && self.allows_errors => FAILING_TEMPLATES,
+            55..60 if family == Family::Integer => return self.generate_guarded_division(scope),
             55..82 => list_templates(family),
             _ => GENERIC_TEMPLATES,
         };
         let template = self.choose_text(templates);
         self.expand_template(template, scope, family, depth - 1)
+    }
+
+    /// Returns a division whose `CASE` prevents its error, wherever a planner moves it.
+    fn generate_guarded_division(&mut self, scope: &Scope) -> String {
+        match self.choose_operand(&scope.local, |it| it.family == Family::Integer && it.origin != Origin::DerivedColumn)
+        {
+            Some(Operand { sql, .. }) => format!("CASE WHEN {sql} <> 2 THEN 6 / ({sql} - 2) END"),
+            None => self.generate_leaf(scope, Family::Integer),
+        }
     }
 
     /// Returns an expression that `ORDER BY` and `GROUP BY` do not read as the number of a column.

@@ -216,6 +216,13 @@ impl Generator<'_> {
         for _ in 0..*self.random.choose_item(join_counts) {
             let kind = self.choose_text(&["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"]);
             let (item, operands) = self.generate_from_item(if kind == "RIGHT JOIN" { outer } else { &scope });
+            if [&sql, &item].iter().all(|it| it.starts_with("table") && !it.contains("JOIN"))
+                && self.random.draw_percent(10)
+            {
+                sql += &format!(" {kind} {item} USING (number)");
+                scope.local.extend(operands);
+                continue;
+            }
             let is_lateral = item.starts_with("LATERAL");
             let mut conditions =
                 if is_lateral { Vec::new() } else { self.generate_equalities(&scope.local, &operands) };

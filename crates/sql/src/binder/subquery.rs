@@ -136,6 +136,8 @@ impl ExpressionBinder<'_, '_> {
             return self.bind_quantified_subquery(operand, "=", false, query).map(Scalar::new_not);
         }
         let operands = self.bind_row(operand)?;
+        // Unlike `value` below, it keeps a widening cast, which may be a grouped expression.
+        let is_operand_null = Scalar::new_or(operands.iter().cloned().map(Scalar::new_is_null).collect());
         let mut bound = self.binder.bind_query(query, self.scope)?;
         let comparison = self.compare_with_columns(operator, operands, &bound)?;
         let equality = comparison.as_equality().filter(|_| !is_all);
@@ -159,7 +161,7 @@ impl ExpressionBinder<'_, '_> {
         let bound = self.binder.bind_query(query, self.scope)?;
         let column = self.binder.variables.build_reference(self.get_only_column(&bound)?);
         let [has_row, has_null] = self.test_rows(bound.block, [None, Some(Scalar::new_is_null(column))]);
-        let has_unknown = Scalar::new_or(vec![has_null, Scalar::new_and(vec![has_row, Scalar::new_is_null(value)])]);
+        let has_unknown = Scalar::new_or(vec![has_null, Scalar::new_and(vec![has_row, is_operand_null])]);
         Ok(combine_outcomes(has_match, has_unknown))
     }
 
