@@ -54,10 +54,12 @@ const OPERATOR_CASES: [(&str, Pattern, &str); 13] = [
 ];
 
 /// View `n` has the parameter `n`. Only view 0 contains the changing item.
-const VIEW_CASES: [(&str, &str); 4] = [
+const VIEW_CASES: [(&str, &str); 6] = [
     ("Equality", "SELECT value FROM items WHERE parent_id = :n"),
     ("Open range", "SELECT value FROM items WHERE parent_id >= :n"),
     ("Closed range", "SELECT value FROM items WHERE parent_id BETWEEN :n AND :n + 100"),
+    ("Cursor", "SELECT value FROM items WHERE (parent_id, id) >= (:n, 0) ORDER BY parent_id, id LIMIT 50"),
+    ("Optional filter", "SELECT value FROM items WHERE :n IS NULL OR parent_id = :n"),
     ("Shared join", "SELECT i.value, p.id FROM items i JOIN parents p ON p.value = i.id WHERE i.parent_id = :n"),
 ];
 

@@ -24,7 +24,7 @@ struct Binding {
     /// `None` in a free slot.
     values: Source,
     reference_count: u32,
-    /// The number of rows that the scope's scans and joins yield for this binding.
+    /// The number of rows that the scope's scans and joins yield for this binding, plus its computed bytes as rows.
     row_count: u32,
 }
 

@@ -3,6 +3,8 @@
 use livejoin_data::{EvaluationError, InputId};
 use livejoin_progress::Version;
 
+use crate::operator::BYTES_PER_ROW;
+
 /// The reason why a view has no result at some version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum ViewError {
@@ -16,7 +18,10 @@ pub enum ViewError {
     TooManyResultRows { limit: usize },
     #[error("the result is larger than {limit} bytes; select fewer rows or columns")]
     ResultTooLarge { limit: usize },
-    #[error("the query's scans and joins yield more than {limit} rows; add a more selective condition")]
+    #[error(
+        "the query's scans, joins and computed values exceed {limit} rows, where {BYTES_PER_ROW} computed bytes count \
+         as a row; add a more selective condition"
+    )]
     TooManyIntermediateRows { limit: usize },
 }
 

@@ -35,7 +35,8 @@ pub struct Limits {
     pub result_rows_max: usize,
     /// Bounds the encoded values of the result.
     pub result_bytes_max: usize,
-    /// Bounds the rows that all scans and joins of a view yield, and thereby its operator state. It is checked
+    /// Bounds the rows that all scans and joins of a view yield, and thereby its operator state. Every full 256 bytes
+    /// of a computed row, a group's key or an aggregate's stored input count as a further row. It is checked
     /// periodically, so a view may exceed it by a quarter before it fails.
     pub intermediate_rows_max: usize,
 }

@@ -226,7 +226,8 @@ impl Circuit {
         let ignored_length = if step.consumer == self.program.steps.len() { consumer.changes.len() } else { 0 };
         let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
         let context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
-        let mut chunk = Chunk { context, work: 0, output_length_max: ignored_length + CHUNK_LENGTH };
+        let row_count_max = context.bindings.get_total_row_count() + CHUNK_LENGTH;
+        let mut chunk = Chunk { context, work: 0, output_length_max: ignored_length + CHUNK_LENGTH, row_count_max };
         match step.kind {
             StepKind::Scan(scan) => {
                 let input = &self.inputs[self.scans[scan].get_input()];
@@ -257,7 +258,7 @@ impl Circuit {
                 }
             }
         }
-        chunk.work
+        if chunk.is_full() { chunk.work.max(CHUNK_LENGTH) } else { chunk.work }
     }
 
     fn remove_binding_state(&mut self, scope: ScopeId, binding: Slot, resources: &mut Resources) {
@@ -304,12 +305,16 @@ struct Chunk<'a> {
     context: Context<'a>,
     work: usize,
     output_length_max: usize,
+    /// Of all bindings. It ends a chunk of few but large computed rows.
+    row_count_max: usize,
 }
 
 impl Chunk<'_> {
     #[inline]
     fn is_full(&self) -> bool {
-        self.work >= CHUNK_LENGTH || self.context.output.len() >= self.output_length_max
+        self.work >= CHUNK_LENGTH
+            || self.context.output.len() >= self.output_length_max
+            || self.context.bindings.get_total_row_count() >= self.row_count_max
     }
 
     #[inline]

@@ -50,7 +50,8 @@ impl AggregateDefinition {
         }
     }
 
-    /// Inserts or retracts the input row `id`. An error leaves `state` unchanged.
+    /// Inserts or retracts the input row `id`, and returns the bytes that `state` stores for it. An error leaves
+    /// `state` unchanged.
     #[inline]
     pub(super) fn update_state(
         &self,
@@ -59,11 +60,11 @@ impl AggregateDefinition {
         weight: i64,
         environment: Environment<'_>,
         Buffers { bytes, arena, .. }: &mut Buffers,
-    ) -> Result<(), EvaluationError> {
+    ) -> Result<usize, EvaluationError> {
         if let Some(filter) = &self.filter
             && !environment.evaluate_predicate(filter, arena)?
         {
-            return Ok(());
+            return Ok(0);
         }
         let value = self.argument.as_ref().map_or(Ok(true.into()), |argument| environment.evaluate(argument, arena))?;
         match state {
@@ -82,9 +83,10 @@ impl AggregateDefinition {
                 append_datum(bytes, value);
                 let (sort_key, value) = bytes.split_at(sort_key_length);
                 inputs.update(sort_key, value, weight);
+                return Ok(bytes.len());
             }
         }
-        Ok(())
+        Ok(0)
     }
 
     #[inline]

@@ -67,6 +67,9 @@ pub(crate) struct Context<'a> {
     pub hasher: &'a KeyedHasher,
 }
 
+/// The computed bytes that count as one intermediate row.
+pub(crate) const BYTES_PER_ROW: usize = 256;
+
 /// The weight of a change's old row.
 pub(crate) const RETRACT: i64 = -1;
 /// The weight of a change's new row.
@@ -85,6 +88,12 @@ impl Context<'_> {
     pub fn emit_counted(&mut self, binding: Slot, id: RowId, old: Option<Tuple>, new: Option<Tuple>) {
         self.bindings.add_row_count(self.scope, binding, i32::from(new.is_some()) - i32::from(old.is_some()));
         self.emit(binding, id, old, new);
+    }
+
+    /// Counts `bytes` that an operator computed or copied toward the limit on intermediate rows, with `weight`.
+    #[inline]
+    pub fn count_bytes(&mut self, binding: Slot, bytes: usize, weight: i64) {
+        self.bindings.add_row_count(self.scope, binding, (bytes / BYTES_PER_ROW) as i32 * weight as i32);
     }
 
     /// Runs `compute` on `tuple`. If it fails, counts the error with `weight` and returns `None`.

@@ -30,6 +30,7 @@ impl Project {
             }
             Ok(StoredRow::new(&buffers.bytes, &[]))
         })?;
+        context.count_bytes(binding, row.get_values().as_bytes().len(), weight);
         if self.union_branch.is_some() {
             tuple.clear();
         }

@@ -87,9 +87,10 @@ impl Reduce {
         self.mark_dirty(group);
         let aggregates = &self.definition.aggregates;
         for (aggregate, state) in aggregates.iter().zip(&mut self.states[group as usize * aggregates.len()..]) {
-            context.try_compute(binding, tuple, weight, |environment, buffers| {
+            let stored_bytes = context.try_compute(binding, tuple, weight, |environment, buffers| {
                 Ok(aggregate.update_state(state, id, weight, environment, buffers)?)
             });
+            context.count_bytes(binding, stored_bytes.unwrap_or(0), weight);
         }
     }
 
@@ -112,8 +113,10 @@ impl Reduce {
             context.add_error(binding, error, RETRACT);
         }
         let old = self.groups[group as usize].output.take();
+        let get_bytes = |row: &Source| row.as_ref().map_or(0, |row| row.get_values().as_bytes().len());
         if key.is_some_and(|key| key.row_count == 0) {
             self.remove_group(group);
+            context.count_bytes(binding, get_bytes(&old), RETRACT);
             return context.emit(binding, id, old.map(create_tuple), None);
         }
         let new = match self.encode_row(group, context.buffers) {
@@ -128,6 +131,8 @@ impl Reduce {
             }
         };
         self.groups[group as usize].output = new.clone();
+        context.count_bytes(binding, get_bytes(&old), RETRACT);
+        context.count_bytes(binding, get_bytes(&new), INSERT);
         context.emit(binding, id, old.map(create_tuple), new.map(create_tuple));
     }
 
@@ -198,10 +203,13 @@ impl GroupDirectory {
         }
         let group = self.ensure_group(binding, context.hasher.hash_bytes(key), key);
         let row_count = &mut self.keys[group as usize].row_count;
+        let was_empty = *row_count == 0;
         *row_count = row_count.wrapping_add_signed(weight as i32);
+        let stored_bytes = if was_empty || *row_count == 0 { key.len() } else { 0 };
         if values != key {
             add_count(self.representations.entry(group).or_default(), values.clone(), weight);
         }
+        context.count_bytes(binding, stored_bytes, weight);
         group
     }
 

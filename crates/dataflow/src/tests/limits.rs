@@ -96,3 +96,28 @@ fn charge_a_view_for_all_its_subqueries() {
         FROM issues a WHERE a.project_id = :project";
     check_limit(sql, limits, ViewError::TooManyIntermediateRows { limit: 5000 });
 }
+
+#[test]
+fn charge_a_view_for_large_computed_values() {
+    let limits = Limits { intermediate_rows_max: 1000, ..Limits::default() };
+    for sql in [
+        "SELECT repeat(title, 1000) FROM issues WHERE project_id = :project",
+        "SELECT max(repeat(title, 1000) || id) FROM issues WHERE project_id = :project",
+    ] {
+        check_limit(sql, limits, ViewError::TooManyIntermediateRows { limit: 1000 });
+    }
+}
+
+#[test]
+fn release_the_charge_for_computed_values_with_their_rows() {
+    let mut fixture = Fixture::from_query(
+        "SELECT repeat(status, 300), string_agg(repeat(title, 300), '' ORDER BY id) FROM issues GROUP BY 1",
+    );
+    fixture.subscribe("main", "");
+    let baseline = fixture.dataflow.get_statistics().intermediate_row_count;
+    fixture.commit("put issues 1 1 1 7 open 1 first; put issues 2 1 1 7 open 1 second");
+    fixture.commit("put issues 1 1 1 7 closed 1 renamed");
+    assert!(fixture.dataflow.get_statistics().intermediate_row_count > baseline + 40);
+    fixture.commit("delete issues 1; delete issues 2");
+    assert_eq!(fixture.dataflow.get_statistics().intermediate_row_count, baseline);
+}
