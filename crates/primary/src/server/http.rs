@@ -1,8 +1,9 @@
 //! The HTTP endpoints of the primary's API.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
@@ -55,16 +56,29 @@ async fn authorize_request(State(service): State<Arc<Service>>, request: HttpReq
 async fn read_body(service: &Service, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
     let check_size = |byte_count| check_limit("the size of the request in bytes", byte_count, REQUEST_BYTES_MAX);
     let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
-    check_size(declared_bytes.unwrap_or(0))?;
+    let mut chunks = body.into_data_stream();
+    if let Err(error) = check_size(declared_bytes.unwrap_or(0)) {
+        return Err(discard_body(chunks, error).await);
+    }
     let mut capacity = service.reserve_capacity(declared_bytes.unwrap_or(REQUEST_BYTES_MAX)).await;
-    let (mut bytes, mut chunks) = (Vec::with_capacity(declared_bytes.unwrap_or(0)), body.into_data_stream());
+    let mut bytes = Vec::with_capacity(declared_bytes.unwrap_or(0));
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| ApiError::MalformedRequest(format!("cannot read the body: {error}")))?;
-        check_size(bytes.len() + chunk.len())?;
+        if let Err(error) = check_size(bytes.len() + chunk.len()) {
+            return Err(discard_body(chunks, error).await);
+        }
         bytes.extend_from_slice(&chunk);
     }
     drop(capacity.split(declared_bytes.unwrap_or(REQUEST_BYTES_MAX) - bytes.len()));
     Ok((bytes.into(), capacity))
+}
+
+/// Returns `error` once the body has ended, or after a timeout. A client that is still writing when the connection
+/// closes gets a broken pipe instead of the answer.
+async fn discard_body(mut chunks: BodyDataStream, error: ApiError) -> ApiError {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    _ = tokio::time::timeout(TIMEOUT, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
+    error
 }
 
 async fn execute_request(service: &Service, request: Request, capacity: OwnedSemaphorePermit) -> HttpResult {
