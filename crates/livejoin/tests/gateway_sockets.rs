@@ -1,12 +1,14 @@
 //! The gateway's sockets on a real local cluster: HTTP statuses, frame limits, slow readers, TLS and key sets.
 
-use std::process::{Child, Command, Stdio};
+mod support;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use livejoin_sql::ApplicationSource;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -18,44 +20,20 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 
-const SECRET: &str = "a secret of at least thirty-two bytes";
-const TIMEOUT: Duration = Duration::from_secs(60);
+use self::support::{Cluster, SECRET, TIMEOUT, create_http_client};
 
-struct Cluster {
-    supervisor: Child,
-    manifest: Value,
-    _directory: TempDir,
+async fn start_cluster(directory: TempDir, gateway_arguments: &[String]) -> Cluster {
+    let source = ApplicationSource {
+        schema_sql: "CREATE TABLE notes (id bigint PRIMARY KEY, body text NOT NULL);".to_owned(),
+        queries_sql: "-- name: notes\nSELECT id, body FROM notes ORDER BY id DESC;".to_owned(),
+        config_toml: None,
+    };
+    Cluster::start(directory, &source, gateway_arguments).await
 }
 
 impl Cluster {
-    async fn start(directory: TempDir, gateway_arguments: &[String]) -> Self {
-        let write_file = |name: &str, text: &str| std::fs::write(directory.path().join(name), text).unwrap();
-        write_file("schema.sql", "CREATE TABLE notes (id bigint PRIMARY KEY, body text NOT NULL);");
-        write_file("queries.sql", "-- name: notes\nSELECT id, body FROM notes ORDER BY id DESC;");
-        let manifest_path = directory.path().join("state/cluster.json");
-        let supervisor = Command::new(env!("CARGO_BIN_EXE_livejoin"))
-            .args(["up", "--app=.", "--data-dir=state", "--port=0", "--log-servers=1", "--primaries=1", "--engines=1"])
-            .args(gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}")))
-            .envs([("LIVEJOIN_JWT_SECRET", SECRET), ("LIVEJOIN_ADMIN_TOKEN", SECRET)])
-            .current_dir(directory.path())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
-        let mut cluster = Self { supervisor, manifest: Value::Null, _directory: directory };
-        let wait_for_manifest = async {
-            while !manifest_path.exists() {
-                assert_eq!(cluster.supervisor.try_wait().unwrap(), None, "the supervisor has exited");
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        };
-        tokio::time::timeout(TIMEOUT, wait_for_manifest).await.unwrap();
-        cluster.manifest = serde_json::from_slice(&std::fs::read(manifest_path).unwrap()).unwrap();
-        cluster
-    }
-
     fn get_gateway_address(&self) -> &str {
-        self.manifest["gateway_urls"][0].as_str().unwrap().split_once("://").unwrap().1
+        self.get_gateway_url().split_once("://").unwrap().1
     }
 
     async fn connect_gateway(&self) -> TcpStream {
@@ -64,27 +42,12 @@ impl Cluster {
 
     /// Returns the commit's version.
     async fn commit_operation(&self, operation: Value) -> Value {
-        let url = format!("{}/v1/transactions", self.manifest["primary_urls"][0].as_str().unwrap());
-        let request = create_http_client().post(url).bearer_auth(SECRET).json(&json!({"operations": [operation]}));
-        request.send().await.unwrap().error_for_status().unwrap().json::<Value>().await.unwrap()["version"].take()
+        json!(self.commit_operations([operation]).await)
     }
 
     async fn insert_note(&self, id: u32) -> Value {
         self.commit_operation(json!({"op": "insert", "table": "notes", "row": {"id": id, "body": ""}})).await
     }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        if let Ok(None) = self.supervisor.try_wait() {
-            _ = kill_process(Pid::from_child(&self.supervisor), Signal::TERM);
-            _ = self.supervisor.wait();
-        }
-    }
-}
-
-fn create_http_client() -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap()
 }
 
 fn sign_token(header: &Header, key: &EncodingKey) -> String {
@@ -143,7 +106,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Client<Stream> {
 
 #[tokio::test]
 async fn answer_http_requests_with_statuses_and_cors_headers() {
-    let cluster = Cluster::start(TempDir::new().unwrap(), &["--max-message-bytes=1000".into()]).await;
+    let cluster = start_cluster(TempDir::new().unwrap(), &["--max-message-bytes=1000".into()]).await;
     cluster.insert_note(1).await;
     let version = cluster.insert_note(2).await;
     let (client, url) = (create_http_client(), format!("http://{}/v1/query", cluster.get_gateway_address()));
@@ -169,7 +132,7 @@ async fn answer_http_requests_with_statuses_and_cors_headers() {
 
 #[tokio::test]
 async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
-    let cluster = Cluster::start(TempDir::new().unwrap(), &[]).await;
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
     for (message, expected_code) in
         [(Message::text(" ".repeat(300_000)), "message_too_large"), (Message::binary(vec![1]), "invalid_message")]
     {
@@ -188,7 +151,7 @@ async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
 
 #[tokio::test]
 async fn send_a_slow_reader_the_net_difference() {
-    let cluster = Cluster::start(TempDir::new().unwrap(), &[]).await;
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
     let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
     client.check_slow_reading(&cluster).await;
 }
@@ -202,7 +165,7 @@ async fn serve_a_slow_reader_over_tls() {
         std::fs::write(directory.path().join(option), pem).unwrap();
         format!("--{option}={}", directory.path().join(option).display())
     });
-    let cluster = Cluster::start(directory, &arguments).await;
+    let cluster = start_cluster(directory, &arguments).await;
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
     let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
@@ -231,7 +194,7 @@ async fn fetch_the_key_set_again_for_an_unknown_key() {
         sign_token(&header, &key)
     };
     let old_token = rotate_key("old");
-    let cluster = Cluster::start(TempDir::new().unwrap(), &[argument]).await;
+    let cluster = start_cluster(TempDir::new().unwrap(), &[argument]).await;
     let is_accepted = async |token: &str| {
         let request = create_http_client().post(format!("http://{}/v1/query", cluster.get_gateway_address()));
         request.bearer_auth(token).json(&json!({"query": "notes"})).send().await.unwrap().status().is_success()
