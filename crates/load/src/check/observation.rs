@@ -123,8 +123,9 @@ impl Checker {
         }
         let later_commits =
             (previous_sequence + 1..=sequence).map(|sequence| (sequence, self.commits.get_commit(sequence)));
-        let lowest_fork =
-            later_commits.filter(|(_, commit)| commit.is_rewind).min_by_key(|(_, commit)| commit.version.position);
+        // After an unverifiable result, `previous_sequence` may precede forks that `previous` has already passed.
+        let later_forks = later_commits.filter(|(_, commit)| commit.is_rewind && commit.version > previous);
+        let lowest_fork = later_forks.min_by_key(|(_, commit)| commit.version.position);
         if let Some((fork_sequence, &commit)) = lowest_fork
             && commit.version.position < previous.position
             && fork_sequence >= self.commits.get_first_sequence()

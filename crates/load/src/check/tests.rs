@@ -143,6 +143,21 @@ fn require_a_reset_after_a_discarded_change() {
 }
 
 #[test]
+fn compare_an_unverifiable_result_only_with_later_forks() {
+    let mut fixture = Fixture::new();
+    fixture.commit_title(0, "a", (1, 12), 100);
+    fixture.checker.handle_fork(Version::new(2, 11), 200).unwrap();
+    let digest = fixture.commit_title(0, "b", (2, 12), 300);
+    fixture.commit_title(1, "c", (2, 14), 300);
+    fixture.write_title(1, "d");
+    fixture.checker.handle_fork(Version::new(3, 13), 400).unwrap();
+    fixture.observe_result((2, 15), Some(digest), Outcome::Changed, 500);
+    fixture.observe_result((3, 13), None, Outcome::Unchanged, 600);
+    assert_eq!(fixture.get_statistics().checks.unverifiable_result_count, 1);
+    fixture.assert_errors(&[]);
+}
+
+#[test]
 fn reject_a_reset_of_a_partition_that_the_rewind_did_not_touch() {
     let mut fixture = Fixture::new();
     fixture.commit_title(1, "a", (1, 12), 100);
