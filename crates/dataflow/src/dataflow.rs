@@ -125,6 +125,13 @@ impl Dataflow {
         ended_views
     }
 
+    /// Undoes the changes of `input` above the position of `fork`, the first version of a new timeline. Ends and
+    /// returns the views that read it. The older history stays readable. After an error the input must be dropped.
+    pub fn rewind_input(&mut self, input: InputId, fork: Version) -> Result<Vec<ViewId>, DataflowError> {
+        self.inputs.rewind_input(input, fork, &mut self.resources)?;
+        Ok(self.remove_instances(self.list_reading_instances(input)))
+    }
+
     /// Applies all changes of the record at `version` to `input`, in order. `previous` is the end of the record
     /// before it in the log. The cost does not depend on the number of views.
     pub fn apply_changes<'a>(

@@ -86,6 +86,19 @@ impl Inputs {
         }
     }
 
+    pub fn rewind_input(
+        &mut self,
+        input: InputId,
+        fork: Version,
+        resources: &mut Resources,
+    ) -> Result<(), DataflowError> {
+        let (arrangement, _) = self.find_loaded(input, resources)?;
+        let Resources { arrangements, buffers, hasher, .. } = resources;
+        let freed_bytes = arrangements[arrangement].rewind(fork, hasher, &mut buffers.bytes);
+        self.history_bytes -= freed_bytes.ok_or(DataflowError::NotRetained { input, position: fork.position })?;
+        Ok(())
+    }
+
     /// Applies one record's changes, and visits the instances that they may affect.
     #[inline]
     pub fn apply_changes<'a>(

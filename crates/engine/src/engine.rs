@@ -57,8 +57,10 @@ pub struct Engine {
 impl Engine {
     pub fn new(config: EngineConfig, metrics: EngineMetrics) -> Self {
         let EngineConfig { log_servers, seed, pending_bytes_max, .. } = config.clone();
+        let mut reader = LogReader::new(ReaderConfig { log_servers, seed, pending_bytes_max }, metrics.reader.clone());
+        reader.enable_undo();
         Self {
-            reader: LogReader::new(ReaderConfig { log_servers, seed, pending_bytes_max }, metrics.reader.clone()),
+            reader,
             replica: None,
             gateways: Gateways::default(),
             fetches: Fetches::default(),
@@ -105,7 +107,12 @@ impl Engine {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
                 (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
-                (ReaderEvent::Forked { .. }, _) => self.gateways.invalidate_contexts(),
+                (ReaderEvent::Forked { version, rewound_inputs }, replica) => {
+                    if let Some(replica) = replica {
+                        replica.rewind_inputs(&mut self.reader, &mut self.gateways, &rewound_inputs, version);
+                    }
+                    self.gateways.invalidate_contexts();
+                }
                 (ReaderEvent::HeadConfirmed { request_id, head }, _) => {
                     self.fetches.handle_head_confirmed(request_id, head.version);
                 }

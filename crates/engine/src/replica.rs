@@ -92,6 +92,22 @@ impl Replica {
         self.supply.handle_input_invalidated(input);
     }
 
+    /// Undoes the changes that `fork` discarded, and reloads each input whose history is too short for that.
+    pub fn rewind_inputs(
+        &mut self,
+        reader: &mut LogReader,
+        gateways: &mut Gateways,
+        inputs: &[InputId],
+        fork: Version,
+    ) {
+        for &input in inputs {
+            match self.dataflow.rewind_input(input, fork) {
+                Ok(ended_views) => self.end_views(gateways, ended_views, &EndCause::Invalidated),
+                Err(_) => reader.reload_input(input, InvalidationCause::Rewind),
+            }
+        }
+    }
+
     fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
         self.metrics.invalidated_views.inc_by(ids.len() as u64);
         ids.into_iter().for_each(|id| self.views.end_view(gateways, id, cause));

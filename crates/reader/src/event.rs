@@ -35,9 +35,12 @@ pub enum ReaderEvent {
         input: InputId,
         cause: InvalidationCause,
     },
-    /// A fork record. `Invalidated` for the inputs that had discarded changes precedes it.
+    /// A fork record. Each input that had discarded changes is in `rewound_inputs`, or an `Invalidated` precedes this.
     Forked {
         version: Version,
+        /// Inputs whose changes above the fork's position the consumer must undo, or else reload. Empty unless
+        /// [`LogReader::enable_undo`](crate::LogReader::enable_undo) was called.
+        rewound_inputs: Vec<InputId>,
     },
     Deployed {
         version: Version,

@@ -231,10 +231,15 @@ impl LogReader {
 
     fn apply_fork(&mut self, version: Version) {
         let touched_inputs = self.inputs.get_inputs().filter(|input| input.has_change_above(version.position));
+        let mut rewound_inputs = Vec::new();
         for input in touched_inputs.map(|input| input.source.input).collect::<Vec<_>>() {
-            self.reload_input(input, InvalidationCause::Rewind);
+            if self.is_undo_enabled && self.inputs.rewind_input(input, version.position) {
+                rewound_inputs.push(input);
+            } else {
+                self.reload_input(input, InvalidationCause::Rewind);
+            }
         }
-        self.events.push_back(ReaderEvent::Forked { version });
+        self.events.push_back(ReaderEvent::Forked { version, rewound_inputs });
     }
 }
 

@@ -128,6 +128,15 @@ impl Inputs {
         Some(removed)
     }
 
+    /// Forgets the changes of `input` above `position`. Returns false, and changes nothing, unless the consumer has been
+    /// sent all rows and changes of the input.
+    pub fn rewind_input(&mut self, input: InputId, position: u64) -> bool {
+        let is_delivered = |state: &&mut Input| state.phase == Phase::Live && state.pending_bytes == 0;
+        let Some(state) = self.inputs.get_mut(&input).filter(is_delivered) else { return false };
+        (state.newest_version, state.last_loaded_position) = (None, position);
+        true
+    }
+
     /// Records that the record ending at `version` names the part `id`, which holds `input` back until it arrives.
     pub fn announce_part(
         &mut self,

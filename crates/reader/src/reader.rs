@@ -37,6 +37,7 @@ pub struct ReaderConfig {
 /// Inputs can be followed after the first [`ReaderEvent::Restarted`].
 pub struct LogReader {
     config: ReaderConfig,
+    pub(crate) is_undo_enabled: bool,
     pub(crate) state: Option<LogState>,
     pub(crate) servers: Servers,
     pub(crate) feed: Feed,
@@ -65,6 +66,7 @@ impl LogReader {
             metrics,
             next_request_id: 0,
             config,
+            is_undo_enabled: false,
         }
     }
 
@@ -155,6 +157,11 @@ impl LogReader {
         }
         self.start_loading(state.source);
         self.events.push_back(ReaderEvent::Invalidated { input, cause });
+    }
+
+    /// Leaves it to the consumer to undo discarded changes, instead of reloading their inputs after a fork.
+    pub fn enable_undo(&mut self) {
+        self.is_undo_enabled = true;
     }
 
     /// Reads `sources` once as of `as_of`, which must not be above the committed frontier.

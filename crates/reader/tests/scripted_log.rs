@@ -172,7 +172,12 @@ impl Script {
             ReaderEvent::Invalidated { input: InputId::Stream(stream), cause } => {
                 format!("invalidated {stream}: {cause:?}")
             }
-            ReaderEvent::Forked { version } => format!("forked at {version}"),
+            ReaderEvent::Forked { version, rewound_inputs } if rewound_inputs.is_empty() => {
+                format!("forked at {version}")
+            }
+            ReaderEvent::Forked { version, rewound_inputs } => {
+                format!("forked at {version}, undo {}", rewound_inputs.len())
+            }
             other => format!("{other:?}"),
         };
         std::iter::from_fn(|| self.reader.poll_event()).map(describe_event).collect()
@@ -251,6 +256,19 @@ fn reload_only_the_inputs_that_a_fork_touched() {
     script.append_record(Version::new(2, 11), RecordBody::Fork, Vec::new());
     script.finish_loads();
     assert_eq!(script.take_events(), ["invalidated 1/0: Rewind", "forked at [2, 11]", "loaded 1/0 at [2, 11]"]);
+}
+
+#[test]
+fn undo_a_delivered_input_and_reload_one_with_a_missing_part() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.enable_undo();
+    script.commit(&[COMMENTS, ISSUES], &[COMMENTS]);
+    script.take_events();
+    script.append_record(Version::new(2, 10), RecordBody::Fork, Vec::new());
+    script.finish_loads();
+    assert_eq!(script.take_events(), ["invalidated 1/0: Rewind", "forked at [2, 10], undo 1", "loaded 1/0 at [2, 10]"]);
+    script.append_record(Version::new(3, 10), RecordBody::Fork, Vec::new());
+    assert_eq!(script.take_events(), ["forked at [3, 10]"]);
 }
 
 #[test]

@@ -119,7 +119,7 @@ impl History {
     /// Discards the records at or below `version`.
     pub fn compact(&mut self, version: Version) {
         while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
-            self.oldest_version = record.id.version;
+            self.oldest_version = self.oldest_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
         for update in self.updates.drain(..(start - self.start) as usize) {
@@ -128,6 +128,20 @@ impl History {
         self.start = start;
         shrink_if_sparse(&mut self.updates);
         shrink_if_sparse(&mut self.records);
+    }
+
+    /// Removes and returns the updates above the position of `fork`, oldest first, unless that state was compacted.
+    ///
+    /// The records below `fork` are no longer replayed, because the newest one may have lost some of its updates.
+    pub fn remove_discarded_updates(&mut self, fork: Version) -> Option<Vec<Update>> {
+        let end = self.find_position(fork.position)?;
+        let updates: Vec<_> = self.updates.drain((end - self.start) as usize..).collect();
+        self.appended_bytes -= updates.iter().map(Update::get_retained_bytes).sum::<usize>();
+        while self.records.pop_back_if(|record| record.start >= end).is_some() {
+            self.appended_bytes -= size_of::<Record>();
+        }
+        self.oldest_version = fork;
+        Some(updates)
     }
 
     fn get_bytes_from(&self, record_index: usize) -> usize {

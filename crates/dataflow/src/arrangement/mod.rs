@@ -203,6 +203,22 @@ impl Arrangement {
         previous_bytes - self.history.get_retained_bytes()
     }
 
+    /// Undoes the updates above the position of `fork`. Returns the bytes that they retained, or `None` without any
+    /// change if the history does not reach back that far.
+    pub fn rewind(&mut self, fork: Version, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<usize> {
+        let previous_bytes = self.history.get_retained_bytes();
+        for Update { position, old, new } in self.history.remove_discarded_updates(fork)?.into_iter().rev() {
+            let key = old.as_ref().or(new.as_ref()).expect("an update has a row").get_key();
+            let hash = hasher.hash_bytes(key) as u32;
+            // Earlier updates identify a row by its address, so the old row itself is restored, not a copy.
+            let change = PreparedChange { position, key, hash, new: old.clone(), likely_slot: None };
+            self.apply_change(change, hasher, buffer);
+        }
+        self.indexes.iter_mut().flatten().for_each(Index::clear_update_index);
+        self.newest_version = Some(fork);
+        Some(previous_bytes - self.history.get_retained_bytes())
+    }
+
     /// Adds `weight` to the number of bindings of `instance` whose key has `hash`.
     pub fn update_watcher(&mut self, hash: u32, instance: Slot, weight: i64) {
         add_count(&mut self.watchers, (hash, instance), weight);

@@ -2,6 +2,7 @@
 
 use livejoin_progress::{Frontier, Version};
 
+use super::database::get_record_version;
 use super::fixture::{Fixture, compile_application};
 use crate::{DataflowError, Limits, ViewEvent};
 
@@ -96,4 +97,27 @@ fn continue_on_a_new_timeline_that_reuses_positions() {
     let subscription = &fixture.subscriptions[&view];
     let old = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, fork.position).unwrap();
     assert_eq!((old.row_count, old.checksum), (1, subscription.results[&1].checksum));
+}
+
+#[test]
+fn undo_discarded_changes_and_keep_the_older_history() {
+    let mut fixture = create_fixture();
+    let view = fixture.subscribe("statuses", "team=1 project=1");
+    fixture.commit("put issues 2 1 1 7 open");
+    let history_bytes = fixture.dataflow.get_history_bytes();
+    for text in ["put issues 2 1 1 7 done", "put issues 3 1 1 7 done", "put issues 1 1 2 7 open"] {
+        fixture.commit(text);
+    }
+    let (input, fork) = (fixture.list_inputs("issues")[0], Version::new(2, get_record_version(2).position));
+    assert_eq!(fixture.dataflow.rewind_input(input, fork).unwrap(), [view]);
+    assert_eq!(fixture.dataflow.get_history_bytes(), history_bytes);
+
+    let subscription = &fixture.subscriptions[&view];
+    for (record, expected_record) in [(1, 1), (2, 2), (5, 2)] {
+        let position = get_record_version(record).position;
+        let result = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, position).unwrap();
+        assert_eq!(result.checksum, subscription.results[&expected_record].checksum, "position {position}");
+    }
+    fixture.dataflow.compact(fork, usize::MAX);
+    assert!(fixture.dataflow.rewind_input(input, Version::new(3, get_record_version(1).position)).is_err());
 }
