@@ -157,7 +157,7 @@ pub async fn record_history(options: RecordOptions) -> Result<()> {
     let recorder = Recorder {
         start: Instant::now(),
         output: Mutex::new(Ok(BufWriter::new(file))),
-        http_client: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
+        http_client: reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(REQUEST_TIMEOUT).build()?,
         primary_index: AtomicUsize::new(0),
         acknowledged_version: Mutex::new((1, 0)),
         options,
