@@ -15,7 +15,7 @@ mod transport;
 pub use http::{HttpServer, ServerTls, build_error_response};
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, LinkId, Member, MemberState, Node};
-pub use options::{LinkEncryption, NodeOptions, Role};
+pub use options::{ClientOptions, LinkEncryption, NodeOptions, Role};
 pub use placement::Placement;
 pub use runtime::{
     LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,

@@ -84,9 +84,26 @@ pub struct NodeOptions {
     #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
     pub link_encryption: LinkEncryption,
 
-    /// Bearer token for the primary's API and for /v1/node; without it, they refuse every request
+    /// Bearer token for the primary's API and for the operator's view; without it, they refuse every request
     #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "SECRET")]
     pub admin_token: Option<Secret>,
+}
+
+/// How a command that is no member of the cluster reaches the log.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientOptions {
+    /// Link addresses of all log servers
+    #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = parse_address)]
+    pub log_servers: Vec<Address>,
+
+    /// Secret that all nodes share
+    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    pub cluster_secret: Secret,
+
+    /// Links on which this command requires TLS
+    #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
+    pub link_encryption: LinkEncryption,
 }
 
 impl NodeOptions {

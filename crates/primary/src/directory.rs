@@ -44,6 +44,13 @@ impl Directory {
         self.error.is_none() && current.is_none_or(is_edited)
     }
 
+    /// A restore writes the application last. Deploying the directory over its rows would serve a part of the backup.
+    pub fn refuse_incomplete_restore(&mut self) {
+        let message = "the log holds an incomplete restore; empty it and restore again";
+        tracing::error!(message);
+        self.error = Some(ApiError::InvalidApplication(message.to_owned()));
+    }
+
     /// Returns the successor of `current`, or logs why the directory is not a valid one.
     pub fn compile_application(&mut self, current: Option<&Application>) -> Option<Application> {
         match compile_source(&self.source, current) {

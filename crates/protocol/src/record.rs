@@ -137,6 +137,6 @@ pub struct LogState {
     pub topology: LogTopology,
     pub head: RecordPoint,
     pub timelines: TimelineHistory,
-    /// The newest `RecordBody::Deploy`, or `None` if the log has no records.
+    /// The newest `RecordBody::Deploy`, or `None` if the log has no records or a restore is incomplete.
     pub application: Option<Bytes>,
 }

@@ -8,6 +8,6 @@ mod store;
 mod undo;
 
 pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
-pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
+pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
 pub use store::{RowAccess, RowCodec, RowStore, StoredRow};
 pub use undo::UndoLog;

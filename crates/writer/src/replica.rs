@@ -113,10 +113,7 @@ impl Replica {
     }
 
     fn list_streams(&self) -> BTreeSet<StreamId> {
-        let schemas = self.application.iter().map(|application| application.get_schema());
-        let user_streams = schemas.flat_map(|schema| schema.tables.iter().flat_map(|table| schema.list_streams(table)));
-        let get_system_stream = |partition| StreamId { table: SYSTEM_TABLE, partition: PartitionId(partition) };
-        (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain(user_streams).collect()
+        list_streams(self.application.as_deref())
     }
 
     pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: ReaderResponse) {
@@ -201,6 +198,14 @@ impl Replica {
             self.unloaded_streams.insert(stream);
         }
     }
+}
+
+/// Returns the streams of the application's tables and of `SYSTEM_TABLE`.
+pub fn list_streams(application: Option<&Application>) -> BTreeSet<StreamId> {
+    let schemas = application.into_iter().map(|application| application.get_schema());
+    let user_streams = schemas.flat_map(|schema| schema.tables.iter().flat_map(|table| schema.list_streams(table)));
+    let get_system_stream = |partition| StreamId { table: SYSTEM_TABLE, partition: PartitionId(partition) };
+    (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain(user_streams).collect()
 }
 
 fn get_source(stream: StreamId) -> InputSource {

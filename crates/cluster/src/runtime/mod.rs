@@ -25,7 +25,7 @@ use crate::metrics::RuntimeMetrics;
 use crate::monitor::{MemberSource, Monitor};
 use crate::report::Reporter;
 use crate::transport::{Authenticator, Purpose, bind_link_sockets, bind_listener};
-use crate::{Environment, HttpServer, LinkEncryption, Member, Node, NodeOptions, Role, Secret, ServerTls};
+use crate::{ClientOptions, Environment, HttpServer, Member, Node, NodeOptions, Role, ServerTls};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -58,12 +58,11 @@ pub fn wait_for_termination() -> std::io::Result<impl Future<Output = ()>> {
 /// Runs `node` as a client of the cluster, which opens links but is no member, until `is_finished` holds after a poll.
 /// Must be called inside `block_on_local`.
 pub async fn run_client<N: Node + 'static>(
-    cluster_secret: &Secret,
-    link_encryption: LinkEncryption,
+    options: &ClientOptions,
     node: N,
     is_finished: impl FnMut(&N) -> bool,
 ) -> LocalHandle<N> {
-    let authenticator = Authenticator::new(cluster_secret, link_encryption);
+    let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
     let driver = Rc::new(Driver::new(node, LinkTable::new(RuntimeMetrics::default()), authenticator));
     driver.clone().run_polls(Box::new(|_, _| {}), is_finished).await;
     LocalHandle(driver)

@@ -38,6 +38,10 @@ pub enum Command {
     Rewind(admin::RewindOptions),
     /// Promote the standby primary, optionally as a stale replica
     Failover(admin::FailoverOptions),
+    /// Copy the application and all rows of a running cluster to a file
+    Backup(livejoin_backup::BackupOptions),
+    /// Write a backup into an empty log
+    Restore(livejoin_backup::RestoreOptions),
     /// Run a simulated primary, which accepts transactions or stands by
     Primary(livejoin_primary::PrimaryOptions),
     /// Run one log server
@@ -64,6 +68,8 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Deploy(options) => admin::run_deploy(options).await,
         Command::Rewind(options) => admin::run_rewind(options).await,
         Command::Failover(options) => admin::run_failover(options).await,
+        Command::Backup(options) => livejoin_backup::run_backup(options).await,
+        Command::Restore(options) => livejoin_backup::run_restore(options).await,
         Command::Primary(options) => livejoin_primary::run_primary(options).await,
         Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Engine(options) => livejoin_engine::run_engine(options).await,

@@ -44,7 +44,9 @@ impl<Caller> Primary<Caller> {
     pub(super) fn start_internal_control_work(&mut self, environment: &dyn Environment) {
         let current = self.replica.get_application().map(Arc::as_ref);
         if self.directory.needs_deploy(current) {
-            if let Some(application) = self.directory.compile_application(current) {
+            if current.is_none() && self.writer.get_version().position > 0 {
+                self.directory.refuse_incomplete_restore();
+            } else if let Some(application) = self.directory.compile_application(current) {
                 self.start_deploy(environment, application);
             }
         } else if let Some(fork) = self.get_requested_fork() {

@@ -49,7 +49,7 @@ impl<Caller> Primary<Caller> {
             return is_quiescent;
         }
         if self.get_schema().is_none() {
-            self.queue.fail_requests("the application directory is invalid and the log has no application");
+            self.queue.fail_requests("the log has no application; /v1/node shows the cause as directory_error");
             return false;
         }
         if std::mem::take(&mut self.get_active_mut().is_advance_requested) {

@@ -1,0 +1,182 @@
+//! `livejoin restore`: writes a backup into an empty log, as its first writer.
+//!
+//! The records are the backup's forks, a fork from its version to a new timeline, the rows, and last the application.
+//!
+//! - Nothing is served without an application, so no client sees a partial restore.
+//! - The new timeline is above those of the lost log, so versions keep increasing.
+//! - The forks tell which versions of the lost log survive, so a client that waits for a lost commit is told so.
+//! - The log has a new identity, so every resume token is answered by a reset.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use livejoin_cluster::{ClientOptions, Environment, LinkId};
+use livejoin_data::{Change, ChangeReader};
+use livejoin_progress::Version;
+use livejoin_protocol::Message;
+use livejoin_protocol::record::RecordPoint;
+use livejoin_sql::Application;
+use livejoin_writer::{LogWriter, WriterConfig, WriterEvent};
+
+use crate::client::{Job, StateJob, Step, create_reader, run_job};
+use crate::file::{BackupReader, Header};
+
+const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+const UNCOMMITTED_BYTES_MAX: usize = 16 << 20;
+
+/// Bounds the time between two polls of the writer, which sends the heartbeats of its lease.
+const POLL_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Debug, clap::Args)]
+pub struct RestoreOptions {
+    /// File that `livejoin backup` created
+    #[arg(long, value_name = "FILE")]
+    input: PathBuf,
+
+    /// Timeline to start, above all that the lost log used [default: the Unix time in seconds]
+    #[arg(long)]
+    timeline: Option<u32>,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
+    let (describe_file, started_at) = (|| format!("cannot use the backup {}", options.input.display()), Instant::now());
+    let (file, header) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+    let backup_version = header.version;
+    let timeline = choose_timeline(options.timeline, backup_version)?;
+    verify_file(&options.input).with_context(describe_file)?;
+    require_empty_log(run_job(&options.client, StateJob(create_reader(&options.client))).await?.head)?;
+
+    let mut writer = LogWriter::new(WriterConfig {
+        name: format!("restore-{:016x}", rand::random::<u64>()),
+        log_servers: options.client.log_servers.clone(),
+        commit_interval: COMMIT_INTERVAL,
+        buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
+    });
+    writer.set_candidate(true);
+    let forks = [header.timelines.get_forks(), &[Version::new(timeline, backup_version.position)]].concat();
+    let version =
+        run_job(&options.client, RestoreJob { writer, file, forks, application: Some(header.application) }).await?;
+    println!("Restored version {backup_version} as {version} in {:.1?}.", started_at.elapsed());
+    Ok(())
+}
+
+/// The Unix time exceeds every earlier timeline, also after an earlier restore, unless a log averaged more than one
+/// rewind per second.
+fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::Result<u32> {
+    let timeline = match requested {
+        Some(timeline) => timeline,
+        None => SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?,
+    };
+    ensure!(
+        timeline > backup_version.timeline,
+        "--timeline {timeline} is not above the backup's version {backup_version}"
+    );
+    Ok(timeline)
+}
+
+/// Reads the whole file, so that a corrupt one leaves the log empty.
+fn verify_file(path: &Path) -> anyhow::Result<()> {
+    let (mut file, Header { application, .. }) = BackupReader::open_file(path)?;
+    Application::decode(&application).context("this release cannot decode its application")?;
+    while file.read_chunk()?.is_some() {}
+    Ok(())
+}
+
+fn require_empty_log(head: RecordPoint) -> anyhow::Result<()> {
+    ensure!(
+        head.index == 0,
+        "the log is not empty: it is at version {}. Stop all primaries, and start the log servers with empty directories",
+        head.version
+    );
+    Ok(())
+}
+
+struct RestoreJob {
+    writer: LogWriter,
+    file: BackupReader,
+    forks: Vec<Version>,
+    /// `None` once it has been added, as the last record.
+    application: Option<Bytes>,
+}
+
+impl RestoreJob {
+    fn add_forks(&mut self, environment: &dyn Environment) {
+        for fork in std::mem::take(&mut self.forks) {
+            if fork.position > self.writer.get_version().position {
+                self.writer.add_commit(fork.position);
+            }
+            self.writer.add_fork(environment, fork);
+        }
+    }
+
+    /// Adds one commit per chunk, and then the application. Returns whether more can be added at once.
+    fn add_rows(&mut self, environment: &dyn Environment) -> anyhow::Result<bool> {
+        let mut added_bytes = 0;
+        while self.application.is_some() && self.writer.has_capacity() {
+            if added_bytes >= POLL_BYTES_MAX {
+                return Ok(true);
+            }
+            let position = self.writer.get_version().position + 1;
+            if let Some(chunk) = self.file.read_chunk()? {
+                added_bytes += chunk.rows.len();
+                self.writer.add_commit(position);
+                for change in ChangeReader::new(&chunk.rows) {
+                    self.writer.add_change(chunk.stream, Change { position, ..change });
+                }
+            } else if let Some(application) = self.application.take() {
+                self.writer.add_deploy(environment, position, application);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Job for RestoreJob {
+    type Output = Version;
+
+    const AWAITED_EVENT: &str = "the log to commit; no primary may be running";
+
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        if let Message::WriterResponse(response) = message {
+            self.writer.handle_response(environment, link, response);
+        }
+    }
+
+    fn handle_link_closed(&mut self, _environment: &mut dyn Environment, link: LinkId) {
+        self.writer.handle_link_closed(link);
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> anyhow::Result<Step<Version>> {
+        while let Some(event) = self.writer.poll_event() {
+            match event {
+                WriterEvent::EpochGranted(state) => require_empty_log(state.head)?,
+                WriterEvent::Fenced(_) => {
+                    bail!("another writer took over. Stop all primaries, empty the log, and repeat")
+                }
+                WriterEvent::ForkRefused => {
+                    bail!("the log refused a fork. Empty it, raise its --retention, and repeat")
+                }
+                WriterEvent::AdvanceRequested | WriterEvent::ForkRequested { .. } => {}
+            }
+        }
+        if self.writer.get_epoch().is_none() {
+            return Ok(Step::Pending { progress: 0, deadline: self.writer.poll(environment) });
+        }
+        self.add_forks(environment);
+        let has_more_work = self.add_rows(environment)?;
+        let head = self.writer.get_committed_state().head;
+        if self.application.is_none() && self.writer.is_flushed() {
+            return Ok(Step::Finished(head.version));
+        }
+        let deadline = self.writer.poll(environment);
+        Ok(Step::Pending {
+            progress: head.index,
+            deadline: if has_more_work { environment.get_time() } else { deadline },
+        })
+    }
+}

@@ -1,0 +1,16 @@
+//! Runs the procedures of docs/operations.md and the operator's view on real processes, under traffic.
+
+mod backup;
+mod cluster;
+mod monitoring;
+mod procedures;
+mod traffic;
+
+/// Runs `test` on a runtime in which `spawn_local` works.
+fn run_test(test: impl Future<Output = ()>) {
+    let run_to_end = async {
+        test.await;
+        Ok(())
+    };
+    livejoin_cluster::block_on_local(run_to_end).unwrap();
+}

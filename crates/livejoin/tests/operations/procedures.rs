@@ -1,0 +1,62 @@
+//! Adding, replacing and restarting nodes.
+
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::run_test;
+use crate::traffic::Traffic;
+
+#[test]
+fn replace_all_engines_without_a_reset_or_a_disconnect() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "engine-1", "gateway-0"]).await;
+        let mut traffic = Traffic::start_traffic(&cluster).await;
+        for (old_name, new_name) in [("engine-0", "engine-2"), ("engine-1", "engine-3")] {
+            cluster.start_nodes(&[new_name]).await;
+            let has_views =
+                async || cluster.get_json(new_name, "/v1/node").await["status"]["view_count"].as_u64() > Some(0);
+            wait_until("the new engine has views", has_views).await;
+            traffic.wait_for_progress().await;
+            cluster.stop_node(old_name, Signal::TERM).await;
+            traffic.wait_for_progress().await;
+        }
+        let observations = traffic.get_observations();
+        assert_eq!((observations.resets, observations.resume_count), (vec![], 0));
+        assert!(!cluster.read_logs().contains("drain timed out"));
+    });
+}
+
+#[test]
+fn restart_every_node_without_a_reset() {
+    run_test(async {
+        let names = ["primary-0", "primary-1", "engine-0", "engine-1", "gateway-0", "gateway-1"];
+        let mut cluster = Cluster::start_cluster(&names).await;
+        let mut traffic = Traffic::start_traffic(&cluster).await;
+        for name in ["log-0", "log-1", "log-2"].into_iter().chain(names) {
+            cluster.stop_node(name, Signal::TERM).await;
+            cluster.start_nodes(&[name]).await;
+        }
+        traffic.wait_for_progress().await;
+        let observations = traffic.get_observations();
+        assert!(observations.resets.is_empty() && observations.resume_count > 0, "{observations:?}");
+    });
+}
+
+#[test]
+fn replace_every_log_server_without_losing_a_commit() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        let mut traffic = Traffic::start_traffic(&cluster).await;
+        for name in ["log-0", "log-1", "log-2"] {
+            cluster.stop_node(name, Signal::KILL).await;
+            std::fs::remove_dir_all(cluster.get_path(name)).unwrap();
+            cluster.start_nodes(&[name]).await;
+            traffic.wait_for_progress().await;
+        }
+        // A new engine has only the rows that the replacements hold.
+        cluster.stop_node("engine-0", Signal::KILL).await;
+        cluster.start_nodes(&["engine-1"]).await;
+        traffic.wait_for_progress().await;
+        assert_eq!(traffic.get_observations().resets, []);
+    });
+}
