@@ -6,6 +6,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 
+/// This crate logs every status update to PostgreSQL at level `info`.
+const DEPENDENCY_FILTER: &str = "pg_walstream=warn";
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Logging options")]
 pub struct LoggingOptions {
@@ -27,7 +30,7 @@ pub enum LogFormat {
 impl LoggingOptions {
     /// Every line carries `node_name`, if given, because the nodes of a local cluster share one standard error.
     pub fn install_subscriber(&self, node_name: Option<&str>) -> anyhow::Result<()> {
-        let filter = EnvFilter::try_new(&self.log_filter)
+        let filter = EnvFilter::try_new(format!("{DEPENDENCY_FILTER},{}", self.log_filter))
             .with_context(|| format!("invalid log filter {:?}", self.log_filter))?;
         let (prefix, replaced_bytes) = match (node_name, self.log_format) {
             (None, _) => (String::new(), 0),

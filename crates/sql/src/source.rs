@@ -7,7 +7,7 @@ use serde::Deserialize;
 use sqlparser::tokenizer::Location;
 use toml::Spanned;
 
-use crate::error::{Result, SqlError, bail};
+use crate::error::{CompileError, Result, SqlError, bail};
 
 pub(crate) const SCHEMA_FILE_NAME: &str = "schema.sql";
 pub(crate) const QUERIES_FILE_NAME: &str = "queries.sql";
@@ -26,19 +26,36 @@ pub struct ApplicationSource {
 impl ApplicationSource {
     /// Reads `schema.sql`, `queries.sql` and the optional `livejoin.toml`. An error names the file's path.
     pub fn read_directory(directory: &Path) -> io::Result<Self> {
-        let read_file = |file_name| {
-            let path = directory.join(file_name);
-            std::fs::read_to_string(&path)
-                .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
-        };
+        Ok(Self { schema_sql: read_file(directory, SCHEMA_FILE_NAME)?, ..Self::read_with_optional_schema(directory)? })
+    }
+
+    /// As [`Self::read_directory`], except that `schema_sql` is empty if `schema.sql` does not exist.
+    pub fn read_with_optional_schema(directory: &Path) -> io::Result<Self> {
         Ok(Self {
-            schema_sql: read_file(SCHEMA_FILE_NAME)?,
-            queries_sql: read_file(QUERIES_FILE_NAME)?,
-            config_toml: match read_file(CONFIG_FILE_NAME) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-                result => Some(result?),
-            },
+            schema_sql: read_optional_file(directory, SCHEMA_FILE_NAME)?.unwrap_or_default(),
+            queries_sql: read_file(directory, QUERIES_FILE_NAME)?,
+            config_toml: read_optional_file(directory, CONFIG_FILE_NAME)?,
         })
+    }
+
+    /// Returns the partition column and the partition count of `livejoin.toml`.
+    pub fn parse_partitioning(&self) -> Result<Option<(String, u32)>, CompileError> {
+        let text = strip_byte_order_mark(self.config_toml.as_deref().unwrap_or_default());
+        let partitioning = parse_config(text).map_err(|error| error.attach_source(CONFIG_FILE_NAME, text))?;
+        Ok(partitioning.map(|partitioning| (partitioning.column, partitioning.count)))
+    }
+}
+
+fn read_file(directory: &Path, file_name: &str) -> io::Result<String> {
+    let path = directory.join(file_name);
+    std::fs::read_to_string(&path)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+}
+
+fn read_optional_file(directory: &Path, file_name: &str) -> io::Result<Option<String>> {
+    match read_file(directory, file_name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -6,7 +6,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpListener;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -111,6 +111,39 @@ impl TestPostgres {
     /// Starts a stopped server on the same port.
     pub fn resume(&self) {
         self.run_program("pg_ctl", &["start", "--log=log"]);
+    }
+
+    /// Starts a stopped server on `port`, which another server may have used before.
+    pub fn resume_on_port(&mut self, port: u16) {
+        self.port = port;
+        self.append_settings(&[("port", &port.to_string())]);
+        self.resume();
+    }
+
+    /// Returns a stopped server with a base backup of this running one. `arguments` are those of `pg_basebackup`.
+    pub fn create_base_backup(&self, arguments: &[&str]) -> Self {
+        let backup = Self::create_directory();
+        let destination = format!("--pgdata={}", backup.get_data_directory().display());
+        self.run_program("pg_basebackup", &[&[&destination, "--checkpoint=fast", "--no-sync"], arguments].concat());
+        backup
+    }
+
+    /// Returns a stopped server with a copy of every file of this stopped one, including its replication slots.
+    pub fn create_disk_copy(&self) -> Self {
+        let copy = Self::create_directory();
+        let status = Command::new("cp").arg("-a").args([self.get_data_directory(), copy.get_data_directory()]).status();
+        assert!(status.is_ok_and(|status| status.success()), "cp failed");
+        copy
+    }
+
+    /// Writes a file that only the server's user can read, at `path` in the data directory.
+    pub fn write_file(&self, path: &str, contents: &[u8]) {
+        let path = self.get_data_directory().join(path);
+        let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        file.and_then(|mut file| file.write_all(contents)).expect("the data directory is writable");
+        if self.runs_as_nobody {
+            chown(&path, Some(UNPRIVILEGED_ID), Some(UNPRIVILEGED_ID)).expect("root can change owners");
+        }
     }
 
     /// Appends to `postgresql.conf`. The settings apply from the next start.

@@ -3,7 +3,10 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use livejoin_postgres::{PostgresUrl, SlotName, check_database};
 use livejoin_sql::{Application, ApplicationSource};
+
+use crate::local::UpstreamOptions;
 
 #[derive(Debug, clap::Args)]
 pub struct CheckOptions {
@@ -11,8 +14,10 @@ pub struct CheckOptions {
     #[arg(long = "app", value_name = "DIR", default_value = ".")]
     directory: PathBuf,
     /// Also check that the rows stored under this earlier application directory can follow the changes
-    #[arg(long = "previous-app", value_name = "DIR")]
+    #[arg(long = "previous-app", value_name = "DIR", conflicts_with = "postgres")]
     previous_directory: Option<PathBuf>,
+    #[command(flatten)]
+    upstream: UpstreamOptions,
 }
 
 #[derive(Debug, clap::Args)]
@@ -23,6 +28,8 @@ pub struct ExplainOptions {
     /// The queries to explain [default: all]
     #[arg(value_name = "QUERY")]
     query_names: Vec<String>,
+    #[command(flatten)]
+    upstream: UpstreamOptions,
 }
 
 pub fn compile_directory(directory: &Path, previous: Option<&Application>) -> anyhow::Result<Application> {
@@ -31,9 +38,34 @@ pub fn compile_directory(directory: &Path, previous: Option<&Application>) -> an
     Application::compile(&source, previous).map_err(|error| anyhow::anyhow!("{}{error}", directory.join("").display()))
 }
 
-pub fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
+/// Compiles `directory` against the catalog of the database at `url`, and checks that a source can follow it.
+async fn compile_with_database(
+    directory: &Path,
+    url: &PostgresUrl,
+    slot_name: &SlotName,
+) -> anyhow::Result<Application> {
+    let report = check_database(url, slot_name, &ApplicationSource::read_with_optional_schema(directory)?).await?;
+    report.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    tracing::info!(tables = report.replicated_table_names.join(", "), "PostgreSQL is ready for replication");
+    Ok(report.application)
+}
+
+impl UpstreamOptions {
+    pub async fn compile_application(
+        &self,
+        directory: &Path,
+        previous: Option<&Application>,
+    ) -> anyhow::Result<Application> {
+        match &self.postgres {
+            Some(url) => compile_with_database(directory, url, &self.postgres_slot).await,
+            None => compile_directory(directory, previous),
+        }
+    }
+}
+
+pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
     let previous = options.previous_directory.as_deref().map(|directory| compile_directory(directory, None));
-    let application = compile_directory(&options.directory, previous.transpose()?.as_ref())?;
+    let application = options.upstream.compile_application(&options.directory, previous.transpose()?.as_ref()).await?;
     let (schema, queries) = (application.get_schema(), application.list_queries());
     for warning in application.list_warnings() {
         eprintln!("warning: {}{warning}", options.directory.join("").display());
@@ -46,8 +78,8 @@ pub fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
     Ok(writeln!(std::io::stdout(), "ok: {} tables, {} queries", schema.tables.len(), queries.len())?)
 }
 
-pub fn explain_queries(options: &ExplainOptions) -> anyhow::Result<()> {
-    let application = compile_directory(&options.directory, None)?;
+pub async fn explain_queries(options: &ExplainOptions) -> anyhow::Result<()> {
+    let application = options.upstream.compile_application(&options.directory, None).await?;
     let queries: Vec<_> = match options.query_names.as_slice() {
         [] => application.list_queries().iter().collect(),
         names => names.iter().map(|name| application.get_query(name)).collect::<Result<_, _>>()?,

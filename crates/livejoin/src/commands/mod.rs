@@ -20,7 +20,7 @@ pub enum Command {
     Demo(demo::DemoOptions),
     /// Run a replicated cluster on this machine, one process per node
     Up(ClusterOptions),
-    /// Check an application directory for errors
+    /// Check an application directory, and optionally a PostgreSQL database, for errors
     Check(application::CheckOptions),
     /// Show the plan, indexes and streams of queries
     Explain(application::ExplainOptions),
@@ -44,6 +44,8 @@ pub enum Command {
     Restore(livejoin_backup::RestoreOptions),
     /// Run a simulated primary, which accepts transactions or stands by
     Primary(livejoin_primary::PrimaryOptions),
+    /// Run a PostgreSQL source, which follows a database or stands by
+    PostgresSource(livejoin_postgres::SourceOptions),
     /// Run one log server
     Log(livejoin_log::LogOptions),
     /// Run one engine
@@ -59,8 +61,8 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
     match command {
         Command::Demo(options) => demo::run_demo(&options, logging).await,
         Command::Up(options) => up::run_up(&options, logging).await,
-        Command::Check(options) => application::check_application(&options),
-        Command::Explain(options) => application::explain_queries(&options),
+        Command::Check(options) => application::check_application(&options).await,
+        Command::Explain(options) => application::explain_queries(&options).await,
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Bench(options) => livejoin_load::run_bench(options).await,
@@ -71,6 +73,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Backup(options) => livejoin_backup::run_backup(options).await,
         Command::Restore(options) => livejoin_backup::run_restore(options).await,
         Command::Primary(options) => livejoin_primary::run_primary(options).await,
+        Command::PostgresSource(options) => livejoin_postgres::run_source(options).await,
         Command::Log(options) => livejoin_log::run_log_server(options).await,
         Command::Engine(options) => livejoin_engine::run_engine(options).await,
         Command::Gateway(options) => livejoin_gateway::run_gateway(options).await,

@@ -4,12 +4,11 @@ use std::path::Path;
 
 use livejoin_cluster::wait_for_termination;
 
-use super::application::compile_directory;
 use crate::local::{ClusterOptions, LocalCluster, Manifest, SECRETS_FILE_NAME};
 use crate::logging::{LogFormat, LoggingOptions};
 
 pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyhow::Result<()> {
-    compile_directory(&options.app_directory, None)?;
+    options.upstream.compile_application(&options.app_directory, None).await?;
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(options, logging, None)?;
     let supervise_cluster = async {

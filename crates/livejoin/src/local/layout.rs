@@ -6,12 +6,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::value_parser;
 use livejoin_cluster::{ReservedPort, Role};
+use livejoin_postgres::{PostgresUrl, SlotName, URL_VARIABLE};
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct ClusterOptions {
     /// Application directory, with schema.sql and queries.sql
     #[arg(long = "app", value_name = "DIR")]
     pub app_directory: PathBuf,
+
+    #[command(flatten)]
+    pub upstream: UpstreamOptions,
 
     /// Directory for the log, the generated secrets and cluster.json; created if missing
     #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = super::DEFAULT_DATA_DIRECTORY)]
@@ -25,7 +29,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
     pub log_servers: u16,
 
-    /// Number of primaries; all but one stand by
+    /// Number of primaries, or of PostgreSQL sources; all but one stand by
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
     pub primaries: u16,
 
@@ -58,6 +62,17 @@ pub struct ClusterOptions {
     pub gateway_arg: Vec<OsString>,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct UpstreamOptions {
+    /// Use this PostgreSQL database, which makes schema.sql optional; the password may be in PGPASSWORD
+    #[arg(long, value_name = "URL")]
+    pub postgres: Option<PostgresUrl>,
+
+    /// Name of the replication slot and of the publication; each cluster needs its own
+    #[arg(long, value_name = "NAME", default_value = SlotName::DEFAULT, requires = "postgres")]
+    pub postgres_slot: SlotName,
+}
+
 impl ClusterOptions {
     /// Reserves the port `offset` above `--port` for the API of node `name`.
     fn reserve_api_port(&self, name: &str, offset: u32) -> anyhow::Result<ReservedPort> {
@@ -79,6 +94,8 @@ pub struct PlannedNode {
     /// Where a gateway accepts clients.
     pub client_port: Option<ReservedPort>,
     pub arguments: Vec<OsString>,
+    /// Secrets that only this node needs.
+    pub environment: Vec<(&'static str, String)>,
     link_port: ReservedPort,
 }
 
@@ -116,7 +133,7 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
         Role::Primary => options.reserve_api_port(&name, 1 + u32::from(index))?,
         _ => reserve_any_port()?,
     };
-    let mut client_port = None;
+    let (mut client_port, mut environment) = (None, Vec::new());
     let mut arguments: Vec<OsString> = vec![
         role.get_name().into(),
         format!("--name={name}").into(),
@@ -133,6 +150,11 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
         ]),
         Role::Primary => {
             arguments.extend(["--app".into(), options.app_directory.canonicalize()?.into()]);
+            if let Some(url) = &options.upstream.postgres {
+                arguments[0] = "postgres-source".into();
+                arguments.push(format!("--postgres-slot={}", options.upstream.postgres_slot.as_str()).into());
+                environment.push((URL_VARIABLE, url.expose_text().to_owned()));
+            }
             // The first of `primary_urls` is then normally the active one.
             arguments.extend((index > 0).then(|| "--standby-delay=2s".into()));
         }
@@ -143,5 +165,5 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
             arguments.push(format!("--client-listen={}", port.get_address()).into());
         }
     }
-    Ok(PlannedNode { name, role, machine, data_directory, http_port, client_port, arguments, link_port })
+    Ok(PlannedNode { name, role, machine, data_directory, http_port, client_port, arguments, environment, link_port })
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-pub use layout::ClusterOptions;
+pub use layout::{ClusterOptions, UpstreamOptions};
 pub use manifest::Manifest;
 use process::{Launcher, NodeEvent};
 pub use secrets::{ADMIN_TOKEN_VARIABLE, JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};

@@ -75,7 +75,10 @@ impl Launcher {
 
     fn spawn_process(&self, node: &PlannedNode) -> io::Result<Child> {
         let mut command = Command::new(&self.executable);
-        command.args(&node.arguments).envs(self.environment.iter().cloned()).stdin(Stdio::null());
+        command
+            .args(&node.arguments)
+            .envs(self.environment.iter().chain(&node.environment).cloned())
+            .stdin(Stdio::null());
         if let Some(log_file) = &self.log_file {
             command.stdout(log_file.try_clone()?).stderr(log_file.try_clone()?);
         }

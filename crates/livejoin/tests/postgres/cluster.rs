@@ -1,0 +1,214 @@
+//! `livejoin up --postgres`, with one query named `result`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use livejoin_progress::Version;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const JWT_SECRET: &str = "a secret of at least thirty-two bytes";
+const ADMIN_TOKEN: &str = "an admin token for tests";
+const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// One node per role.
+pub const SMALL_CLUSTER: &[&str] = &["--log-servers=1", "--primaries=1", "--engines=1"];
+
+pub struct Cluster {
+    directory: TempDir,
+    arguments: Vec<String>,
+    process: Option<Child>,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub version: Version,
+    pub forks: Vec<Version>,
+    pub lsn_offset: u64,
+    pub sync_version: Option<Version>,
+}
+
+/// Where a snapshot became visible.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Snapshot {
+    pub timeline: u32,
+    pub position: u64,
+    pub lsn_offset: u64,
+}
+
+pub fn create_application(query_sql: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    write_query(directory.path(), query_sql);
+    fs::write(directory.path().join("livejoin.toml"), "[partitioning]\ncolumn = \"team_id\"\ncount = 4\n").unwrap();
+    directory
+}
+
+fn write_query(directory: &Path, query_sql: &str) {
+    fs::write(directory.join("queries.sql"), format!("-- name: result\n{query_sql};\n")).unwrap();
+}
+
+pub fn create_command(directory: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
+    command.current_dir(directory).env_clear();
+    command.envs([("LIVEJOIN_JWT_SECRET", JWT_SECRET), ("LIVEJOIN_ADMIN_TOKEN", ADMIN_TOKEN)]);
+    command
+}
+
+pub fn create_token() -> String {
+    let claims = serde_json::Map::from_iter([("sub".to_owned(), json!("1"))]);
+    livejoin_load::sign_token(JWT_SECRET, claims, Duration::from_secs(3600)).unwrap()
+}
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+pub fn create_http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build().unwrap()
+}
+
+fn get_json(url: &str) -> Option<Value> {
+    block_on(async {
+        let response = create_http_client().get(url).bearer_auth(ADMIN_TOKEN).send().await.ok()?;
+        response.error_for_status().ok()?.json().await.ok()
+    })
+}
+
+pub fn send_signal(node: &Value, signal: Signal) {
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+impl Cluster {
+    pub fn start(url: &str, query_sql: &str, arguments: &[&str]) -> Self {
+        let cluster = Self::spawn(create_application(query_sql), url, arguments);
+        cluster.wait_for_manifest();
+        cluster
+    }
+
+    pub fn spawn(directory: TempDir, url: &str, arguments: &[&str]) -> Self {
+        let arguments = [&["up", "--app=.", "--port=0", "--log-format=json", "--postgres", url], arguments].concat();
+        let mut cluster =
+            Self { directory, arguments: arguments.into_iter().map(str::to_owned).collect(), process: None };
+        cluster.spawn_process();
+        cluster
+    }
+
+    fn spawn_process(&mut self) {
+        let log_file = File::options().create(true).append(true).open(self.directory.path().join("up.log")).unwrap();
+        self.process =
+            Some(create_command(self.directory.path()).args(&self.arguments).stderr(log_file).spawn().unwrap());
+    }
+
+    fn stop_process(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            _ = kill_process(Pid::from_child(&process), Signal::TERM);
+            _ = process.wait();
+        }
+    }
+
+    /// Stops every node, calls `while_stopped`, and starts the cluster on the same log with another query.
+    pub fn restart(&mut self, query_sql: &str, while_stopped: impl FnOnce()) {
+        self.stop_process();
+        while_stopped();
+        write_query(self.directory.path(), query_sql);
+        self.spawn_process();
+        self.wait_for_manifest();
+    }
+
+    pub fn wait_for_manifest(&self) {
+        self.wait_until("cluster.json exists", || self.directory.path().join("state/cluster.json").exists());
+    }
+
+    pub fn read_file(&self, path: &str) -> String {
+        fs::read_to_string(self.directory.path().join(path)).unwrap()
+    }
+
+    fn read_manifest(&self) -> Value {
+        serde_json::from_str(&self.read_file("state/cluster.json")).unwrap()
+    }
+
+    pub fn get_gateway_url(&self) -> String {
+        self.read_manifest()["gateway_urls"][0].as_str().unwrap().to_owned()
+    }
+
+    pub fn list_nodes(&self) -> Vec<Value> {
+        self.read_manifest()["nodes"].as_array().unwrap().clone()
+    }
+
+    /// Returns a source whose `state` is the given one.
+    pub fn wait_for_source(&self, state: &str) -> Value {
+        self.wait_for(&format!("a source is {state}"), || {
+            self.list_nodes().into_iter().filter(|node| node["role"] == "primary").find(|node| {
+                let status = get_json(&format!("{}/v1/node", node["http_url"].as_str().unwrap()));
+                status.is_some_and(|status| status.to_string().contains(&format!("\"state\":\"{state}\"")))
+            })
+        })
+    }
+
+    pub fn wait_for_readiness(&self) {
+        let is_ready = |node: &Value| {
+            let url = format!("{}/readyz", node["http_url"].as_str().unwrap());
+            block_on(async { create_http_client().get(url).send().await.is_ok_and(|it| it.status().is_success()) })
+        };
+        self.wait_until("every node is ready", || self.list_nodes().iter().all(is_ready));
+    }
+
+    /// Waits until a source is streaming. `query` is the URL's query string.
+    pub fn wait_for_status(&self, query: &str) -> Status {
+        let status = self.wait_for("a source is streaming", || {
+            let urls = self.read_manifest()["primary_urls"].as_array().unwrap().clone();
+            urls.iter().find_map(|url| get_json(&format!("{}/v1/status{query}", url.as_str().unwrap())))
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    pub fn get_timeline(&self) -> u32 {
+        self.wait_for_status("").version.timeline
+    }
+
+    pub fn wait_for_timeline_above(&self, timeline: u32) {
+        self.wait_until(&format!("the timeline is above {timeline}"), || self.get_timeline() > timeline);
+    }
+
+    /// Returns the newest snapshot of each timeline.
+    pub fn list_snapshots(&self) -> BTreeMap<u32, Snapshot> {
+        let log = self.read_file("up.log");
+        let lines = log.lines().filter(|line| line.contains("the snapshot is complete"));
+        lines.map(|line| serde_json::from_str::<Snapshot>(line).unwrap()).map(|it| (it.timeline, it)).collect()
+    }
+
+    pub fn wait_for_log_message(&self, message: &str) {
+        self.wait_until(&format!("the log contains {message:?}"), || self.read_file("up.log").contains(message));
+    }
+
+    #[track_caller]
+    pub fn wait_until(&self, description: &str, mut condition: impl FnMut() -> bool) {
+        self.wait_for(description, || condition().then_some(()));
+    }
+
+    #[track_caller]
+    pub fn wait_for<T>(&self, description: &str, mut find_value: impl FnMut() -> Option<T>) -> T {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            if let Some(value) = find_value() {
+                return value;
+            }
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.read_file("up.log"));
+        }
+        self.stop_process();
+    }
+}

@@ -1,0 +1,9 @@
+//! Runs the binary against real PostgreSQL servers on loopback, and checks every recorded result at its version.
+
+mod cases;
+mod cluster;
+mod database;
+mod faults;
+mod recorder;
+mod setup;
+mod workload;

@@ -1,0 +1,148 @@
+//! Settings, privileges, TLS and the password.
+
+use std::fs;
+use std::path::Path;
+
+use livejoin_test_postgres::TestPostgres;
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, send_signal};
+use crate::database::{Database, query_flush_lsn, query_integer};
+use crate::recorder::Recorder;
+
+const SCHEMA_SQL: &str = "
+    CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, address inet, area box GENERATED ALWAYS AS (box '0,0,1,1') STORED,
+        name text COLLATE \"und-x-icu\", folded text GENERATED ALWAYS AS (lower(name)) STORED);
+    CREATE TABLE events (team_id bigint);
+    INSERT INTO items VALUES (1, 1, '10.0.0.1');";
+
+/// Returns whether `livejoin check` succeeded, and what it printed.
+fn run_check(directory: &Path, url: &str) -> (bool, String) {
+    let output = create_command(directory).args(["check", "--postgres", url]).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[track_caller]
+fn check_refusal(query_sql: &str, url: &str, expected_message: &str) {
+    let (is_successful, output) = run_check(create_application(query_sql).path(), url);
+    assert!(!is_successful && output.contains(expected_message), "{output}");
+}
+
+#[test]
+fn name_each_missing_setting_and_privilege() {
+    let server = TestPostgres::start();
+    let mut client = server.connect();
+    client.batch_execute(&format!("{SCHEMA_SQL} CREATE ROLE reader LOGIN")).unwrap();
+    let (query_sql, url) = ("SELECT id FROM items", server.get_url().replacen("//postgres@", "//reader@", 1));
+    check_refusal(query_sql, &url, "ALTER SYSTEM SET wal_level = logical");
+    server.append_settings(&[("wal_level", "logical")]);
+    server.stop("fast");
+    server.resume();
+
+    let mut client = server.connect();
+    for (expected_message, next_sql) in [
+        ("ALTER ROLE ... REPLICATION", "ALTER ROLE reader REPLICATION"),
+        (
+            "GRANT SELECT ON public.items",
+            "GRANT SELECT ON items TO reader; ALTER TABLE items ENABLE ROW LEVEL SECURITY",
+        ),
+        ("BYPASSRLS", "ALTER ROLE reader BYPASSRLS; ALTER TABLE items REPLICA IDENTITY NOTHING"),
+        ("REPLICA IDENTITY DEFAULT", "ALTER TABLE items REPLICA IDENTITY DEFAULT"),
+        (
+            "run: CREATE PUBLICATION \"livejoin\" FOR TABLE public.items;",
+            "CREATE PUBLICATION livejoin FOR TABLE items WHERE (id > 0)",
+        ),
+        ("no row filter", "ALTER PUBLICATION livejoin SET TABLE items"),
+    ] {
+        check_refusal(query_sql, &url, expected_message);
+        client.batch_execute(next_sql).unwrap();
+    }
+    let (is_successful, output) = run_check(create_application(query_sql).path(), &url);
+    assert!(is_successful && output.contains("max_slot_wal_keep_size"), "{output}");
+
+    check_refusal("SELECT address FROM items", &url, "declare it as text in schema.sql");
+    check_refusal("SELECT * FROM items", &url, "type inet is not supported");
+    check_refusal("SELECT team_id FROM events", &url, "needs a primary key");
+    check_refusal("SELECT folded FROM items", &url, "may depend on a collation other than C");
+    client.batch_execute("DROP PUBLICATION livejoin").unwrap();
+    assert!(run_check(create_application(query_sql).path(), &server.get_url()).0);
+    let sql = "SELECT (SELECT count(*) FROM pg_publication) + (SELECT count(*) FROM pg_replication_slots)";
+    assert_eq!(query_integer(&mut client, sql), 0);
+}
+
+#[test]
+fn connect_with_tls_and_scram_and_never_reveal_the_password() {
+    const PASSWORD: &str = "uncommon-passphrase";
+    let Database { server, port } = &Database::start(&format!(
+        "{SCHEMA_SQL} CREATE ROLE reader LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT SELECT ON items TO reader;
+         CREATE PUBLICATION livejoin FOR ALL TABLES"
+    ));
+    let create_certificate = || rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let certificate = create_certificate();
+    server.write_file("server.crt", certificate.cert.pem().as_bytes());
+    server.write_file("server.key", certificate.signing_key.serialize_pem().as_bytes());
+    server.write_file(
+        "pg_hba.conf",
+        b"host all postgres 127.0.0.1/32 trust\nhostssl all reader 127.0.0.1/32 scram-sha-256\n",
+    );
+    server.append_settings(&[("ssl", "on")]);
+    server.stop("fast");
+    server.resume();
+
+    let directory = create_application("SELECT id, address FROM items ORDER BY id");
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, address text);";
+    fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+    fs::write(directory.path().join("trusted.crt"), certificate.cert.pem()).unwrap();
+    fs::write(directory.path().join("other.crt"), create_certificate().cert.pem()).unwrap();
+    let create_url = |password: &str, root: &str| {
+        format!("postgresql://reader:{password}@{}/postgres?sslmode=verify-full&sslrootcert={root}", port.get_address())
+    };
+    for url in [create_url(&format!("{PASSWORD}2"), "trusted.crt"), create_url(PASSWORD, "other.crt")] {
+        let (is_successful, output) = run_check(directory.path(), &url);
+        assert!(!is_successful && !output.contains(PASSWORD), "{output}");
+    }
+
+    let arguments = [SMALL_CLUSTER, &["--log-filter=debug,pg_walstream=trace"]].concat();
+    let cluster = Cluster::spawn(directory, &create_url(PASSWORD, "trusted.crt"), &arguments);
+    cluster.wait_for_manifest();
+    let recorder = Recorder::start(&cluster);
+    server.connect().batch_execute("INSERT INTO events VALUES (1); INSERT INTO items VALUES (2, 1, '::1')").unwrap();
+    let expected_rows = [["1", "10.0.0.1"], ["2", "::1"]].map(|row| row.map(str::to_owned).to_vec()).to_vec();
+    recorder.wait_for_rows(&cluster, &expected_rows);
+    let command_lines = cluster
+        .list_nodes()
+        .into_iter()
+        .map(|node| fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).unwrap());
+    let files = ["up.log", "state/cluster.json", "state/secrets.env"].map(|path| cluster.read_file(path));
+    assert!(!command_lines.chain(files).any(|text| text.contains(PASSWORD)));
+}
+
+#[test]
+fn never_confirm_a_commit_that_the_log_has_not_made_durable() {
+    let database = Database::start(SCHEMA_SQL);
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    let (log_server, mut client) = (&cluster.list_nodes()[0], database.server.connect());
+    send_signal(log_server, Signal::STOP);
+    let lsn = query_flush_lsn(&mut client);
+    let mut read_lsn = |column| {
+        query_integer(&mut client, &format!("SELECT {column} - '0/0' FROM pg_stat_replication, pg_replication_slots"))
+    };
+    for id in 2..12 {
+        database.execute(&format!("INSERT INTO items VALUES ({id}, 1); SELECT pg_sleep(0.1)"));
+    }
+    let (sent_lsn, confirmed_lsn) = (read_lsn("sent_lsn"), read_lsn("confirmed_flush_lsn"));
+    send_signal(log_server, Signal::CONT);
+    assert!(confirmed_lsn <= lsn && lsn < sent_lsn, "confirmed {confirmed_lsn}, paused at {lsn}, sent {sent_lsn}");
+    cluster.wait_until("the slot advances", || read_lsn("confirmed_flush_lsn") > lsn);
+}
+
+#[test]
+fn leave_the_slot_of_another_cluster_alone() {
+    let (database, query_sql) = (Database::start(SCHEMA_SQL), "SELECT id FROM items");
+    let first = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let second = Cluster::spawn(create_application(query_sql), &database.server.get_url(), SMALL_CLUSTER);
+    second.wait_for_log_message("each cluster needs its own --postgres-slot");
+    let third =
+        Cluster::start(&database.server.get_url(), query_sql, &[SMALL_CLUSTER, &["--postgres-slot=third"]].concat());
+    assert_eq!((first.get_timeline(), third.get_timeline()), (1, 1));
+}

@@ -1,0 +1,85 @@
+-- Describes the tables on the search path and the publication named :publication, as one JSON value.
+--
+-- A `revision` changes whenever rows may have changed without a replication message. It is built from object ids and
+-- the `xmin` of catalog rows, so that a change is noticed even after it has been reverted.
+WITH publication AS (
+    SELECT p.xmin, p.* FROM pg_publication p WHERE pubname = :publication
+)
+SELECT json_build_object(
+    'publication', (
+        SELECT json_build_object(
+            'is_complete', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND NOT EXISTS (
+                SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL)),
+            'relation_ids', ARRAY(SELECT relid::bigint FROM pg_get_publication_tables(pubname::text)))
+        FROM publication p),
+    'tables', ARRAY(
+        SELECT json_build_object(
+            'name', c.relname,
+            'qualified_name', format('%I.%I', n.nspname, c.relname),
+            'is_partitioned', c.relkind = 'p',
+            'has_inheritance', c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
+            'has_row_security', row_security_active(c.oid),
+            'estimated_row_count', tree.estimated_row_count,
+            'relations', tree.relations,
+            'primary_key', CASE WHEN NOT k.condeferrable THEN k.conkey END,
+            'revision', concat_ws(' ', c.oid, k.oid, tree.revision, (
+                SELECT concat_ws(' ', p.oid, p.xmin,
+                    (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
+                    (SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = n.oid))
+                FROM publication p)),
+            'columns', ARRAY(
+                SELECT json_build_object(
+                    'number', a.attnum,
+                    'name', a.attname,
+                    'is_nullable', NOT a.attnotnull,
+                    'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT'),
+                    'generation_expression', pg_get_expr(d.adbin, d.adrelid),
+                    'has_c_collation', a.attcollation = 0 OR (
+                        SELECT CASE WHEN collprovider = 'd'
+                            THEN datlocprovider = 'c' AND ARRAY[datcollate, datctype] <@ '{C,POSIX}'
+                            ELSE collname IN ('C', 'POSIX') END
+                        FROM pg_collation, pg_database
+                        WHERE pg_collation.oid = a.attcollation AND datname = current_database()),
+                    'revision', concat_ws(' ', a.xmin, d.oid),
+                    'data_type', (
+                        WITH RECURSIVE base (depth, oid, modifier, is_array) AS (
+                            SELECT 0, a.atttypid, a.atttypmod, false
+                            UNION ALL
+                            SELECT depth + 1,
+                                CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+                                CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END,
+                                is_array OR typtype <> 'd'
+                            FROM base JOIN pg_type USING (oid)
+                            WHERE typtype = 'd' OR (typcategory = 'A' AND NOT is_array))
+                        SELECT json_build_object(
+                            'id', oid::bigint,
+                            'name', CASE typtype WHEN 'e' THEN typname::text ELSE format_type(oid, modifier) END,
+                            'is_array', is_array,
+                            'labels', CASE typtype WHEN 'e' THEN ARRAY(
+                                SELECT enumlabel FROM pg_enum e WHERE enumtypid = base.oid ORDER BY enumsortorder) END)
+                        FROM base JOIN pg_type USING (oid) ORDER BY depth DESC LIMIT 1))
+                FROM pg_attribute a
+                LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.attgenerated <> ''
+                WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+                ORDER BY a.attnum))
+        FROM pg_class c
+        JOIN pg_namespace n ON n.oid = c.relnamespace
+        LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
+        CROSS JOIN LATERAL (
+            WITH RECURSIVE member (oid, revision) AS (
+                SELECT c.oid, ''
+                UNION ALL
+                SELECT inhrelid, concat_ws(' ', inhrelid, i.xmin) FROM member JOIN pg_inherits i ON inhparent = member.oid)
+            SELECT
+                json_agg(json_build_object(
+                    'id', oid::bigint,
+                    'name', oid::regclass,
+                    'has_storage', relkind <> 'p',
+                    'is_logged', relpersistence = 'p' AND relkind <> 'f',
+                    'has_key_identity', relreplident IN ('d', 'f')) ORDER BY oid) AS relations,
+                string_agg(revision, ' ' ORDER BY oid) AS revision,
+                coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count
+            FROM member JOIN pg_class USING (oid)) tree
+        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
+            AND n.nspname NOT IN ('pg_catalog', 'information_schema')
+        ORDER BY c.relname))

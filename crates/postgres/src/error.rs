@@ -1,0 +1,56 @@
+//! The ways in which a session with PostgreSQL ends.
+
+use livejoin_sql::CompileError;
+use pg_walstream::ReplicationError;
+
+pub(crate) type Result<T, E = SourceError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SourceError {
+    #[error("{0}")]
+    Upstream(ReplicationError),
+    /// A setting, privilege, table or value that an operator has to change.
+    #[error("{0}")]
+    Setup(String),
+    #[error("PostgreSQL sent an unexpected response: {0}")]
+    Response(String),
+    #[error("{}", .0.message)]
+    Reload(Reload),
+    #[error("the definition of a replicated table has changed")]
+    CatalogChanged,
+    #[error("this source is no longer active")]
+    Deactivated,
+}
+
+impl From<ReplicationError> for SourceError {
+    fn from(error: ReplicationError) -> Self {
+        Self::Upstream(error)
+    }
+}
+
+impl From<CompileError> for SourceError {
+    fn from(error: CompileError) -> Self {
+        Self::Setup(error.to_string())
+    }
+}
+
+impl From<Reload> for SourceError {
+    fn from(reload: Reload) -> Self {
+        Self::Reload(reload)
+    }
+}
+
+/// Why the log cannot be continued from the replication stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Reload {
+    pub message: String,
+    /// The commits at or below this LSN are known to be in the database still.
+    pub surviving_lsn: u64,
+}
+
+impl Reload {
+    /// Creates a reload that discards no commit.
+    pub fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into(), surviving_lsn: u64::MAX }
+    }
+}

@@ -1,0 +1,71 @@
+//! The source's durable state: two rows of the system table, committed together with the changes that they describe.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::{Change, PartitionId, StreamId, TableId};
+use livejoin_progress::Version;
+use livejoin_writer::{LogWriter, RowStore, SYSTEM_TABLE};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::decoder::Commit;
+
+const STREAM: StreamId = StreamId { table: SYSTEM_TABLE, partition: PartitionId(0) };
+
+/// A row of the system table. Its key ends in its format version.
+pub(super) trait SystemRow: Serialize + DeserializeOwned {
+    const KEY: &[u8];
+
+    fn read_row(store: &RowStore) -> Option<Self> {
+        serde_json::from_slice(&store.get_row(SYSTEM_TABLE, Self::KEY)?.row).ok()
+    }
+
+    /// Adds the row to the writer's newest commit.
+    fn write_row(&self, writer: &mut LogWriter) {
+        let row = serde_json::to_vec(self).expect("a system row contains no map");
+        writer.add_change(STREAM, Change { position: writer.get_version().position, key: Self::KEY, row: Some(&row) });
+    }
+}
+
+/// Changes with reloads and deploys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// Above every table id that has rows in the log, including those of interrupted snapshots.
+    pub next_table_id: TableId,
+    /// `None` from the start of a reload to its end.
+    pub snapshot: Option<Snapshot>,
+}
+
+/// The snapshot from which the log's current tables descend.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub server: ServerIdentity,
+    /// The position of its deploy. No fork goes below it, since that would expose a part of the snapshot.
+    pub position: u64,
+    /// A position is an LSN plus this. It is 0 unless the database went back further than the log could fork.
+    pub lsn_offset: u64,
+    pub column_checksums: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ServerIdentity {
+    pub system_id: u64,
+    /// PostgreSQL's timeline, which is unrelated to the log's.
+    pub timeline: u32,
+}
+
+/// Changes with every record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    /// Differs from the log's head after a fork, or if another kind of writer has appended.
+    pub version: Version,
+    pub anchor: Option<Commit>,
+}
+
+impl SystemRow for Origin {
+    const KEY: &[u8] = b"postgres-origin-1";
+}
+
+impl SystemRow for Cursor {
+    const KEY: &[u8] = b"postgres-cursor-1";
+}
