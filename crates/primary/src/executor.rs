@@ -8,9 +8,9 @@ use std::time::Instant;
 
 use livejoin_data::{Change, Schema};
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, RowStore, UndoLog};
+use livejoin_writer::{LogWriter, RowAccess, RowStore, UndoLog, prefetch_memory};
 
-use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotencyKey, encode_version};
+use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotencyKey, append_version};
 use crate::transaction::{NetChange, Operations, WriteSet};
 use crate::{ApiError, Transaction};
 
@@ -24,6 +24,7 @@ pub(crate) struct Executor {
     pub undo_log: UndoLog,
     write_set: WriteSet,
     buckets: Buckets,
+    version_row: Vec<u8>,
 }
 
 /// What a transaction reads and writes.
@@ -37,7 +38,8 @@ pub(crate) struct Context<'a> {
 impl Executor {
     /// Creates the executor of a store that is at `position`.
     pub fn new(position: u64, seed: u64, now: Instant) -> Self {
-        Self { undo_log: UndoLog::new(position), write_set: WriteSet::new(seed), buckets: Buckets::new(now) }
+        let (undo_log, write_set) = (UndoLog::new(position), WriteSet::new(seed));
+        Self { undo_log, write_set, buckets: Buckets::new(now), version_row: Vec::new() }
     }
 
     pub fn execute_transaction(
@@ -70,36 +72,45 @@ impl Executor {
             return Execution::Rejected(error);
         }
         let version = context.writer.add_commit(context.writer.get_version().position + 1);
-        // The memory of a large transaction's first rows has left the cache again.
-        let mut upcoming = self.write_set.iterate_changes(operations).map(NetChange::get_access);
-        let is_large = operations.get_count() > RowStore::PREFETCH_ROW_COUNT;
-        for (index, change) in self.write_set.iterate_changes(operations).enumerate() {
-            if is_large && index % RowStore::PREFETCH_ROW_COUNT == 0 {
-                context.store.prefetch_rows(upcoming.by_ref().take(RowStore::PREFETCH_ROW_COUNT));
-            }
-            apply_change(context, &mut self.undo_log, change);
-        }
+        self.apply_write_set(context, operations);
         if let Some(key) = idempotency_key {
             let stream = self.buckets.choose_stream(context.store, context.now);
-            let after = Some(&encode_version(version)[..]);
-            let change = NetChange { stream, key: &key.0, before: None, after, compressed_after: None };
+            self.version_row.clear();
+            append_version(&mut self.version_row, version);
+            let change = NetChange { stream, key: &key.0, row: Some(&self.version_row), compressed_row: None };
             apply_change(context, &mut self.undo_log, change);
         }
         for _ in 0..EXPIRED_KEYS_PER_COMMIT {
-            if let Some((stream, key, row)) = self.buckets.take_expired_key(context.store, context.now) {
-                let change = NetChange { stream, key: &key.0, before: Some(&row), after: None, compressed_after: None };
+            if let Some((stream, key)) = self.buckets.take_expired_key(context.store, context.now) {
+                let change = NetChange { stream, key: &key.0, row: None, compressed_row: None };
                 apply_change(context, &mut self.undo_log, change);
             }
         }
         Execution::Applied { version, operation_count: operations.get_count() }
     }
+
+    fn apply_write_set(&mut self, context: &mut Context<'_>, operations: &Operations) {
+        let key_count = self.write_set.get_key_count();
+        for start in (0..key_count).step_by(RowStore::PREFETCH_ROW_COUNT) {
+            let keys = start..key_count.min(start + RowStore::PREFETCH_ROW_COUNT);
+            // The memory of a large transaction's first rows has left the cache again.
+            if key_count > RowStore::PREFETCH_ROW_COUNT {
+                let mut accesses = Vec::with_capacity(keys.len());
+                self.write_set.visit_changes(operations, keys.clone(), |change| {
+                    change.row.into_iter().chain(change.compressed_row).for_each(prefetch_memory);
+                    accesses.push(RowAccess::new(change.stream, change.key));
+                });
+                context.store.prefetch_rows(accesses.into_iter());
+            }
+            self.write_set.visit_changes(operations, keys, |change| apply_change(context, &mut self.undo_log, change));
+        }
+    }
 }
 
 /// Adds a change to the writer's newest commit.
 fn apply_change(context: &mut Context<'_>, undo_log: &mut UndoLog, net_change: NetChange<'_>) {
-    let NetChange { stream, key, before, after, compressed_after } = net_change;
-    let change = Change { position: context.writer.get_version().position, key, row: after };
-    undo_log.add_before_image(stream, Change { row: before, ..change });
-    context.store.apply_compressed_change(stream, change, compressed_after);
+    let NetChange { stream, key, row, compressed_row } = net_change;
+    let change = Change { position: context.writer.get_version().position, key, row };
+    undo_log.apply_change(context.store, stream, change, compressed_row);
     context.writer.add_change(stream, change);
 }

@@ -8,9 +8,9 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_data::{Datum, PartitionId, Row, StreamId, encode_row};
+use livejoin_data::{Datum, PartitionId, Row, StreamId, append_datum};
 use livejoin_progress::Version;
-use livejoin_writer::{RowStore, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
+use livejoin_writer::{RowAccess, RowStore, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::ApiError;
@@ -26,7 +26,7 @@ const BUCKET_DURATION: Duration = Duration::from_secs(2);
 /// More than the one key that a commit adds, so that a backlog shrinks.
 pub(crate) const EXPIRED_KEYS_PER_COMMIT: usize = 2;
 
-const EXPIRY_BATCH_COUNT: usize = 256;
+const EXPIRY_BATCH_COUNT: usize = RowStore::PREFETCH_ROW_COUNT;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct IdempotencyKey(pub [u8; 16]);
@@ -48,8 +48,9 @@ impl IdempotencyKey {
     }
 }
 
-pub(crate) fn encode_version(version: Version) -> Vec<u8> {
-    encode_row([Datum::Integer(version.timeline.into()), Datum::Integer(version.position as i64)])
+pub(crate) fn append_version(row: &mut Vec<u8>, version: Version) {
+    append_datum(row, Datum::Integer(version.timeline.into()));
+    append_datum(row, Datum::Integer(version.position as i64));
 }
 
 pub(crate) struct Buckets {
@@ -84,22 +85,23 @@ impl Buckets {
         get_stream(self.current_bucket)
     }
 
-    /// Returns a stored key that may be deleted, with its stream and its row.
-    pub fn take_expired_key(&mut self, store: &RowStore, now: Instant) -> Option<(StreamId, IdempotencyKey, Vec<u8>)> {
+    /// Returns a stored key that may be deleted, with its stream.
+    pub fn take_expired_key(&mut self, store: &RowStore, now: Instant) -> Option<(StreamId, IdempotencyKey)> {
         let is_expired = |bucket: usize| now >= self.last_write_times[bucket] + RETENTION;
         if self.expired_keys.is_empty() && now >= self.next_scan_at {
             let buckets = (0..self.last_write_times.len()).filter(|&bucket| is_expired(bucket));
             let keys = buckets.flat_map(|bucket| store.iterate_keys(get_stream(bucket)));
             self.expired_keys.extend(keys.flat_map(<[u8; 16]>::try_from).map(IdempotencyKey).take(EXPIRY_BATCH_COUNT));
+            let accesses = self.expired_keys.iter().map(|key| &key.0[..]);
+            store.prefetch_rows(accesses.map(|key| RowAccess { table: SYSTEM_TABLE, key, insert_partition: None }));
             if self.expired_keys.len() < EXPIRY_BATCH_COUNT {
                 self.next_scan_at = now + BUCKET_DURATION;
             }
         }
         // Since the scan, a rewind may have discarded the key, and a retry may have stored it again.
         let key = self.expired_keys.pop()?;
-        let stored = store.get_row(SYSTEM_TABLE, &key.0)?;
-        let bucket = stored.partition.0 as usize;
-        is_expired(bucket).then(|| (get_stream(bucket), key, stored.row.into_owned()))
+        let bucket = store.find_row(SYSTEM_TABLE, &key.0)?.0.0 as usize;
+        is_expired(bucket).then(|| (get_stream(bucket), key))
     }
 }
 

@@ -15,6 +15,7 @@ mod transaction;
 pub use error::ApiError;
 pub use metrics::PrimaryMetrics;
 pub use primary::{Primary, PrimaryConfig};
+pub use queue::Completion;
 pub use request::{Outcome, Precondition, Reply, Request, Response};
 pub use server::{PrimaryOptions, run_primary};
 pub use transaction::{Format, Transaction};

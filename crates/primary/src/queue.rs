@@ -6,10 +6,13 @@
 use std::collections::VecDeque;
 
 use livejoin_progress::Version;
-use livejoin_writer::LogWriter;
+use livejoin_writer::{LogWriter, RowStore, prefetch_memory};
 use prometheus_client::metrics::counter::Counter;
 
-use crate::{ApiError, Outcome, Request, Response};
+use crate::{ApiError, Outcome, Request, Response, Transaction};
+
+/// The transactions whose cache misses overlap.
+const PREFETCH_TRANSACTION_COUNT: usize = 16;
 
 pub(crate) struct QueuedRequest<Caller> {
     pub caller: Caller,
@@ -20,9 +23,31 @@ pub(crate) struct QueuedRequest<Caller> {
     pub has_read: bool,
 }
 
+impl<Caller> QueuedRequest<Caller> {
+    fn get_unexecuted_transactions(&self) -> &[Transaction] {
+        match &self.request {
+            Request::Commit { transactions, .. } => &transactions[self.outcomes.len()..],
+            _ => &[],
+        }
+    }
+}
+
+/// The end of a request.
+pub struct Completion<Caller> {
+    pub caller: Caller,
+    pub response: Response,
+    /// The executed transactions. Freeing them costs several cache misses each, which another thread can take.
+    pub transactions: Vec<Transaction>,
+}
+
+impl<Caller> Completion<Caller> {
+    pub(crate) fn new(caller: Caller, response: Response) -> Self {
+        Self { caller, response, transactions: Vec::new() }
+    }
+}
+
 struct HeldResponse<Caller> {
-    caller: Caller,
-    response: Response,
+    completion: Completion<Caller>,
     version: Version,
     confirmation_id: Option<u64>,
 }
@@ -30,7 +55,7 @@ struct HeldResponse<Caller> {
 pub(crate) struct RequestQueue<Caller> {
     pub requests: VecDeque<QueuedRequest<Caller>>,
     held_responses: VecDeque<HeldResponse<Caller>>,
-    pub responses: VecDeque<(Caller, Response)>,
+    pub responses: VecDeque<Completion<Caller>>,
     /// Increases whenever the queued requests are dropped.
     pub generation: u64,
     unavailable_responses: Counter,
@@ -54,19 +79,33 @@ impl<Caller> RequestQueue<Caller> {
         self.requests.push_back(QueuedRequest { caller, request, outcomes: Vec::new(), has_read: false });
     }
 
+    /// Prefetches the next transactions of all requests, and their rows. Returns how many they are.
+    pub fn prefetch_transactions(&self, store: &RowStore) -> usize {
+        let mut transactions = Vec::with_capacity(PREFETCH_TRANSACTION_COUNT);
+        let requests = self.requests.iter().take(PREFETCH_TRANSACTION_COUNT);
+        for transaction in
+            requests.flat_map(QueuedRequest::get_unexecuted_transactions).take(PREFETCH_TRANSACTION_COUNT)
+        {
+            prefetch_memory(std::slice::from_ref(transaction));
+            transactions.push(transaction);
+        }
+        transactions.iter().for_each(|transaction| transaction.prefetch_operations());
+        store.prefetch_rows(transactions.iter().flat_map(|transaction| transaction.iterate_accesses()));
+        transactions.len()
+    }
+
     pub fn hold_response(&mut self, writer: &mut LogWriter, caller: Caller, response: Response, has_read: bool) {
+        self.hold_completion(writer, Completion::new(caller, response), has_read);
+    }
+
+    pub fn hold_completion(&mut self, writer: &mut LogWriter, completion: Completion<Caller>, has_read: bool) {
         let confirmation_id = has_read.then(|| writer.request_confirmation());
-        self.held_responses.push_back(HeldResponse {
-            caller,
-            response,
-            version: writer.get_version(),
-            confirmation_id,
-        });
+        self.held_responses.push_back(HeldResponse { completion, version: writer.get_version(), confirmation_id });
     }
 
     /// Removes the newest held response, and returns its caller.
     pub fn withdraw_response(&mut self) -> Option<Caller> {
-        self.held_responses.pop_back().map(|held| held.caller)
+        self.held_responses.pop_back().map(|held| held.completion.caller)
     }
 
     pub fn release_responses(&mut self, writer: &LogWriter) {
@@ -75,19 +114,19 @@ impl<Caller> RequestQueue<Caller> {
             held.version <= committed.version && held.confirmation_id.is_none_or(|id| writer.is_confirmed(id))
         };
         while let Some(held) = self.held_responses.pop_front_if(is_releasable) {
-            self.responses.push_back((held.caller, held.response));
+            self.responses.push_back(held.completion);
         }
     }
 
     pub fn refuse_request(&mut self, caller: Caller, cause: &'static str) {
         self.unavailable_responses.inc();
-        self.responses.push_back((caller, Err(ApiError::Unavailable(cause))));
+        self.responses.push_back(Completion::new(caller, Err(ApiError::Unavailable(cause))));
     }
 
     /// Answers every request with `ApiError::Unavailable`. Those that were executed may still commit.
     pub fn fail_requests(&mut self, cause: &'static str) {
         self.generation += 1;
-        let held_callers = std::mem::take(&mut self.held_responses).into_iter().map(|held| held.caller);
+        let held_callers = std::mem::take(&mut self.held_responses).into_iter().map(|held| held.completion.caller);
         let queued_callers = std::mem::take(&mut self.requests).into_iter().map(|queued| queued.caller);
         held_callers.chain(queued_callers).for_each(|caller| self.refuse_request(caller, cause));
     }

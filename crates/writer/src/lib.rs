@@ -6,8 +6,10 @@ mod log_writer;
 mod replica;
 mod store;
 mod undo;
+mod workers;
 
 pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
 pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
-pub use store::{RowAccess, RowCodec, RowStore, StoredRow};
+pub use store::{RowAccess, RowCodec, RowStore, StoredRow, prefetch_memory};
 pub use undo::UndoLog;
+pub use workers::ReplicaWorkers;

@@ -16,7 +16,7 @@ use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_reader::{InputSource, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
 use livejoin_sql::Application;
 
-use crate::{RowAccess, RowStore};
+use crate::{ReplicaWorkers, RowAccess, RowStore};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
 pub const SYSTEM_TABLE: TableId = TableId(0);
@@ -37,6 +37,7 @@ pub struct Replica {
     /// Set while the log's application cannot be decoded. The replica is then never loaded.
     is_application_unreadable: bool,
     unloaded_streams: BTreeSet<StreamId>,
+    workers: Option<ReplicaWorkers>,
 }
 
 impl Replica {
@@ -50,7 +51,14 @@ impl Replica {
             application: None,
             is_application_unreadable: false,
             unloaded_streams: BTreeSet::new(),
+            workers: None,
         }
+    }
+
+    /// Call it before the first poll.
+    pub fn set_workers(&mut self, workers: ReplicaWorkers) {
+        self.store.set_slab_source(workers.slab_source.clone());
+        self.workers = Some(workers);
     }
 
     pub fn get_store(&self) -> &RowStore {
@@ -59,8 +67,13 @@ impl Replica {
 
     /// Only the owner of a detached replica may change its rows.
     pub fn get_store_mut(&mut self) -> &mut RowStore {
+        self.get_application_and_store_mut().1
+    }
+
+    /// As `get_application` and `get_store_mut`, in one borrow.
+    pub fn get_application_and_store_mut(&mut self) -> (Option<&Application>, &mut RowStore) {
         assert!(self.reader.is_none(), "the rows of a replica that follows the log are read-only");
-        &mut self.store
+        (self.application.as_deref(), &mut self.store)
     }
 
     pub fn get_application(&self) -> Option<&Arc<Application>> {
@@ -137,47 +150,62 @@ impl Replica {
     }
 
     fn apply_events(&mut self) {
+        let mut parts = Vec::new();
         while let Some(event) = self.reader.as_mut().and_then(LogReader::poll_event) {
             match event {
-                ReaderEvent::Restarted(cause) => {
-                    tracing::info!(?cause, "loading all rows from the log");
-                    let state = self.reader.as_ref().and_then(LogReader::get_log_state);
-                    let application = state.and_then(|state| state.application.clone());
-                    self.store.set_tables(&[]);
-                    self.unloaded_streams.clear();
-                    self.follow_application(application, &BTreeSet::new());
+                ReaderEvent::Rows { input: InputId::Stream(stream), rows } => parts.push((stream, rows)),
+                ReaderEvent::Changes { input: InputId::Stream(stream), parts: changes, .. } => {
+                    parts.extend(changes.into_iter().map(|changes| (stream, changes)));
                 }
-                ReaderEvent::Deployed { application, .. } => {
-                    self.follow_application(Some(application), &self.list_streams());
+                event => {
+                    self.apply_parts(&std::mem::take(&mut parts));
+                    self.apply_control_event(event);
                 }
-                ReaderEvent::Rows { input: InputId::Stream(stream), rows } => self.apply_changes(stream, &rows),
-                ReaderEvent::Changes { input: InputId::Stream(stream), parts, .. } => {
-                    parts.iter().for_each(|part| self.apply_changes(stream, part));
-                }
-                ReaderEvent::Loaded { input: InputId::Stream(stream), last_change_position, .. } => {
-                    self.store.set_last_change_position(stream, last_change_position);
-                    self.unloaded_streams.remove(&stream);
-                }
-                // An event that was queued before its table was dropped is ignored.
-                ReaderEvent::Invalidated { input: InputId::Stream(stream), .. }
-                    if self.store.has_table(stream.table) =>
-                {
-                    self.store.clear_stream(stream);
-                    self.unloaded_streams.insert(stream);
-                }
-                _ => {}
             }
+        }
+        self.apply_parts(&parts);
+    }
+
+    fn apply_control_event(&mut self, event: ReaderEvent) {
+        match event {
+            ReaderEvent::Restarted(cause) => {
+                tracing::info!(?cause, "loading all rows from the log");
+                let state = self.reader.as_ref().and_then(LogReader::get_log_state);
+                let application = state.and_then(|state| state.application.clone());
+                self.store.set_tables(&[]);
+                self.unloaded_streams.clear();
+                self.follow_application(application, &BTreeSet::new());
+            }
+            ReaderEvent::Deployed { application, .. } => {
+                self.follow_application(Some(application), &self.list_streams());
+            }
+            ReaderEvent::Loaded { input: InputId::Stream(stream), last_change_position, .. } => {
+                self.store.set_last_change_position(stream, last_change_position);
+                self.unloaded_streams.remove(&stream);
+            }
+            // An event that was queued before its table was dropped is ignored.
+            ReaderEvent::Invalidated { input: InputId::Stream(stream), .. } if self.store.has_table(stream.table) => {
+                self.store.clear_stream(stream);
+                self.unloaded_streams.insert(stream);
+            }
+            _ => {}
         }
     }
 
-    fn apply_changes(&mut self, stream: StreamId, changes: &[u8]) {
-        let mut changes = ChangeReader::new(changes).peekable();
-        while changes.peek().is_some() {
-            let (table, insert_partition) = (stream.table, Some(stream.partition));
-            let accesses = changes.clone().map(|change| RowAccess { table, key: change.key, insert_partition });
-            self.store.prefetch_rows(accesses.take(RowStore::PREFETCH_ROW_COUNT));
-            let batch = changes.by_ref().take(RowStore::PREFETCH_ROW_COUNT);
-            batch.for_each(|change| self.store.apply_change(stream, change));
+    /// Applies many parts together, so that the cache misses of different streams overlap.
+    fn apply_parts(&mut self, parts: &[(StreamId, Bytes)]) {
+        let mut changes = Vec::new();
+        for (stream, bytes) in parts {
+            changes.extend(ChangeReader::new(bytes).map(|change| (*stream, change)));
+        }
+        let compressed_batches =
+            self.workers.as_ref().map(|it| it.compress_new_rows(&self.store, &changes)).unwrap_or_default();
+        for (batch_index, batch) in changes.chunks(RowStore::PREFETCH_ROW_COUNT).enumerate() {
+            self.store.prefetch_rows(batch.iter().map(|(stream, change)| RowAccess::new(*stream, change.key)));
+            let compressed_batch = compressed_batches.get(batch_index).inspect(|it| it.prefetch_rows());
+            for (index, &(stream, change)) in batch.iter().enumerate() {
+                self.store.apply_compressed_change(stream, change, compressed_batch.and_then(|it| it.get_row(index)));
+            }
         }
     }
 

@@ -4,19 +4,38 @@ use std::collections::VecDeque;
 
 use livejoin_data::{Change, ChangeReader, StreamId, append_change};
 
-use crate::RowStore;
+use crate::store::Entry;
+use crate::{RowAccess, RowStore};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
+#[derive(Clone, Copy)]
+struct Origin {
+    stream: StreamId,
+    is_compressed: bool,
+}
+
 struct Chunk {
-    /// Each change restores the row that its key had before its position.
+    /// Each change restores the row that its key had before its position, in the form in which it was stored.
     changes: Vec<u8>,
-    /// The stream of each change.
-    streams: Vec<StreamId>,
-    last_position: u64,
+    /// One per change.
+    origins: Vec<Origin>,
+    position_max: u64,
+}
+
+impl Chunk {
+    fn iterate_images(&self) -> impl Iterator<Item = (Origin, Change<'_>)> {
+        self.origins.iter().copied().zip(ChangeReader::new(&self.changes))
+    }
+
+    fn is_full(&self) -> bool {
+        self.changes.len() + size_of_val(&self.origins[..]) >= CHUNK_BYTES
+    }
 }
 
 /// Holds all uncommitted changes, whose size the log writer bounds, and the newest committed ones up to a byte limit.
+///
+/// The changes of one stream must be added in position order. Those of different streams may interleave in any way.
 pub struct UndoLog {
     chunks: VecDeque<Chunk>,
     /// The oldest position that can be restored.
@@ -29,24 +48,43 @@ impl UndoLog {
         Self { chunks: VecDeque::new(), oldest_position: position }
     }
 
+    /// Calls [`RowStore::apply_compressed_change`], and records the row that it replaces.
+    pub fn apply_change(
+        &mut self,
+        store: &mut RowStore,
+        stream: StreamId,
+        change: Change<'_>,
+        compressed_row: Option<&[u8]>,
+    ) {
+        store.apply_observed_change(stream, change, compressed_row, |before| {
+            let origin = Origin { stream, is_compressed: before.is_some_and(|entry| entry.is_compressed) };
+            self.add_stored_image(origin, Change { row: before.map(|entry| entry.row), ..change });
+        });
+    }
+
     /// Records that the commit at `before.position` replaced `before.row`, which is `None` for an insert.
     pub fn add_before_image(&mut self, stream: StreamId, before: Change<'_>) {
-        if self.chunks.back().is_none_or(|chunk| chunk.changes.len() >= CHUNK_BYTES) {
-            let changes = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 16);
-            self.chunks.push_back(Chunk { changes, streams: Vec::new(), last_position: 0 });
+        self.add_stored_image(Origin { stream, is_compressed: false }, before);
+    }
+
+    fn add_stored_image(&mut self, origin: Origin, before: Change<'_>) {
+        if self.chunks.back().is_none_or(Chunk::is_full) {
+            let (changes, origins) = self.chunks.back().map_or((0, 0), |it| (it.changes.len(), it.origins.len()));
+            let changes = Vec::with_capacity(changes.min(CHUNK_BYTES) * 9 / 8);
+            self.chunks.push_back(Chunk { changes, origins: Vec::with_capacity(origins * 9 / 8), position_max: 0 });
         }
         let chunk = self.chunks.back_mut().expect("a chunk was just added");
         append_change(&mut chunk.changes, before);
-        chunk.streams.push(stream);
-        chunk.last_position = before.position;
+        chunk.origins.push(origin);
+        chunk.position_max = chunk.position_max.max(before.position);
     }
 
     /// Drops the oldest before-images at or below `committed_position` while more than about `bytes_max` are held.
     pub fn trim_history(&mut self, committed_position: u64, bytes_max: usize) {
         while self.chunks.len() * CHUNK_BYTES > bytes_max
-            && let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.last_position <= committed_position)
+            && let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.position_max <= committed_position)
         {
-            self.oldest_position = chunk.last_position;
+            self.oldest_position = self.oldest_position.max(chunk.position_max);
         }
     }
 
@@ -57,13 +95,21 @@ impl UndoLog {
     /// Undoes the changes above `position` in `store`. Requires `can_restore(position)`.
     pub fn restore_position(&mut self, store: &mut RowStore, position: u64) {
         assert!(self.can_restore(position), "position {position} is below the undo log at {}", self.oldest_position);
-        while let Some(chunk) = self.chunks.pop_back_if(|chunk| chunk.last_position > position) {
-            let changes: Vec<_> = chunk.streams.iter().copied().zip(ChangeReader::new(&chunk.changes)).collect();
-            let (retained, undone) = changes.split_at(changes.partition_point(|(_, it)| it.position <= position));
-            for &(stream, change) in undone.iter().rev() {
-                store.apply_change(stream, Change { position, ..change });
-            }
-            retained.iter().for_each(|&(stream, change)| self.add_before_image(stream, change));
+        let Some(first_index) = self.chunks.iter().position(|chunk| chunk.position_max > position) else { return };
+        let chunks = self.chunks.split_off(first_index);
+        for chunk in chunks.iter().rev() {
+            let mut images: Vec<_> = chunk.iterate_images().filter(|(_, image)| image.position > position).collect();
+            images.reverse();
+            images.chunks(RowStore::PREFETCH_ROW_COUNT).for_each(|batch| restore_images(store, batch, position));
         }
+        let retained = chunks.iter().flat_map(Chunk::iterate_images).filter(|(_, image)| image.position <= position);
+        retained.for_each(|(origin, image)| self.add_stored_image(origin, image));
+    }
+}
+
+fn restore_images(store: &mut RowStore, images: &[(Origin, Change<'_>)], position: u64) {
+    store.prefetch_rows(images.iter().map(|(origin, image)| RowAccess::new(origin.stream, image.key)));
+    for &(Origin { stream, is_compressed }, Change { key, row, .. }) in images {
+        store.restore_entry(stream, position, key, row.map(|row| Entry { key, row, is_compressed }));
     }
 }

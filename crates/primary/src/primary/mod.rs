@@ -16,13 +16,13 @@ use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
-use livejoin_writer::{LogWriter, Replica, SYSTEM_TABLE, WriterConfig, WriterEvent};
+use livejoin_writer::{LogWriter, Replica, ReplicaWorkers, SYSTEM_TABLE, WriterConfig, WriterEvent};
 use serde_json::json;
 
 use self::control::Barrier;
 use crate::directory::Directory;
 use crate::executor::Executor;
-use crate::queue::RequestQueue;
+use crate::queue::{Completion, RequestQueue};
 use crate::{PrimaryMetrics, Request, Response};
 
 /// Together with one transaction, this stays below the size limit of a message.
@@ -136,7 +136,17 @@ impl<Caller> Primary<Caller> {
     }
 
     pub fn poll_response(&mut self) -> Option<(Caller, Response)> {
+        self.poll_completion().map(|completion| (completion.caller, completion.response))
+    }
+
+    /// As `poll_response`, but leaves it to the caller to free the request's transactions.
+    pub fn poll_completion(&mut self) -> Option<Completion<Caller>> {
         self.queue.responses.pop_front()
+    }
+
+    /// See [`Replica::set_workers`].
+    pub fn set_workers(&mut self, workers: ReplicaWorkers) {
+        self.replica.set_workers(workers);
     }
 
     /// Returns the value for `Precondition::generation`, or why this primary accepts no request now.

@@ -1,28 +1,32 @@
 //! The active primary's loop over its queued requests.
 
 use livejoin_cluster::Environment;
-use livejoin_writer::RowStore;
 
 use super::{NO_QUORUM, Primary};
 use crate::executor::{Context, Execution};
-use crate::queue::QueuedRequest;
+use crate::queue::{Completion, QueuedRequest};
 use crate::{Reply, Request};
 
 /// A poll ends after about this many operations, so that records are sealed and acknowledged in between.
 const OPERATIONS_PER_POLL: usize = 1024;
 
-const PREFETCH_TRANSACTION_COUNT: usize = 16;
+/// What remains of one poll.
+struct Budget {
+    operation_count: usize,
+    /// The transactions that can be executed before the next prefetch.
+    prefetched_count: usize,
+}
 
 impl<Caller> Primary<Caller> {
     /// Executes queued requests. Returns whether more could be executed at once.
     pub(super) fn poll_active(&mut self, environment: &mut dyn Environment) -> bool {
         self.update_stall(environment);
-        let mut operation_budget = OPERATIONS_PER_POLL;
+        let mut budget = Budget { operation_count: OPERATIONS_PER_POLL, prefetched_count: 0 };
         while self.get_active_mut().barrier.is_none() && self.writer.has_capacity() {
-            if operation_budget == 0 {
+            if budget.operation_count == 0 {
                 return true;
             }
-            if !self.execute_next_step(environment, &mut operation_budget) {
+            if !self.execute_next_step(environment, &mut budget) {
                 break;
             }
         }
@@ -40,7 +44,7 @@ impl<Caller> Primary<Caller> {
     }
 
     /// Returns false if there is nothing to do, or if the next step must wait for the log.
-    fn execute_next_step(&mut self, environment: &dyn Environment, operation_budget: &mut usize) -> bool {
+    fn execute_next_step(&mut self, environment: &dyn Environment, budget: &mut Budget) -> bool {
         if self.has_internal_control_work() {
             let is_quiescent = self.is_quiescent();
             if is_quiescent {
@@ -57,7 +61,7 @@ impl<Caller> Primary<Caller> {
         }
         match self.queue.requests.front().map(|queued| &queued.request) {
             None => return false,
-            Some(Request::Commit { .. }) => self.execute_transactions(environment, operation_budget),
+            Some(Request::Commit { .. }) => self.execute_transactions(environment, budget),
             Some(Request::GetStatus) => self.answer_status(),
             Some(_) if !self.is_quiescent() => return false,
             Some(_) => self.start_control_request(environment),
@@ -77,33 +81,32 @@ impl<Caller> Primary<Caller> {
     }
 
     /// Continues the oldest request, a `Request::Commit`, while the budget and the writer's buffer allow.
-    fn execute_transactions(&mut self, environment: &dyn Environment, operation_budget: &mut usize) {
-        let schema = &self.get_schema().expect("an application is deployed").clone();
+    fn execute_transactions(&mut self, environment: &dyn Environment, budget: &mut Budget) {
+        if budget.prefetched_count == 0 {
+            budget.prefetched_count = self.queue.prefetch_transactions(self.replica.get_store());
+        }
         let executor = &mut self.active.as_mut().expect("the primary is active").executor;
         let Some(QueuedRequest { request: Request::Commit { transactions, precondition }, outcomes, has_read, .. }) =
             self.queue.requests.front_mut()
         else {
             unreachable!("the oldest request is a commit");
         };
-        let (store, now) = (self.replica.get_store_mut(), environment.get_time());
-        let mut context = Context { schema, store, writer: &mut self.writer, now };
+        let (application, store) = self.replica.get_application_and_store_mut();
+        let schema = application.expect("an application is deployed").get_schema();
+        let mut context = Context { schema, store, writer: &mut self.writer, now: environment.get_time() };
+        outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {
-            if *operation_budget == 0 || !context.writer.has_capacity() {
+            if budget.operation_count == 0 || budget.prefetched_count == 0 || !context.writer.has_capacity() {
                 return;
             }
-            *operation_budget -= 1;
-            if outcomes.len() % PREFETCH_TRANSACTION_COUNT == 0 {
-                let batch = transactions[outcomes.len()..].iter().take(PREFETCH_TRANSACTION_COUNT);
-                context
-                    .store
-                    .prefetch_rows(batch.flat_map(|it| it.iterate_accesses().take(RowStore::PREFETCH_ROW_COUNT)));
-            }
+            (budget.operation_count, budget.prefetched_count) =
+                (budget.operation_count - 1, budget.prefetched_count - 1);
             let transaction = &mut transactions[outcomes.len()];
             let execution = executor.execute_transaction(&mut context, transaction, precondition.timeline);
             *has_read |= !matches!(execution, Execution::Applied { .. });
             outcomes.push(match execution {
                 Execution::Applied { version, operation_count } => {
-                    *operation_budget = operation_budget.saturating_sub(operation_count);
+                    budget.operation_count = budget.operation_count.saturating_sub(operation_count);
                     self.metrics.transactions.inc();
                     self.metrics.operations.inc_by(operation_count as u64);
                     Ok(version)
@@ -118,9 +121,11 @@ impl<Caller> Primary<Caller> {
                 }
             });
         }
+        let transactions = std::mem::take(transactions);
         let QueuedRequest { caller, outcomes, has_read, .. } = self.take_request();
         // A request without transactions adds no record whose commit would release its response.
         let has_read = has_read || outcomes.is_empty();
-        self.queue.hold_response(&mut self.writer, caller, Ok(Reply::Transactions(outcomes)), has_read);
+        let completion = Completion { caller, response: Ok(Reply::Transactions(outcomes)), transactions };
+        self.queue.hold_completion(&mut self.writer, completion, has_read);
     }
 }

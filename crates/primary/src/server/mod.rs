@@ -12,12 +12,12 @@ use anyhow::Context;
 use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, create_latency_histogram};
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
-use livejoin_writer::RowCodec;
+use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::{ApiError, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction};
+use crate::{ApiError, Completion, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction};
 
 /// The limit on an HTTP body and on a WebSocket message.
 const REQUEST_BYTES_MAX: usize = 64 << 20;
@@ -30,6 +30,9 @@ const REQUEST_OVERHEAD_BYTES: usize = 1024;
 
 /// Larger requests are prepared on a blocking thread, so that they do not delay other connections.
 const INLINE_PREPARE_BYTES_MAX: usize = 128 << 10;
+
+/// Threads that parse large requests, or compress a standby's rows. More would only wait for the state machine.
+const BULK_THREAD_COUNT_MAX: usize = 8;
 
 /// How long the last responses may take to reach their sockets after the state machine has stopped.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
@@ -59,7 +62,7 @@ pub struct PrimaryOptions {
     #[arg(default_value_t = PrimaryConfig::DEFAULT_UNDO_BYTES_MAX)]
     pub undo_bytes: usize,
 
-    /// Threads that serve HTTP and parse transactions
+    /// Threads that serve HTTP and parse transactions; large requests use up to 8 more
     #[arg(long, env = "LIVEJOIN_HTTP_THREADS", value_name = "COUNT", default_value = "4")]
     pub http_threads: NonZeroUsize,
 
@@ -74,10 +77,13 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let commit_latency = create_latency_histogram();
     let help = "Time from queuing a request's transactions to their acknowledgement";
     registry.register("livejoin_primary_commit_latency_seconds", help, commit_latency.clone());
-    let primary = Primary::<Caller>::new(create_config(&options)?, metrics);
+    let mut primary = Primary::<Caller>::new(create_config(&options)?, metrics);
+    // One core is left to the state machine, and one to the sockets.
+    let bulk_thread_count =
+        std::thread::available_parallelism()?.get().saturating_sub(2).clamp(1, BULK_THREAD_COUNT_MAX);
+    primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
     let (encoding_sender, encoding) = watch::channel(None);
-    runtime.set_poll_hook(move |primary, _| deliver_output(primary, &encoding_sender, &commit_latency));
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
         encoding,
@@ -87,10 +93,15 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
 
     let http_runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.http_threads.get())
-        .max_blocking_threads(options.http_threads.get())
+        .max_blocking_threads(bulk_thread_count)
         .thread_name("primary-http")
         .enable_all()
         .build()?;
+    let http_handle = http_runtime.handle().clone();
+    runtime.set_poll_hook(move |primary, _| {
+        publish_encoding(primary, &encoding_sender);
+        deliver_completions(primary, &http_handle, &commit_latency);
+    });
     let server = http_runtime.spawn(runtime.take_http_server().serve_requests());
     let result = tokio::select! {
         result = runtime.run() => result,
@@ -121,11 +132,7 @@ struct Encoding {
     codec: Arc<RowCodec>,
 }
 
-fn deliver_output(
-    primary: &mut Primary<Caller>,
-    encoding_sender: &watch::Sender<Option<Encoding>>,
-    commit_latency: &Histogram,
-) {
+fn publish_encoding(primary: &Primary<Caller>, encoding_sender: &watch::Sender<Option<Encoding>>) {
     if let Some(schema) = primary.get_schema() {
         let codec = primary.get_replica().get_store().get_codec();
         let is_current = |sent: &Encoding| Arc::ptr_eq(&sent.schema, schema) && Arc::ptr_eq(&sent.codec, codec);
@@ -133,19 +140,37 @@ fn deliver_output(
             encoding_sender.send_replace(Some(Encoding { schema: schema.clone(), codec: codec.clone() }));
         }
     }
-    while let Some((caller, response)) = primary.poll_response() {
-        if let Ok(Reply::Transactions(_)) = response {
-            commit_latency.observe(caller.submitted_at.elapsed().as_secs_f64());
-        }
-        // A client that has disconnected needs no response.
-        _ = caller.sender.send(response);
+}
+
+/// Waking the connections and freeing their requests is one task, so that the state machine wakes one thread per record.
+fn deliver_completions(
+    primary: &mut Primary<Caller>,
+    http_handle: &tokio::runtime::Handle,
+    commit_latency: &Histogram,
+) {
+    let completions: Vec<_> = std::iter::from_fn(|| primary.poll_completion()).collect();
+    if completions.is_empty() {
+        return;
     }
+    let commit_latency = commit_latency.clone();
+    http_handle.spawn(async move {
+        let send_response =
+            |Completion { caller: Caller { sender, submitted_at, capacity }, response, transactions }| {
+                if let Ok(Reply::Transactions(_)) = response {
+                    commit_latency.observe(submitted_at.elapsed().as_secs_f64());
+                }
+                // A client that has disconnected needs no response.
+                _ = sender.send(response);
+                (transactions, capacity)
+            };
+        drop(completions.into_iter().map(send_response).collect::<Vec<_>>());
+    });
 }
 
 struct Caller {
     sender: oneshot::Sender<Response>,
     submitted_at: Instant,
-    _capacity: OwnedSemaphorePermit,
+    capacity: OwnedSemaphorePermit,
 }
 
 /// The access of HTTP handlers to the state machine.
@@ -186,7 +211,7 @@ impl Service {
         capacity: OwnedSemaphorePermit,
     ) -> impl Future<Output = Response> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let caller = Caller { sender, submitted_at: Instant::now(), _capacity: capacity };
+        let caller = Caller { sender, submitted_at: Instant::now(), capacity };
         // If the node has stopped, dropping the closure drops `sender`, which `receiver` reports.
         _ = self.primary.send(move |primary, _| primary.submit_request(caller, request)).await;
         async { receiver.await.unwrap_or(Err(STOPPED)) }

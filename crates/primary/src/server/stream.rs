@@ -12,7 +12,7 @@ use axum::extract::{Query, State};
 use axum::response::Response as HttpResponse;
 use futures_util::future::{Either, ready};
 use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use livejoin_progress::Version;
 use serde::Deserialize;
 use serde_json::json;
@@ -26,6 +26,9 @@ use crate::{ApiError, Format, Outcome, Precondition, Reply, Request, Response, T
 const PENDING_MESSAGE_COUNT_MAX: usize = 4096;
 
 const TRANSACTIONS_PER_MESSAGE_MAX: usize = 10_000;
+
+/// The WebSocket library clears this buffer before every read, and most messages are small.
+const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// How long a closing connection is read, so that unread input does not reset it before its results arrive.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,6 +48,7 @@ pub(super) async fn serve_upgrade(
     let generation = service.primary.call(|primary, _| primary.get_generation()).await.map_err(|_| STOPPED)?;
     let precondition = Precondition { timeline, generation: Some(generation.map_err(ApiError::Unavailable)?) };
     let upgrade = upgrade.max_message_size(REQUEST_BYTES_MAX).max_frame_size(REQUEST_BYTES_MAX);
+    let upgrade = upgrade.read_buffer_size(READ_BUFFER_BYTES);
     Ok(upgrade.on_upgrade(move |socket| serve_connection(service, socket, precondition)))
 }
 
@@ -116,18 +120,30 @@ async fn write_results(
     mut responses: mpsc::Receiver<impl Future<Output = Response>>,
 ) {
     let mut first_index = 0;
-    while let Some(response) = responses.recv().await {
-        let (outcomes, is_failure) = match response.await {
+    while let Some(response) = flush_unless_ready(output, responses.recv()).await {
+        let (outcomes, is_failure) = match flush_unless_ready(output, response).await {
             Ok(Reply::Transactions(outcomes)) => (outcomes, false),
             Ok(reply) => unreachable!("a commit was answered by {reply:?}"),
             Err(error) => (vec![Err(error)], true),
         };
         let is_last = is_failure || outcomes.iter().any(|it| matches!(it, Err(ApiError::TimelineNotCurrent { .. })));
-        if output.send(Message::text(encode_results(first_index, &outcomes))).await.is_err() || is_last {
-            return;
+        if output.feed(Message::text(encode_results(first_index, &outcomes))).await.is_err() || is_last {
+            break;
         }
         first_index += outcomes.len();
     }
+    _ = output.flush().await;
+}
+
+/// Awaits `future`, and first flushes `output` if that means waiting. The results of one record so share one write.
+async fn flush_unless_ready<T>(output: &mut SplitSink<WebSocket, Message>, future: impl Future<Output = T>) -> T {
+    let mut future = std::pin::pin!(future);
+    if let Some(value) = future.as_mut().now_or_never() {
+        return value;
+    }
+    // The next `feed` reports a failed socket.
+    _ = output.flush().await;
+    future.await
 }
 
 fn encode_results(first_index: usize, outcomes: &[Outcome]) -> String {

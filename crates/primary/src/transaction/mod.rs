@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livejoin_data::{PartitionId, Schema};
-use livejoin_writer::{RowAccess, RowCodec, SYSTEM_TABLE};
+use livejoin_data::{PartitionId, Schema, TableId};
+use livejoin_writer::{RowAccess, RowCodec, RowStore, SYSTEM_TABLE, prefetch_memory};
 
 use crate::ApiError;
 use crate::idempotency::IdempotencyKey;
@@ -63,26 +63,33 @@ impl Transaction {
 
     /// Compresses the inserted rows of a prepared transaction, which also only saves the primary the work.
     pub fn compress_rows(&mut self, codec: &Arc<RowCodec>) {
-        let Some((schema, Ok(Operations { bytes, list, codec: used_codec }))) = &mut self.prepared else { return };
+        let Some((_, Ok(Operations { bytes, list, codec: used_codec }))) = &mut self.prepared else { return };
         for operation in list {
             if let Action::Insert { row, compressed_row, .. } = &mut operation.action {
-                let compressed = codec.compress_row(schema.tables[operation.table_index].id, &bytes[row.clone()]);
+                let compressed = codec.compress_row(operation.table, &bytes[row.clone()]);
                 *compressed_row = compressed.map(|compressed| append_range(bytes, |bytes| bytes.extend(compressed)));
             }
         }
         *used_codec = Some(codec.clone());
     }
 
-    /// Lists the keys that executing the transaction will look up, as far as it is prepared.
+    fn get_operations(&self) -> Option<&Operations> {
+        self.prepared.as_ref()?.1.as_ref().ok()
+    }
+
+    /// Starts to load the prepared form, which another core has written, into the cache.
+    pub(crate) fn prefetch_operations(&self) {
+        if let Some(Operations { bytes, list, .. }) = self.get_operations() {
+            prefetch_memory(list);
+            prefetch_memory(bytes);
+        }
+    }
+
+    /// Lists the first keys that executing the transaction will look up, as far as it is prepared.
     pub(crate) fn iterate_accesses(&self) -> impl Iterator<Item = RowAccess<'_>> {
-        let idempotency_key = self.idempotency_key.as_ref().map(|key| RowAccess {
-            table: SYSTEM_TABLE,
-            key: &key.0,
-            insert_partition: None,
-        });
-        let operations = self.prepared.iter().filter_map(|(schema, it)| Some((schema, it.as_ref().ok()?)));
-        let accesses = operations.flat_map(|(schema, it)| it.list.iter().map(|op| op.get_access(schema, &it.bytes)));
-        idempotency_key.into_iter().chain(accesses)
+        let get_access = |key| RowAccess { table: SYSTEM_TABLE, key, insert_partition: None };
+        let idempotency_key = self.idempotency_key.as_ref().map(|key| get_access(&key.0[..]));
+        idempotency_key.into_iter().chain(self.get_operations().into_iter().flat_map(|it| it.iterate_accesses(0)))
     }
 
     pub(crate) fn get_prepared(&mut self, schema: &Arc<Schema>) -> PreparedTransaction<'_> {
@@ -110,21 +117,36 @@ impl Operations {
     pub fn get_count(&self) -> usize {
         self.list.len()
     }
+
+    /// Returns the `RowStore::PREFETCH_ROW_COUNT` operations from `first_index` on, or fewer.
+    fn get_batch(&self, first_index: usize) -> &[Operation] {
+        let remainder = self.list.get(first_index..).unwrap_or_default();
+        &remainder[..remainder.len().min(RowStore::PREFETCH_ROW_COUNT)]
+    }
+
+    /// Starts to load the keys of the batch at `first_index`, and the list of the next batch.
+    fn prefetch_operands(&self, first_index: usize) {
+        self.get_batch(first_index).iter().for_each(|operation| prefetch_memory(&self.bytes[operation.key.clone()]));
+        self.get_batch(first_index + RowStore::PREFETCH_ROW_COUNT).chunks(8).for_each(prefetch_memory);
+    }
+
+    /// Lists the keys of the batch at `first_index`.
+    fn iterate_accesses(&self, first_index: usize) -> impl Iterator<Item = RowAccess<'_>> {
+        self.get_batch(first_index).iter().map(|Operation { table, key, action, .. }| RowAccess {
+            table: *table,
+            key: &self.bytes[key.clone()],
+            insert_partition: if let Action::Insert { partition, .. } = action { Some(*partition) } else { None },
+        })
+    }
 }
 
 #[derive(Debug)]
 struct Operation {
+    table: TableId,
     /// An index into `Schema::tables`.
     table_index: usize,
     key: Range<usize>,
     action: Action,
-}
-
-impl Operation {
-    fn get_access<'a>(&self, schema: &Schema, bytes: &'a [u8]) -> RowAccess<'a> {
-        let insert_partition = if let Action::Insert { partition, .. } = self.action { Some(partition) } else { None };
-        RowAccess { table: schema.tables[self.table_index].id, key: &bytes[self.key.clone()], insert_partition }
-    }
 }
 
 #[derive(Debug)]
@@ -137,6 +159,8 @@ enum Action {
     /// `assignments` is a row of alternating column indexes and values, in ascending order of index.
     Update {
         assignments: Range<usize>,
+        /// Whether it assigns a primary key column or the partition column.
+        may_move_row: bool,
     },
     Delete,
 }

@@ -73,7 +73,8 @@ impl<'a> Encoder<'a> {
     fn new(schema: &'a Schema, operation_count: usize, json_bytes: usize) -> Result<Self, ApiError> {
         check_limit("the number of operations", operation_count, OPERATION_COUNT_MAX)?;
         let operations = Operations {
-            bytes: Vec::with_capacity(json_bytes),
+            // The rows, and their compressed forms.
+            bytes: Vec::with_capacity(json_bytes * 7 / 4),
             list: Vec::with_capacity(operation_count),
             codec: None,
         };
@@ -90,11 +91,13 @@ impl<'a> Encoder<'a> {
             OperationKind::Update => {
                 let key = self.encode_key(table, &operation.key)?;
                 self.set_fields(table, "set", &operation.set)?;
-                (key, Action::Update { assignments: self.encode_assignments(table)? })
+                let mut identifying_columns = table.primary_key.iter().chain(&table.partition_column);
+                let may_move_row = identifying_columns.any(|&index| self.values[index].is_some());
+                (key, Action::Update { assignments: self.encode_assignments(table)?, may_move_row })
             }
             OperationKind::Delete => (self.encode_key(table, &operation.key)?, Action::Delete),
         };
-        self.push_operation(Operation { table_index, key, action })
+        self.push_operation(Operation { table: table.id, table_index, key, action })
     }
 
     fn add_loaded_row(&mut self, table_index: usize, columns: &[usize], row: &[&'a RawValue]) -> Result<(), ApiError> {
@@ -148,6 +151,7 @@ impl<'a> Encoder<'a> {
         table.append_primary_key(&mut self.key, Row::new(&bytes[start..]));
         let key = append_range(bytes, |bytes| bytes.extend_from_slice(&self.key));
         self.push_operation(Operation {
+            table: table.id,
             table_index,
             key,
             action: Action::Insert { partition, row, compressed_row: None },

@@ -1,11 +1,14 @@
 //! Executes a transaction's operations without changing the row store, so that a failed one needs no rollback.
+//!
+//! Keys and inserted rows stay in the prepared transaction, and a stored row is read only if an operation needs its
+//! values.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
 use livejoin_data::{EncodedValue, PartitionId, Row, Schema, StreamId, Table, TableId, append_json_row};
-use livejoin_writer::{RowAccess, RowStore};
+use livejoin_writer::RowStore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Action, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
@@ -18,36 +21,62 @@ const TOUCHED_BYTES_MAX: usize = 256 << 20;
 /// Buffers that a larger transaction has grown are freed, since clearing the index costs time by capacity.
 const RETAINED_ENTRY_COUNT_MAX: usize = 1024;
 
-#[derive(Clone)]
-struct RowRange {
+/// A range of `Operations::bytes` or of `WriteSet::bytes`. The limits of a transaction keep both below 4 GiB.
+#[derive(Clone, Copy)]
+struct Span {
+    is_operand: bool,
+    start: u32,
+    end: u32,
+}
+
+impl Span {
+    fn from_operands(range: &Range<usize>) -> Self {
+        Self { is_operand: true, start: range.start as u32, end: range.end as u32 }
+    }
+
+    fn get_length(self) -> usize {
+        (self.end - self.start) as usize
+    }
+
+    #[inline]
+    fn get_bytes<'a>(self, own_bytes: &'a [u8], operations: &'a Operations) -> &'a [u8] {
+        &(if self.is_operand { &operations.bytes } else { own_bytes })[self.start as usize..self.end as usize]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct NewRow {
     partition: PartitionId,
-    bytes: Range<usize>,
-    /// A range of `Operations::bytes`.
-    compressed: Option<Range<usize>>,
+    row: Span,
+    compressed_row: Option<Span>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// The stored row is current.
+    Stored,
+    Absent,
+    Written(NewRow),
 }
 
 struct Entry {
     table: TableId,
-    key: Range<usize>,
+    key: Span,
     hash: u64,
-    before: Option<RowRange>,
-    after: Option<RowRange>,
+    stored_partition: Option<PartitionId>,
+    /// Present once it has been read, which precedes every `State::Written` of a stored key.
+    stored_row: Option<Span>,
+    state: State,
 }
 
 /// The net effect of a transaction on one key of one stream.
+#[derive(Clone, Copy)]
 pub(crate) struct NetChange<'a> {
     pub stream: StreamId,
     pub key: &'a [u8],
-    pub before: Option<&'a [u8]>,
-    pub after: Option<&'a [u8]>,
-    /// `after`, if it has been compressed with the store's codec.
-    pub compressed_after: Option<&'a [u8]>,
-}
-
-impl<'a> NetChange<'a> {
-    pub fn get_access(self) -> RowAccess<'a> {
-        RowAccess { table: self.stream.table, key: self.key, insert_partition: Some(self.stream.partition) }
-    }
+    pub row: Option<&'a [u8]>,
+    /// `row`, if it has been compressed with the store's codec.
+    pub compressed_row: Option<&'a [u8]>,
 }
 
 /// The state before and after one transaction of every key that it touches, in order of first use.
@@ -56,10 +85,20 @@ pub(crate) struct WriteSet {
     seed: u64,
     bytes: Vec<u8>,
     entries: Vec<Entry>,
-    index: HashTable<usize>,
+    index: HashTable<u32>,
+    /// The size of the stored rows that `entries` refer to.
+    stored_bytes: usize,
     is_codec_current: bool,
     new_row: Vec<u8>,
     new_key: Vec<u8>,
+}
+
+/// What the operations of one transaction read.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    schema: &'a Schema,
+    store: &'a RowStore,
+    operations: &'a Operations,
 }
 
 impl WriteSet {
@@ -77,16 +116,20 @@ impl WriteSet {
         self.reset_buffers(operations);
         self.is_codec_current = operations.codec.as_ref().is_some_and(|codec| Arc::ptr_eq(codec, store.get_codec()));
         for (index, operation) in operations.list.iter().enumerate() {
-            // The caller prefetches small transactions together.
+            // The caller prefetches the first operations of several transactions together.
             if index > 0 && index % RowStore::PREFETCH_ROW_COUNT == 0 {
-                let batch = operations.list[index..].iter().take(RowStore::PREFETCH_ROW_COUNT);
-                store.prefetch_rows(batch.map(|operation| operation.get_access(schema, &operations.bytes)));
+                operations.prefetch_operands(index + RowStore::PREFETCH_ROW_COUNT);
+                store.prefetch_rows(operations.iterate_accesses(index));
             }
-            self.execute_operation(schema, store, operation, &operations.bytes)
+            self.execute_operation(Inputs { schema, store, operations }, operation)
                 .map_err(|error| error.add_operation_index(index))?;
-            check_limit("the size of the touched rows in bytes", self.bytes.len(), TOUCHED_BYTES_MAX)?;
+            let touched_bytes = self.stored_bytes + self.bytes.len() + operations.bytes.len();
+            check_limit("the size of the touched rows in bytes", touched_bytes, TOUCHED_BYTES_MAX)?;
         }
-        let count_bytes = |entry: &Entry| 2 * entry.key.len() + entry.after.as_ref().map_or(0, |row| row.bytes.len());
+        let count_bytes = |entry: &Entry| match entry.state {
+            State::Written(NewRow { row, .. }) => 2 * entry.key.get_length() + row.get_length(),
+            State::Stored | State::Absent => 2 * entry.key.get_length(),
+        };
         let written_bytes = self.entries.iter().map(count_bytes).sum();
         check_limit("the size of the transaction in bytes", written_bytes, TRANSACTION_BYTES_MAX)
     }
@@ -95,120 +138,159 @@ impl WriteSet {
         if self.entries.len() > RETAINED_ENTRY_COUNT_MAX && operations.list.len() <= RETAINED_ENTRY_COUNT_MAX {
             *self = Self::new(self.seed);
         }
+        self.stored_bytes = 0;
         self.bytes.clear();
         self.entries.clear();
         self.index.clear();
-        self.bytes.reserve(operations.bytes.len());
         self.entries.reserve(operations.list.len());
-        self.index.reserve(operations.list.len(), |&index| self.entries[index].hash);
+        self.index.reserve(operations.list.len(), |&index| self.entries[index as usize].hash);
     }
 
-    /// Lists the changes. A row that moves between partitions is a delete and then a put.
-    pub fn iterate_changes<'a>(&'a self, operations: &'a Operations) -> impl Iterator<Item = NetChange<'a>> {
-        let changes = self.entries.iter().flat_map(move |entry| {
-            let [old_partition, new_partition] =
-                [&entry.before, &entry.after].map(|row| row.as_ref().map(|row| row.partition));
-            let partitions = [old_partition.filter(|_| old_partition != new_partition), new_partition];
-            partitions.into_iter().flatten().map(move |partition| {
-                let [before, after] = [&entry.before, &entry.after].map(|row| {
-                    row.as_ref().filter(|row| row.partition == partition).map(|row| &self.bytes[row.bytes.clone()])
-                });
-                let (stream, key) = (StreamId { table: entry.table, partition }, &self.bytes[entry.key.clone()]);
-                let compressed = after.and(entry.after.as_ref()).and_then(|row| row.compressed.clone());
-                let compressed_after = compressed.filter(|_| self.is_codec_current).map(|it| &operations.bytes[it]);
-                NetChange { stream, key, before, after, compressed_after }
-            })
-        });
-        changes.filter(|change| change.before != change.after)
+    pub fn get_key_count(&self) -> usize {
+        self.entries.len()
     }
 
-    fn execute_operation(
-        &mut self,
-        schema: &Schema,
-        store: &RowStore,
-        operation: &Operation,
-        operands: &[u8],
-    ) -> Result<(), ApiError> {
-        let (table, key) = (&schema.tables[operation.table_index], &operands[operation.key.clone()]);
-        match &operation.action {
-            Action::Insert { partition, row, compressed_row } => {
-                let bytes = self.copy_bytes(&operands[row.clone()]);
-                self.insert_row(
-                    store,
-                    table,
-                    key,
-                    RowRange { partition: *partition, bytes, compressed: compressed_row.clone() },
-                )
+    /// Calls `visit` with the changes of the keys with the indexes `keys`. A row that moves between partitions is a
+    /// delete and then a put.
+    #[inline]
+    pub fn visit_changes<'a>(
+        &'a self,
+        operations: &'a Operations,
+        keys: Range<usize>,
+        mut visit: impl FnMut(NetChange<'a>),
+    ) {
+        let get_bytes = |span: Span| span.get_bytes(&self.bytes, operations);
+        for entry in &self.entries[keys] {
+            let (key, get_stream) = (get_bytes(entry.key), |partition| StreamId { table: entry.table, partition });
+            let new_row = match entry.state {
+                State::Stored => continue,
+                State::Absent => None,
+                State::Written(new_row) => Some(new_row),
+            };
+            let is_in_stored_partition = new_row.map(|it| it.partition) == entry.stored_partition;
+            if let Some(partition) = entry.stored_partition.filter(|_| !is_in_stored_partition) {
+                visit(NetChange { stream: get_stream(partition), key, row: None, compressed_row: None });
             }
-            Action::Delete => self.delete_row(store, table, key).map(drop),
-            Action::Update { assignments } => {
-                let old_row = self.delete_row(store, table, key)?;
-                let (mut row, mut key) = (std::mem::take(&mut self.new_row), std::mem::take(&mut self.new_key));
-                row.clear();
-                append_updated_row(&mut row, table, &self.bytes[old_row.bytes], &operands[assignments.clone()]);
-                check_limit("the size of a row in bytes", row.len(), ROW_BYTES_MAX)?;
-                key.clear();
-                table.append_primary_key(&mut key, Row::new(&row));
-                let (partition, bytes) = (schema.get_stream(table, Row::new(&row)).partition, self.copy_bytes(&row));
-                self.insert_row(store, table, &key, RowRange { partition, bytes, compressed: None })?;
-                (self.new_row, self.new_key) = (row, key);
+            if let Some(NewRow { partition, row, compressed_row }) = new_row
+                && !(is_in_stored_partition && entry.stored_row.map(get_bytes) == Some(get_bytes(row)))
+            {
+                let compressed_row = compressed_row.filter(|_| self.is_codec_current).map(get_bytes);
+                visit(NetChange { stream: get_stream(partition), key, row: Some(get_bytes(row)), compressed_row });
+            }
+        }
+    }
+
+    fn execute_operation(&mut self, inputs: Inputs<'_>, operation: &Operation) -> Result<(), ApiError> {
+        let table = &inputs.schema.tables[operation.table_index];
+        let index = self.load_entry(inputs, table.id, Span::from_operands(&operation.key));
+        match (&operation.action, self.entries[index].state) {
+            (Action::Insert { partition, row, compressed_row }, _) => {
+                let (row, compressed_row) =
+                    (Span::from_operands(row), compressed_row.as_ref().map(Span::from_operands));
+                self.insert_row(inputs, table, index, NewRow { partition: *partition, row, compressed_row })
+            }
+            (_, State::Absent) => {
+                Err(ApiError::MissingKey { table: table.name.clone(), key: self.format_key(inputs, index) })
+            }
+            (Action::Delete, _) => {
+                self.entries[index].state = State::Absent;
                 Ok(())
             }
+            (Action::Update { assignments, may_move_row }, _) => {
+                self.update_row(inputs, table, index, &inputs.operations.bytes[assignments.clone()], *may_move_row)
+            }
         }
     }
 
-    fn insert_row(&mut self, store: &RowStore, table: &Table, key: &[u8], row: RowRange) -> Result<(), ApiError> {
-        let index = self.load_entry(store, table.id, key);
-        if self.entries[index].after.is_some() {
-            return Err(ApiError::DuplicateKey { table: table.name.clone(), key: format_key(key) });
+    /// The entry at `index` must have a row.
+    fn update_row(
+        &mut self,
+        inputs: Inputs<'_>,
+        table: &Table,
+        mut index: usize,
+        assignments: &[u8],
+        may_move_row: bool,
+    ) -> Result<(), ApiError> {
+        let (mut partition, old_row) = match std::mem::replace(&mut self.entries[index].state, State::Absent) {
+            State::Written(NewRow { partition, row, .. }) => (partition, row),
+            _ => self.read_stored_row(inputs, index).expect("the entry has a stored row"),
+        };
+        self.new_row.clear();
+        append_updated_row(&mut self.new_row, table, old_row.get_bytes(&self.bytes, inputs.operations), assignments);
+        check_limit("the size of a row in bytes", self.new_row.len(), ROW_BYTES_MAX)?;
+        let row = copy_bytes(&mut self.bytes, &self.new_row);
+        if may_move_row {
+            partition = inputs.schema.get_stream(table, Row::new(&self.new_row)).partition;
+            self.new_key.clear();
+            table.append_primary_key(&mut self.new_key, Row::new(&self.new_row));
+            let key = copy_bytes(&mut self.bytes, &self.new_key);
+            index = self.load_entry(inputs, table.id, key);
         }
-        self.entries[index].after = Some(row);
+        self.insert_row(inputs, table, index, NewRow { partition, row, compressed_row: None })
+    }
+
+    fn insert_row(&mut self, inputs: Inputs<'_>, table: &Table, index: usize, row: NewRow) -> Result<(), ApiError> {
+        if !matches!(self.entries[index].state, State::Absent) {
+            return Err(ApiError::DuplicateKey { table: table.name.clone(), key: self.format_key(inputs, index) });
+        }
+        self.read_stored_row(inputs, index);
+        self.entries[index].state = State::Written(row);
         Ok(())
     }
 
-    fn delete_row(&mut self, store: &RowStore, table: &Table, key: &[u8]) -> Result<RowRange, ApiError> {
-        let index = self.load_entry(store, table.id, key);
-        let create_error = || ApiError::MissingKey { table: table.name.clone(), key: format_key(key) };
-        self.entries[index].after.take().ok_or_else(create_error)
-    }
-
-    /// Returns the index of the entry for `key`, which is read from `store` on first use.
-    fn load_entry(&mut self, store: &RowStore, table: TableId, key: &[u8]) -> usize {
-        let hash = xxh3_64_with_seed(key, self.seed ^ u64::from(table.0));
-        let is_match = |entry: &Entry| entry.table == table && self.bytes[entry.key.clone()] == *key;
-        if let Some(&index) = self.index.find(hash, |&index| is_match(&self.entries[index])) {
-            return index;
+    #[inline]
+    fn read_stored_row(&mut self, inputs: Inputs<'_>, index: usize) -> Option<(PartitionId, Span)> {
+        let entry = &mut self.entries[index];
+        let partition = entry.stored_partition?;
+        if entry.stored_row.is_none() {
+            let stored = inputs.store.get_row(entry.table, entry.key.get_bytes(&self.bytes, inputs.operations))?;
+            entry.stored_row = Some(copy_bytes(&mut self.bytes, &stored.row));
         }
-        let stored = store.get_row(table, key);
-        let before = stored.map(|stored| RowRange {
-            partition: stored.partition,
-            bytes: self.copy_bytes(&stored.row),
-            compressed: None,
-        });
-        let key = self.copy_bytes(key);
-        self.entries.push(Entry { table, key, hash, after: before.clone(), before });
-        *self.index.insert_unique(hash, self.entries.len() - 1, |&index| self.entries[index].hash).get()
+        Some((partition, entry.stored_row?))
     }
 
-    fn copy_bytes(&mut self, source: &[u8]) -> Range<usize> {
-        append_range(&mut self.bytes, |bytes| bytes.extend_from_slice(source))
+    /// Returns the index of the entry for `key`, which is looked up in the store on first use.
+    fn load_entry(&mut self, inputs: Inputs<'_>, table: TableId, key: Span) -> usize {
+        let get_bytes = |span: Span| span.get_bytes(&self.bytes, inputs.operations);
+        let hash = xxh3_64_with_seed(get_bytes(key), self.seed ^ u64::from(table.0));
+        let is_match =
+            |entry: &Entry| entry.hash == hash && entry.table == table && get_bytes(entry.key) == get_bytes(key);
+        if let Some(&index) = self.index.find(hash, |&index| is_match(&self.entries[index as usize])) {
+            return index as usize;
+        }
+        let stored = inputs.store.find_row(table, get_bytes(key));
+        self.stored_bytes += stored.map_or(0, |(_, byte_count)| byte_count);
+        let (stored_partition, index) = (stored.map(|(partition, _)| partition), self.entries.len());
+        let state = if stored.is_some() { State::Stored } else { State::Absent };
+        self.entries.push(Entry { table, key, hash, stored_partition, stored_row: None, state });
+        self.index.insert_unique(hash, index as u32, |&index| self.entries[index as usize].hash);
+        index
     }
+
+    fn format_key(&self, inputs: Inputs<'_>, index: usize) -> String {
+        let mut json = Vec::new();
+        append_json_row(&mut json, Row::new(self.entries[index].key.get_bytes(&self.bytes, inputs.operations)));
+        String::from_utf8_lossy(&json).into_owned()
+    }
+}
+
+fn copy_bytes(own_bytes: &mut Vec<u8>, source: &[u8]) -> Span {
+    let range = append_range(own_bytes, |bytes| bytes.extend_from_slice(source));
+    Span { is_operand: false, start: range.start as u32, end: range.end as u32 }
 }
 
 /// A row that predates a column holds NULL there, and the value of a dropped column is replaced by NULL.
 fn append_updated_row(output: &mut Vec<u8>, table: &Table, old_row: &[u8], assignments: &[u8]) {
     let mut old_values = Row::new(old_row).iter_encoded();
-    let mut assignments = Row::new(assignments).iter_encoded().peekable();
+    let mut assignments = Row::new(assignments).iter_encoded();
+    let read_index = |value: EncodedValue<'_>| value.decode().as_integer();
+    let mut assigned_index = assignments.next().and_then(read_index);
     for (index, column) in table.columns.iter().enumerate() {
-        let old_value = old_values.next().filter(|_| !column.is_dropped);
-        let is_assigned = assignments.next_if(|next| next.decode().as_integer() == Some(index as i64)).is_some();
-        let value = if is_assigned { assignments.next() } else { old_value };
+        let mut value = old_values.next().filter(|_| !column.is_dropped);
+        if assigned_index == Some(index as i64) {
+            value = assignments.next();
+            assigned_index = assignments.next().and_then(read_index);
+        }
         output.extend_from_slice(value.unwrap_or(EncodedValue::NULL).as_bytes());
     }
-}
-
-fn format_key(key: &[u8]) -> String {
-    let mut json = Vec::new();
-    append_json_row(&mut json, Row::new(key));
-    String::from_utf8_lossy(&json).into_owned()
 }

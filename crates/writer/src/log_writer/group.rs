@@ -6,12 +6,16 @@ use bytes::Bytes;
 use livejoin_data::{Change, StreamId, append_change};
 use livejoin_protocol::record::{PART_BYTES_TARGET, Part};
 
+/// A part exceeds `PART_BYTES_TARGET` by at most this and one change.
+const RUN_BYTES_TARGET: usize = 8 << 10;
+
 /// All changes share one buffer, and so do all parts, so that the number of allocations is independent of the number
 /// of streams.
 #[derive(Default)]
 pub(super) struct Group {
     bytes: Vec<u8>,
-    changes: Vec<(StreamId, Range<usize>)>,
+    /// Ranges of `bytes` with consecutive changes of one stream.
+    runs: Vec<(StreamId, Range<usize>)>,
 }
 
 impl Group {
@@ -22,28 +26,32 @@ impl Group {
     pub fn add_change(&mut self, stream: StreamId, change: Change<'_>) {
         let start = self.bytes.len();
         append_change(&mut self.bytes, change);
-        self.changes.push((stream, start..self.bytes.len()));
+        extend_runs(&mut self.runs, stream, start..self.bytes.len(), RUN_BYTES_TARGET);
     }
 
     /// Empties the group and returns its parts, ordered by stream. The stable sort keeps each stream in position order.
     pub fn take_parts(&mut self, record_index: u64) -> Vec<Part> {
-        self.changes.sort_by_key(|(stream, _)| *stream);
+        self.runs.sort_by_key(|(stream, _)| *stream);
         let mut sorted_bytes = Vec::with_capacity(self.bytes.len());
-        let mut ranges: Vec<(StreamId, Range<usize>)> = Vec::new();
-        for (stream, source) in self.changes.drain(..) {
+        let mut ranges: Vec<(StreamId, Range<usize>)> = Vec::with_capacity(self.runs.len());
+        for (stream, source) in self.runs.drain(..) {
             let start = sorted_bytes.len();
             sorted_bytes.extend_from_slice(&self.bytes[source]);
-            match ranges.last_mut() {
-                Some((last_stream, range)) if *last_stream == stream && range.len() < PART_BYTES_TARGET => {
-                    range.end = sorted_bytes.len();
-                }
-                _ => ranges.push((stream, start..sorted_bytes.len())),
-            }
+            extend_runs(&mut ranges, stream, start..sorted_bytes.len(), PART_BYTES_TARGET);
         }
         self.bytes.clear();
         let sorted_bytes = Bytes::from(sorted_bytes);
         let create_part = |(stream, range)| Part { record_index, stream, changes: sorted_bytes.slice(range) };
         ranges.into_iter().map(create_part).collect()
+    }
+}
+
+/// Adds `range`, which follows the last run, to that run if it has the same stream and is below `bytes_target`.
+#[inline]
+fn extend_runs(runs: &mut Vec<(StreamId, Range<usize>)>, stream: StreamId, range: Range<usize>, bytes_target: usize) {
+    match runs.last_mut() {
+        Some((last_stream, last)) if *last_stream == stream && last.len() < bytes_target => last.end = range.end,
+        _ => runs.push((stream, range)),
     }
 }
 

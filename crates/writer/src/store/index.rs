@@ -4,11 +4,13 @@
 //! probe then costs one cache miss. The index is split into shards that grow separately, and a bucket holds enough of
 //! its key's hash to move without reading its page. At 120 million rows, growing one shard moves 120,000 buckets.
 
+use prefetch_index::prefetch_index;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::page::SLOT_BITS;
-
+pub(super) const SLOT_BITS: u32 = 5;
 const SHARD_COUNT: usize = 1024;
+/// Covers the probe sequence of most absent keys.
+const PREFETCHED_BUCKET_COUNT: usize = 5;
 const PAGE_BITS: u32 = 30;
 const LOCATION_BITS: u32 = PAGE_BITS + SLOT_BITS;
 const TAG_BITS: u32 = u64::BITS - LOCATION_BITS;
@@ -139,9 +141,16 @@ impl Index {
     }
 
     #[inline]
+    pub fn prefetch_shard(&self, hash: KeyHash) {
+        prefetch_index(&self.shards, hash.shard_index);
+    }
+
+    #[inline]
     pub fn prefetch_bucket(&self, hash: KeyHash) {
         let shard = &self.shards[hash.shard_index];
-        std::hint::black_box(shard.buckets[shard.get_home_index(hash.tag)]);
+        let home_index = shard.get_home_index(hash.tag);
+        prefetch_index(&shard.buckets, home_index);
+        prefetch_index(&shard.buckets, home_index + PREFETCHED_BUCKET_COUNT - 1);
     }
 
     #[inline]

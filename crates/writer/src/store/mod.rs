@@ -1,15 +1,16 @@
 //! The current rows of every table, by primary key.
 //!
-//! Rows are packed into pages. An inserted row is compressed, and an updated one is not: it is likely to change again,
-//! and compression costs more than the rest of an update. A lookup reads one index bucket and one page. No
+//! An inserted row is compressed, and an updated one is not: it is likely to change again, and compression costs more
+//! than the rest of an update. A lookup reads an index bucket, a page, a slab's header and the row. No
 //! operation except `clear_stream` and `set_tables` takes time in proportion to the size of a table.
 //!
 //! A change identifies its row by stream and key, so streams can be loaded and updated in any order. While they are at
 //! different versions, a row that moved between partitions may be present twice; lookups require one common version.
 
+mod arena;
 mod codec;
 mod index;
-mod page;
+mod prefetch;
 mod table;
 
 use std::borrow::Cow;
@@ -18,9 +19,10 @@ use std::sync::Arc;
 
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
 
+pub(crate) use self::arena::{Entry, SLAB_BYTES, SlabSource};
 pub use self::codec::RowCodec;
-use self::page::Entry;
-use self::table::TableStore;
+pub use self::prefetch::prefetch_memory;
+use self::table::{Prefetch, TableStore};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRow<'a> {
@@ -37,10 +39,18 @@ pub struct RowAccess<'a> {
     pub insert_partition: Option<PartitionId>,
 }
 
+impl<'a> RowAccess<'a> {
+    /// Describes a change to `key` in `stream`.
+    pub fn new(stream: StreamId, key: &'a [u8]) -> Self {
+        Self { table: stream.table, key, insert_partition: Some(stream.partition) }
+    }
+}
+
 pub struct RowStore {
     seed: u64,
     tables: BTreeMap<TableId, TableStore>,
     codec: Arc<RowCodec>,
+    slab_source: Option<SlabSource>,
 }
 
 impl RowStore {
@@ -49,7 +59,12 @@ impl RowStore {
 
     /// Creates a store without tables. `seed` keys the hashes of primary keys.
     pub fn new(seed: u64) -> Self {
-        Self { seed, tables: BTreeMap::new(), codec: Arc::default() }
+        Self { seed, tables: BTreeMap::new(), codec: Arc::default(), slab_source: None }
+    }
+
+    /// Makes the tables that are created from now on take their memory from `source` while it has any.
+    pub(crate) fn set_slab_source(&mut self, source: SlabSource) {
+        self.slab_source = Some(source);
     }
 
     /// Creates the missing ones of `tables`, and drops all others with their rows.
@@ -57,7 +72,7 @@ impl RowStore {
         self.tables.retain(|table, _| tables.contains(table));
         Arc::make_mut(&mut self.codec).compressors.retain(|table, _| tables.contains(table));
         for &table in tables {
-            self.tables.entry(table).or_insert_with(|| TableStore::new(self.seed));
+            self.tables.entry(table).or_insert_with(|| TableStore::new(self.seed, self.slab_source.clone()));
         }
     }
 
@@ -66,27 +81,34 @@ impl RowStore {
     }
 
     pub fn get_row(&self, table: TableId, key: &[u8]) -> Option<StoredRow<'_>> {
-        let (partition, entry) = self.tables.get(&table)?.get_entry(key)?;
+        let (partition, entry) = self.find_entry(table, key)?;
         Some(StoredRow { partition, row: self.codec.decompress_row(table, entry) })
+    }
+
+    /// Returns the partition of a row and the bytes that it occupies, without decompressing it.
+    pub fn find_row(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, usize)> {
+        self.find_entry(table, key).map(|(partition, entry)| (partition, entry.row.len()))
+    }
+
+    #[inline]
+    fn find_entry(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, Entry<'_>)> {
+        let table = self.tables.get(&table)?;
+        Some(table.get_entry(table.find_location(table.hash_key(key), key, None)?))
     }
 
     /// Loads the memory that `accesses` will need into the cache. It has no other effect.
     ///
-    /// An access is a chain of three dependent cache misses: bucket, page header, row. Each pass here takes one step
-    /// for all keys in a loop without dependencies, so that the processor overlaps the misses.
+    /// An access is a chain of four dependent cache misses. Each pass here takes one step for all keys, so that the
+    /// misses of different keys overlap.
     pub fn prefetch_rows<'a>(&self, accesses: impl Iterator<Item = RowAccess<'a>>) {
-        let hash_key = |access: RowAccess<'a>| {
-            self.tables.get(&access.table).map(|table| (table, table.hash_key(access.key), access.insert_partition))
-        };
-        let keys: Vec<_> = accesses.filter_map(hash_key).collect();
-        let keys: Vec<_> = keys
-            .into_iter()
-            .map(|(table, hash, partition)| (table, hash, table.prefetch_index(hash, partition)))
-            .collect();
-        let slots: Vec<_> =
-            keys.into_iter().filter_map(|(table, hash, page_id)| table.predict_page(hash, page_id)).collect();
-        let offsets: Vec<_> = slots.into_iter().map(|(page, slot)| (page, page.get_offset(slot))).collect();
-        offsets.into_iter().for_each(|(page, offset)| page.prefetch_bytes(offset));
+        let mut prefetches = Vec::with_capacity(Self::PREFETCH_ROW_COUNT);
+        accesses.for_each(|RowAccess { table, key, insert_partition }| {
+            prefetches.extend(self.tables.get(&table).map(|table| Prefetch::new(table, key, insert_partition)));
+        });
+        prefetches.iter_mut().for_each(Prefetch::request_bucket);
+        prefetches.iter_mut().for_each(Prefetch::request_page);
+        prefetches.iter_mut().for_each(Prefetch::request_slab);
+        prefetches.iter_mut().for_each(Prefetch::request_entry);
     }
 
     /// Returns the current symbol tables. While a clone is held, any change replaces the `Arc`.
@@ -101,22 +123,39 @@ impl RowStore {
 
     /// As `apply_change`. `compressed_row` must be the result of the current codec for `change.row`.
     pub fn apply_compressed_change(&mut self, stream: StreamId, change: Change<'_>, compressed_row: Option<&[u8]>) {
+        self.apply_observed_change(stream, change, compressed_row, |_| {});
+    }
+
+    /// Calls `observe_before` with the entry that `change` replaces, unless its table was dropped.
+    #[inline]
+    pub(crate) fn apply_observed_change(
+        &mut self,
+        stream: StreamId,
+        Change { position, key, row }: Change<'_>,
+        compressed_row: Option<&[u8]>,
+        observe_before: impl FnOnce(Option<Entry<'_>>),
+    ) {
         let Some(table) = self.tables.get_mut(&stream.table) else { return };
-        let Change { position, key, row } = change;
-        table.set_last_change_position(stream.partition, position);
-        match (table.find_location(key, Some(stream.partition)), row) {
-            (None, None) => {}
-            (Some(location), None) => table.remove_entry(location),
-            (Some(location), Some(row)) => table.replace_entry(location, create_entry(key, row, compressed_row)),
-            (None, Some(row)) => {
-                let computed = if compressed_row.is_none() { self.codec.compress_row(stream.table, row) } else { None };
-                table.insert_entry(stream.partition, create_entry(key, row, compressed_row.or(computed.as_deref())));
-                if !self.codec.compressors.contains_key(&stream.table)
-                    && let Some(compressor) = table.sample.add_row(row)
-                {
-                    Arc::make_mut(&mut self.codec).compressors.insert(stream.table, Arc::new(compressor));
-                }
-            }
+        let hash = table.hash_key(key);
+        let location = table.find_location(hash, key, Some(stream.partition));
+        observe_before(location.map(|location| table.get_entry(location).1));
+        let new_row = row.filter(|_| location.is_none() && compressed_row.is_none());
+        let computed = new_row.and_then(|row| self.codec.compress_row(stream.table, row));
+        let entry = row.map(|row| create_entry(key, row, compressed_row.or(computed.as_deref())));
+        table.write_entry(stream.partition, position, hash, location, entry);
+        if let Some(row) = new_row.filter(|_| computed.is_none())
+            && let Some(compressor) = table.sample.add_row(row)
+        {
+            Arc::make_mut(&mut self.codec).compressors.insert(stream.table, Arc::new(compressor));
+        }
+    }
+
+    /// Stores a before-image as it is.
+    pub(crate) fn restore_entry(&mut self, stream: StreamId, position: u64, key: &[u8], entry: Option<Entry<'_>>) {
+        if let Some(table) = self.tables.get_mut(&stream.table) {
+            let hash = table.hash_key(key);
+            let location = table.find_location(hash, key, Some(stream.partition));
+            table.write_entry(stream.partition, position, hash, location, entry);
         }
     }
 
@@ -146,7 +185,7 @@ impl RowStore {
         self.tables.get(&table).map_or(0, TableStore::get_row_count)
     }
 
-    /// Returns the memory of pages and indexes. Visits every index shard.
+    /// Returns the memory of rows and indexes. Visits every slab and index shard.
     pub fn count_allocated_bytes(&self) -> usize {
         self.tables.values().map(TableStore::count_allocated_bytes).sum()
     }

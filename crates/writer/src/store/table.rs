@@ -1,23 +1,49 @@
-//! The rows of one table: a heap of pages per partition, and one index over all of them.
+//! The rows of one table. The index maps a key to a slot of a page, and the slot holds the row's address in the arena.
+//!
+//! A page belongs to one partition, which makes a stream's rows enumerable. A row keeps its slot for as long as it
+//! exists, so an update never writes the index.
 
 use std::collections::BTreeSet;
 
 use livejoin_data::PartitionId;
 
+use super::arena::{Address, Arena, Entry, SlabSource};
 use super::codec::Sample;
-use super::index::{Index, KeyHash, Location};
-use super::page::{Entry, Page};
+use super::index::{Index, KeyHash, Location, SLOT_BITS};
+use super::prefetch::prefetch_memory;
+
+const SLOT_COUNT: usize = 1 << SLOT_BITS;
 
 /// Pages are allocated in segments, so that a growing table never moves them.
 const SEGMENT_PAGE_COUNT: usize = 1024;
 
+struct Page {
+    partition: PartitionId,
+    /// Bit `i` is set if slot `i` holds a row.
+    used_slots: u32,
+    addresses: [Address; SLOT_COUNT],
+}
+
+impl Page {
+    fn is_full(&self) -> bool {
+        self.used_slots == u32::MAX
+    }
+
+    fn iterate_slots(&self) -> impl Iterator<Item = usize> + use<> {
+        let used_slots = self.used_slots;
+        (0..SLOT_COUNT).filter(move |slot| used_slots & (1 << slot) != 0)
+    }
+}
+
+/// The pages of one partition. Empty ones are released once all are empty.
 #[derive(Default)]
 struct Heap {
+    /// The pages that hold a row.
     page_ids: BTreeSet<usize>,
     /// The page that takes the next insert. It has a free slot.
     insert_page_id: Option<usize>,
     /// The other pages that have a free slot.
-    open_page_ids: BTreeSet<usize>,
+    open_page_ids: Vec<usize>,
     last_change_position: u64,
 }
 
@@ -25,7 +51,6 @@ struct Heap {
 struct Pages {
     segments: Vec<Vec<Page>>,
     free_ids: Vec<usize>,
-    buffer_bytes: usize,
 }
 
 impl Pages {
@@ -34,30 +59,22 @@ impl Pages {
         &self.segments[page_id / SEGMENT_PAGE_COUNT][page_id % SEGMENT_PAGE_COUNT]
     }
 
-    fn update_page<T>(&mut self, page_id: usize, update: impl FnOnce(&mut Page) -> T) -> T {
-        let page = &mut self.segments[page_id / SEGMENT_PAGE_COUNT][page_id % SEGMENT_PAGE_COUNT];
-        self.buffer_bytes -= page.get_allocated_bytes();
-        let result = update(page);
-        self.buffer_bytes += page.get_allocated_bytes();
-        result
+    #[inline]
+    fn get_page_mut(&mut self, page_id: usize) -> &mut Page {
+        &mut self.segments[page_id / SEGMENT_PAGE_COUNT][page_id % SEGMENT_PAGE_COUNT]
     }
 
     fn allocate_page(&mut self, partition: PartitionId) -> usize {
         if let Some(page_id) = self.free_ids.pop() {
-            self.update_page(page_id, |page| page.partition = partition);
+            self.get_page_mut(page_id).partition = partition;
             return page_id;
         }
         if self.segments.last().is_none_or(|segment| segment.len() == SEGMENT_PAGE_COUNT) {
             self.segments.push(Vec::with_capacity(SEGMENT_PAGE_COUNT));
         }
         let segment_index = self.segments.len() - 1;
-        self.segments[segment_index].push(Page::new(partition));
+        self.segments[segment_index].push(Page { partition, used_slots: 0, addresses: Default::default() });
         segment_index * SEGMENT_PAGE_COUNT + self.segments[segment_index].len() - 1
-    }
-
-    fn free_page(&mut self, page_id: usize) {
-        self.update_page(page_id, |page| *page = Page::new(page.partition));
-        self.free_ids.push(page_id);
     }
 }
 
@@ -66,6 +83,7 @@ pub(super) struct TableStore {
     seed: u64,
     index: Index,
     pages: Pages,
+    arena: Arena,
     /// Indexed by partition.
     heaps: Vec<Heap>,
     row_count: usize,
@@ -73,8 +91,8 @@ pub(super) struct TableStore {
 }
 
 impl TableStore {
-    pub fn new(seed: u64) -> Self {
-        Self { seed, ..Self::default() }
+    pub fn new(seed: u64, slab_source: Option<SlabSource>) -> Self {
+        Self { seed, arena: Arena::new(slab_source), ..Self::default() }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -82,14 +100,15 @@ impl TableStore {
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
-        let header_bytes = self.pages.segments.len() * SEGMENT_PAGE_COUNT * size_of::<Page>();
-        self.pages.buffer_bytes + header_bytes + self.index.count_allocated_bytes()
+        let page_bytes = self.pages.segments.len() * SEGMENT_PAGE_COUNT * size_of::<Page>();
+        self.arena.count_allocated_bytes() + page_bytes + self.index.count_allocated_bytes()
     }
 
     pub fn get_last_change_position(&self, partition: PartitionId) -> u64 {
         self.heaps.get(partition.0 as usize).map_or(0, |heap| heap.last_change_position)
     }
 
+    #[inline]
     pub fn set_last_change_position(&mut self, partition: PartitionId, position: u64) {
         if self.heaps.len() <= partition.0 as usize {
             self.heaps.resize_with(partition.0 as usize + 1, Heap::default);
@@ -97,16 +116,16 @@ impl TableStore {
         self.heaps[partition.0 as usize].last_change_position = position;
     }
 
-    pub fn get_entry(&self, key: &[u8]) -> Option<(PartitionId, Entry<'_>)> {
-        let location = self.find_location(key, None)?;
-        let page = self.pages.get_page(location.page_id);
-        Some((page.partition, page.get_entry(location.slot)))
+    #[inline]
+    pub fn get_entry(&self, Location { page_id, slot }: Location) -> (PartitionId, Entry<'_>) {
+        let page = self.pages.get_page(page_id);
+        (page.partition, self.arena.get_entry(page.addresses[slot]))
     }
 
     pub fn iterate_keys(&self, partition: PartitionId) -> impl Iterator<Item = &[u8]> {
         let page_ids = self.heaps.get(partition.0 as usize).into_iter().flat_map(|heap| &heap.page_ids);
         let pages = page_ids.map(|&page_id| self.pages.get_page(page_id));
-        pages.flat_map(|page| page.iterate_slots().map(|slot| page.get_entry(slot).key))
+        pages.flat_map(|page| page.iterate_slots().map(|slot| self.arena.get_entry(page.addresses[slot]).key))
     }
 
     #[inline]
@@ -114,76 +133,133 @@ impl TableStore {
         KeyHash::compute(key, self.seed)
     }
 
-    /// Reads the key's bucket, and the heap of `insert_partition`. Returns that heap's page for inserts.
-    #[inline]
-    pub fn prefetch_index(&self, hash: KeyHash, insert_partition: Option<PartitionId>) -> Option<usize> {
-        self.index.prefetch_bucket(hash);
-        self.heaps.get(insert_partition?.0 as usize)?.insert_page_id
-    }
-
-    /// Returns the page and slot that probably hold the key, or else the page for inserts, without reading either.
-    #[inline]
-    pub fn predict_page(&self, hash: KeyHash, insert_page_id: Option<usize>) -> Option<(&Page, Option<usize>)> {
-        let location = self.index.find_location(hash, |_| true);
-        let page_id = location.map(|location| location.page_id).or(insert_page_id)?;
-        Some((self.pages.get_page(page_id), location.map(|location| location.slot)))
-    }
-
     /// Finds `key` in `partition`, or in any partition.
     #[inline]
-    pub fn find_location(&self, key: &[u8], partition: Option<PartitionId>) -> Option<Location> {
-        self.index.find_location(self.hash_key(key), |location| {
-            let page = self.pages.get_page(location.page_id);
-            partition.is_none_or(|expected| expected == page.partition) && page.get_entry(location.slot).key == key
+    pub fn find_location(&self, hash: KeyHash, key: &[u8], partition: Option<PartitionId>) -> Option<Location> {
+        self.index.find_location(hash, |location| {
+            let (stored_partition, entry) = self.get_entry(location);
+            partition.is_none_or(|expected| expected == stored_partition) && entry.key == key
         })
     }
 
-    /// Adds a key that `partition` does not have. Its last change position must have been set.
-    pub fn insert_entry(&mut self, partition: PartitionId, entry: Entry<'_>) {
+    /// Sets or removes the row of the key that has `hash`, and that `find_location` found at `location` in `partition`.
+    pub fn write_entry(
+        &mut self,
+        partition: PartitionId,
+        position: u64,
+        hash: KeyHash,
+        location: Option<Location>,
+        entry: Option<Entry<'_>>,
+    ) {
+        self.set_last_change_position(partition, position);
+        match (location, entry) {
+            (None, None) => {}
+            (None, Some(entry)) => self.insert_entry(hash, partition, entry),
+            (Some(location), Some(entry)) => self.replace_entry(location, entry),
+            (Some(location), None) => self.remove_entry(hash, location),
+        }
+    }
+
+    fn insert_entry(&mut self, hash: KeyHash, partition: PartitionId, entry: Entry<'_>) {
         let heap = &mut self.heaps[partition.0 as usize];
-        let page_id = heap.insert_page_id.or_else(|| heap.open_page_ids.pop_first()).unwrap_or_else(|| {
-            let page_id = self.pages.allocate_page(partition);
+        let page_id = *heap.insert_page_id.get_or_insert_with(|| self.pages.allocate_page(partition));
+        let page = self.pages.get_page_mut(page_id);
+        if page.used_slots == 0 {
             heap.page_ids.insert(page_id);
-            page_id
-        });
-        let slot = self.pages.update_page(page_id, |page| page.insert_entry(entry));
-        heap.insert_page_id = Some(page_id).filter(|_| !self.pages.get_page(page_id).is_full());
-        self.index.insert_location(self.hash_key(entry.key), Location { page_id, slot });
+        }
+        let slot = page.used_slots.trailing_ones() as usize;
+        page.used_slots |= 1 << slot;
+        page.addresses[slot] = self.arena.insert_entry(entry);
+        if page.is_full() {
+            heap.insert_page_id = heap.open_page_ids.pop();
+        }
+        self.index.insert_location(hash, Location { page_id, slot });
         self.row_count += 1;
     }
 
-    pub fn replace_entry(&mut self, Location { page_id, slot }: Location, entry: Entry<'_>) {
-        self.pages.update_page(page_id, |page| page.replace_entry(slot, entry));
+    fn replace_entry(&mut self, Location { page_id, slot }: Location, entry: Entry<'_>) {
+        let address = &mut self.pages.get_page_mut(page_id).addresses[slot];
+        *address = self.arena.replace_entry(*address, entry);
     }
 
-    pub fn remove_entry(&mut self, location @ Location { page_id, slot }: Location) {
-        let page = self.pages.get_page(page_id);
-        self.index.remove_location(self.hash_key(page.get_entry(slot).key), location);
+    fn remove_entry(&mut self, hash: KeyHash, location @ Location { page_id, slot }: Location) {
+        self.index.remove_location(hash, location);
         self.row_count -= 1;
+        let page = self.pages.get_page_mut(page_id);
+        self.arena.remove_entry(page.addresses[slot]);
         let heap = &mut self.heaps[page.partition.0 as usize];
         if page.is_full() {
-            heap.open_page_ids.insert(page_id);
+            heap.open_page_ids.extend(heap.insert_page_id.replace(page_id));
         }
-        self.pages.update_page(page_id, |page| page.remove_entry(slot));
-        if self.pages.get_page(page_id).is_empty() {
-            heap.page_ids.remove(&page_id);
-            heap.open_page_ids.remove(&page_id);
-            heap.insert_page_id.take_if(|id| *id == page_id);
-            self.pages.free_page(page_id);
+        page.used_slots &= !(1 << slot);
+        if page.used_slots == 0 && heap.page_ids.remove(&page_id) && heap.page_ids.is_empty() {
+            self.pages.free_ids.extend(heap.insert_page_id.take());
+            self.pages.free_ids.extend(std::mem::take(&mut heap.open_page_ids));
         }
     }
 
     pub fn clear_partition(&mut self, partition: PartitionId) {
-        for page_id in
-            self.heaps.get_mut(partition.0 as usize).map(std::mem::take).into_iter().flat_map(|heap| heap.page_ids)
-        {
+        self.set_last_change_position(partition, 0);
+        while let Some(&page_id) = self.heaps[partition.0 as usize].page_ids.first() {
             let page = self.pages.get_page(page_id);
-            for slot in page.iterate_slots() {
-                let hash = self.hash_key(page.get_entry(slot).key);
-                self.index.remove_location(hash, Location { page_id, slot });
-                self.row_count -= 1;
-            }
-            self.pages.free_page(page_id);
+            page.iterate_slots().for_each(|slot| self.arena.prefetch_entry(page.addresses[slot]));
+            let get_row = |slot| (self.hash_key(self.arena.get_entry(page.addresses[slot]).key), slot);
+            let rows: Vec<_> = page.iterate_slots().map(get_row).collect();
+            rows.iter().for_each(|&(hash, _)| self.index.prefetch_bucket(hash));
+            rows.into_iter().for_each(|(hash, slot)| self.remove_entry(hash, Location { page_id, slot }));
         }
+    }
+}
+
+/// Prefetches the memory of one access. Each step reads what the previous one has requested.
+pub(super) struct Prefetch<'a> {
+    table: &'a TableStore,
+    hash: KeyHash,
+    insert_partition: Option<PartitionId>,
+    /// Where the key probably is. Only its hash has been compared.
+    location: Option<Location>,
+    address: Option<Address>,
+}
+
+impl<'a> Prefetch<'a> {
+    #[inline]
+    pub fn new(table: &'a TableStore, key: &[u8], insert_partition: Option<PartitionId>) -> Self {
+        let prefetch = Self { table, hash: table.hash_key(key), insert_partition, location: None, address: None };
+        table.index.prefetch_shard(prefetch.hash);
+        insert_partition.into_iter().for_each(|partition| prefetch.request_heap(partition));
+        prefetch
+    }
+
+    #[inline]
+    pub fn request_bucket(&mut self) {
+        self.table.index.prefetch_bucket(self.hash);
+    }
+
+    #[inline]
+    fn request_heap(&self, PartitionId(partition): PartitionId) {
+        prefetch_memory(self.table.heaps.get(partition as usize..=partition as usize).unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn request_page(&mut self) {
+        self.location = self.table.index.find_location(self.hash, |_| true);
+        let get_insert_page_id = || self.table.heaps.get(self.insert_partition?.0 as usize)?.insert_page_id;
+        if let Some(page_id) = self.location.map(|location| location.page_id).or_else(get_insert_page_id) {
+            prefetch_memory(std::slice::from_ref(self.table.pages.get_page(page_id)));
+        }
+    }
+
+    #[inline]
+    pub fn request_slab(&mut self) {
+        if let Some(Location { page_id, slot }) = self.location {
+            let page = self.table.pages.get_page(page_id);
+            self.request_heap(page.partition);
+            self.table.arena.prefetch_slab(*self.address.insert(page.addresses[slot]));
+        }
+    }
+
+    #[inline]
+    pub fn request_entry(&mut self) {
+        self.address.into_iter().for_each(|address| self.table.arena.prefetch_entry(address));
     }
 }
