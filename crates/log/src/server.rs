@@ -49,8 +49,8 @@ impl LogServer {
         random: &mut impl Rng,
     ) -> Result<Self, LogError> {
         config.validate()?;
-        let (storage, log) = open_storage(Box::new(disk), &config, &metrics)?;
         let incarnation = random.random();
+        let (storage, log) = open_storage(Box::new(disk), &config, &metrics, incarnation)?;
         let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
         let confirmations = Confirmations::new(incarnation);
         Ok(Self {

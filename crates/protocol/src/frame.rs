@@ -38,7 +38,7 @@ impl FrameEncoder {
         let start = output.len();
         output.extend_from_slice(&[0; 4]);
         output.extend_from_slice(&self.next_sequence_number.to_le_bytes());
-        postcard::serialize_with_flavor(message, AppendingFlavor(output)).expect("every message is serializable");
+        append_value(message, output);
         let payload_bytes = output.len() - start - FRAME_HEADER_BYTES;
         if payload_bytes > PAYLOAD_BYTES_MAX {
             output.truncate(start);
@@ -90,6 +90,11 @@ impl FrameDecoder {
             1.. => Err(FrameError::SequenceGap { expected, received }),
         }
     }
+}
+
+/// Appends the postcard encoding of `value`.
+pub fn append_value(value: &impl serde::Serialize, output: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, AppendingFlavor(output)).expect("encoding into memory cannot fail");
 }
 
 /// Appends slices with one `memcpy` each, where `postcard::to_extend` goes through an iterator.

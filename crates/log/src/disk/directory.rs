@@ -1,7 +1,7 @@
 //! A real directory, served by worker threads.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
@@ -11,7 +11,8 @@ use super::{Disk, FileSystem, Job, Lane};
 
 const LOCK_FILE_NAME: &str = "lock";
 const TEMPORARY_SUFFIX: &str = ".tmp";
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// A file is written and synced in pieces of this size, so that a journal write queues behind at most one of them.
+const WRITE_CHUNK_BYTES: usize = 512 << 10;
 
 /// The name and thread count of each lane, in the order of `Lane`.
 const LANES: [(&str, usize); 4] = [("log-journal", 1), ("log-fetch", 2), ("log-load", 4), ("log-maintain", 3)];
@@ -68,8 +69,8 @@ impl Disk for DirectoryDisk {
 struct Directory {
     path: PathBuf,
     handle: File,
-    /// The file of the latest append, kept open for the next one.
-    appended_file: Mutex<Option<(String, File)>>,
+    /// The file of the latest `write_range`, kept open for the next one.
+    written_file: Mutex<Option<(String, File)>>,
     _lock: File,
 }
 
@@ -83,7 +84,7 @@ impl Directory {
             TryLockError::WouldBlock => io::Error::other("another log server uses this directory"),
             TryLockError::Error(error) => error,
         })?;
-        let directory = Self { handle: File::open(&path)?, path, appended_file: Mutex::default(), _lock: lock };
+        let directory = Self { handle: File::open(&path)?, path, written_file: Mutex::default(), _lock: lock };
         for name in directory.list_files()? {
             if name.ends_with(TEMPORARY_SUFFIX) {
                 fs::remove_file(directory.path.join(name))?;
@@ -109,25 +110,39 @@ impl FileSystem for Directory {
 
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create(&temporary_path)?);
-        slices.iter().try_for_each(|slice| writer.write_all(slice))?;
-        writer.into_inner()?.sync_data()?;
+        let (mut file, mut chunk) = (File::create(&temporary_path)?, Vec::with_capacity(WRITE_CHUNK_BYTES));
+        for mut slice in slices.iter().copied() {
+            while let Some(piece) = slice.split_off(..WRITE_CHUNK_BYTES - chunk.len()) {
+                chunk.extend_from_slice(piece);
+                file.write_all(&chunk)?;
+                file.sync_data()?;
+                chunk.clear();
+            }
+            chunk.extend_from_slice(slice);
+        }
+        file.write_all(&chunk)?;
+        file.sync_data()?;
         fs::rename(temporary_path, self.path.join(name))?;
         self.handle.sync_all()
     }
 
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut appended_file = self.appended_file.lock().expect("an append does not panic");
-        let (_, file) = match &mut *appended_file {
+    fn write_range(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut written_file = self.written_file.lock().expect("a write does not panic");
+        let (_, file) = match &mut *written_file {
             Some(open_file) if open_file.0 == name => open_file,
             slot => {
-                let file = File::options().create(true).append(true).open(self.path.join(name))?;
+                let file = File::options().create(true).truncate(false).write(true).open(self.path.join(name))?;
                 self.handle.sync_all()?;
                 slot.insert((name.to_owned(), file))
             }
         };
-        file.write_all(bytes)?;
+        file.write_all_at(bytes, offset)?;
         file.sync_data()
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(name), self.path.join(new_name))?;
+        self.handle.sync_all()
     }
 
     fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {

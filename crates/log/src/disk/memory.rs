@@ -24,7 +24,7 @@ struct DiskState {
 struct PowerLoss {
     /// The changes that still complete.
     remaining_change_count: u32,
-    /// How much of an interrupted append reaches the disk.
+    /// How much of an interrupted `write_range` reaches the disk.
     torn_fraction: f64,
 }
 
@@ -65,7 +65,7 @@ impl MemoryDisk {
         Some(name.clone())
     }
 
-    /// While `is_full` holds, every write fails with `StorageFull`, and an append leaves half of its bytes.
+    /// While `is_full` holds, every write fails with `StorageFull`, and `write_range` leaves half of its bytes.
     pub fn set_full(&self, is_full: bool) {
         self.lock_state().is_full = is_full;
     }
@@ -119,13 +119,24 @@ impl FileSystem for MemoryDisk {
         Ok(())
     }
 
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn write_range(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.lock_state();
         let result = state.check_write();
         let fraction = if result.is_ok() { 1.0 } else { state.power_loss.map_or(0.5, |loss| loss.torn_fraction) };
         let length = (bytes.len() as f64 * fraction) as usize;
-        state.files.entry(name.to_owned()).or_default().extend_from_slice(&bytes[..length]);
+        let (file, range) =
+            (state.files.entry(name.to_owned()).or_default(), offset as usize..offset as usize + length);
+        file.resize(file.len().max(range.end), 0);
+        file[range].copy_from_slice(&bytes[..length]);
         result
+    }
+
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        state.check_power()?;
+        let bytes = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        state.files.insert(new_name.to_owned(), bytes);
+        Ok(())
     }
 
     fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {

@@ -19,8 +19,12 @@ pub trait FileSystem {
     /// Creates or replaces a file with the concatenated `slices`. After a crash it has either its old or its new content.
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;
 
-    /// Creates the file if it is absent. A crash may leave any part of `bytes`.
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Overwrites or extends the file, and creates it if it is absent. `offset` is at most its length. A crash may leave
+    /// any part of `bytes`.
+    fn write_range(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Replaces `new_name` if it exists.
+    fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
 
     fn truncate_file(&self, name: &str, length: u64) -> io::Result<()>;
 
@@ -30,7 +34,7 @@ pub trait FileSystem {
 /// Jobs of different lanes never wait for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// Appends that acknowledgements wait for.
+    /// Writes that acknowledgements wait for.
     Journal,
     /// Fetches of single parts.
     Fetch,

@@ -1,4 +1,4 @@
-//! The checkpoint file, and the flush that replaces it so that old journal files can be deleted.
+//! The checkpoint file, and the flush that replaces it so that old journal files can be recycled.
 
 use std::sync::Arc;
 
@@ -6,8 +6,8 @@ use livejoin_protocol::replication::ServerLayout;
 use serde::{Deserialize, Serialize};
 
 use super::data_file::{DataFile, DataFileBuilder};
-use super::frame::{decode_frame, encode_frame};
-use super::journal::JOURNAL_FILE_PREFIX;
+use super::frame::{FILE_SEED, decode_frame, encode_frame};
+use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
 use crate::consensus::RecordLog;
 use crate::{FileSystem, LogError};
@@ -19,6 +19,8 @@ pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 pub struct Checkpoint {
     pub layout: ServerLayout,
     pub journal_number: u64,
+    /// Random, so that the contents of a row cannot pass for a frame in a recycled journal file.
+    pub journal_salt: u64,
     pub log: RecordLog,
     pub inventory: Inventory,
     pub data_file_numbers: Vec<u64>,
@@ -27,7 +29,13 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
         let bytes = file_system.read_file(CHECKPOINT_FILE_NAME, 0, u64::MAX);
-        Ok(decode_frame(CHECKPOINT_FILE_NAME, &bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?, 0)?.0)
+        Ok(decode_frame(
+            CHECKPOINT_FILE_NAME,
+            &bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?,
+            0,
+            FILE_SEED,
+        )?
+        .0)
     }
 
     pub fn write(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
@@ -55,7 +63,7 @@ impl Flush {
         streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
         let file = builder.write_file(file_system, self.data_file_number)?;
         self.checkpoint.write(file_system)?;
-        remove_files(file_system, JOURNAL_FILE_PREFIX, |number| number < self.checkpoint.journal_number)?;
+        recycle_journal_files(file_system, self.checkpoint.journal_number)?;
         Ok(file)
     }
 }

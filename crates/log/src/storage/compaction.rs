@@ -1,7 +1,8 @@
 //! Chooses and runs the rewrites that bound disk use.
 //!
 //! A merge replaces a stream's snapshot and its parts below the horizon by a new snapshot. It waits until those parts
-//! amount to half of the snapshot, so it writes at most three times what it absorbs, and never touches an idle stream.
+//! amount to half of what the stream must keep (its snapshot and its newer parts), so it writes at most three times what
+//! it absorbs, rewrites a busy stream about twice per retention period, and never touches an idle stream.
 //! A relocation copies the live blocks of the emptiest files once a fifth of all bytes is dead.
 
 use std::collections::BTreeSet;
@@ -122,7 +123,13 @@ impl Storage {
 }
 
 fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
-    let expired_blocks = blocks.part_blocks.iter().filter(|block| block.header.get_record_range().1 <= horizon_index);
-    let expired_bytes: u64 = expired_blocks.map(|block| block.header.stored_bytes + BLOCK_COST_BYTES).sum();
-    expired_bytes > blocks.snapshot.as_ref().map_or(0, |block| block.header.stored_bytes / 2)
+    let (mut expired_bytes, mut kept_bytes) = (0, blocks.snapshot.as_ref().map_or(0, |it| it.header.stored_bytes));
+    for Block { header, .. } in &blocks.part_blocks {
+        if header.get_record_range().1 <= horizon_index {
+            expired_bytes += header.stored_bytes + BLOCK_COST_BYTES;
+        } else {
+            kept_bytes += header.stored_bytes;
+        }
+    }
+    expired_bytes > kept_bytes / 2
 }

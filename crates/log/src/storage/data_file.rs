@@ -8,7 +8,7 @@ use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::frame::{HEADER_BYTES, decode_frame, encode_frame, encode_value, parse_header};
+use super::frame::{FILE_SEED, HEADER_BYTES, decode_frame, encode_frame, encode_value, parse_header};
 use crate::{FileSystem, LogError};
 
 pub const DATA_FILE_PREFIX: &str = "data-";
@@ -122,7 +122,7 @@ impl DataFile {
         let name = format_data_file_name(number);
         let read_prefix =
             |length: usize| file_system.read_file(&name, 0, length as u64).map_err(LogError::wrap_io("read", &name));
-        let frame_bytes = parse_header(&read_prefix(HEADER_BYTES)?).map_or(0, |header| header.frame_bytes);
+        let frame_bytes = parse_header(&read_prefix(HEADER_BYTES)?, FILE_SEED).map_or(0, |header| header.frame_bytes);
         Self::parse(number, &read_prefix(frame_bytes)?)
     }
 
@@ -143,7 +143,7 @@ impl DataFile {
     }
 
     fn parse(number: u64, bytes: &[u8]) -> Result<Self, LogError> {
-        let (headers, end_offset) = decode_frame(&format_data_file_name(number), bytes, 0)?;
+        let (headers, end_offset) = decode_frame(&format_data_file_name(number), bytes, 0, FILE_SEED)?;
         Ok(Self { number, first_block_offset: end_offset as u64, headers })
     }
 }

@@ -2,33 +2,47 @@
 //!
 //! A header is `magic, format version: u32, payload length: u64, payload checksum: u64, header checksum: u64`, in
 //! little-endian order with XXH3 checksums. The payload is encoded by postcard.
+//!
+//! The header's checksum has a seed. Each journal file has its own, which invalidates the frames that remain from the
+//! file's previous use. All other files use `FILE_SEED`.
 
+use livejoin_protocol::frame::append_value;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::LogError;
 
 /// Covers every type that is stored, and the encoding of changes.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+pub const FILE_SEED: u64 = 0;
 pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = *b"LJLG";
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("encoding into memory cannot fail")
+    let mut bytes = Vec::new();
+    append_value(value, &mut bytes);
+    bytes
 }
 
 pub fn encode_frame(value: &impl Serialize) -> Vec<u8> {
-    let mut frame = vec![0; HEADER_BYTES];
-    postcard::to_extend(value, &mut frame).expect("encoding into memory cannot fail");
+    let mut frame = Vec::new();
+    encode_frame_into(value, FILE_SEED, &mut frame);
+    frame
+}
+
+/// Replaces the contents of `frame`.
+pub fn encode_frame_into(value: &impl Serialize, seed: u64, frame: &mut Vec<u8>) {
+    frame.clear();
+    frame.resize(HEADER_BYTES, 0);
+    append_value(value, frame);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&MAGIC);
     header[4..8].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
     header[8..16].copy_from_slice(&(payload.len() as u64).to_le_bytes());
     header[16..24].copy_from_slice(&xxh3_64(payload).to_le_bytes());
-    let header_checksum = xxh3_64(&header[..24]);
+    let header_checksum = xxh3_64_with_seed(&header[..24], seed);
     header[24..].copy_from_slice(&header_checksum.to_le_bytes());
-    frame
 }
 
 pub struct FrameHeader {
@@ -39,11 +53,11 @@ pub struct FrameHeader {
 }
 
 /// Returns the intact header at the start of `bytes`.
-pub fn parse_header(bytes: &[u8]) -> Option<FrameHeader> {
+pub fn parse_header(bytes: &[u8], seed: u64) -> Option<FrameHeader> {
     let header = bytes.first_chunk::<HEADER_BYTES>().filter(|header| header.starts_with(&MAGIC))?;
     let [first_word, payload_bytes, payload_checksum, header_checksum] =
         std::array::from_fn(|index| u64::from_le_bytes(header.as_chunks().0[index]));
-    (xxh3_64(&header[..24]) == header_checksum).then_some(FrameHeader {
+    (xxh3_64_with_seed(&header[..24], seed) == header_checksum).then_some(FrameHeader {
         format_version: (first_word >> 32) as u32,
         frame_bytes: HEADER_BYTES.saturating_add(payload_bytes as usize),
         payload_checksum,
@@ -51,9 +65,14 @@ pub fn parse_header(bytes: &[u8]) -> Option<FrameHeader> {
 }
 
 /// Decodes the frame at `offset` of a file's `bytes`, and returns the offset of its end.
-pub fn decode_frame<T: DeserializeOwned>(file_name: &str, bytes: &[u8], offset: usize) -> Result<(T, usize), LogError> {
+pub fn decode_frame<T: DeserializeOwned>(
+    file_name: &str,
+    bytes: &[u8],
+    offset: usize,
+    seed: u64,
+) -> Result<(T, usize), LogError> {
     let build_error = || LogError::Corrupt { file_name: file_name.to_owned(), offset: offset as u64 };
-    let header = parse_header(&bytes[offset..]).ok_or_else(build_error)?;
+    let header = parse_header(&bytes[offset..], seed).ok_or_else(build_error)?;
     if header.format_version != FORMAT_VERSION {
         let file_name = file_name.to_owned();
         return Err(LogError::UnsupportedFormat { file_name, actual: header.format_version, expected: FORMAT_VERSION });
@@ -65,9 +84,10 @@ pub fn decode_frame<T: DeserializeOwned>(file_name: &str, bytes: &[u8], offset: 
 
 /// Returns whether another frame follows the invalid frame at the start of `bytes`. A frame is written only after its
 /// predecessor is durable, so the invalid one is then corrupt rather than torn.
-pub fn has_later_frame(bytes: &[u8]) -> bool {
-    let start = parse_header(bytes).map_or(1, |header| header.frame_bytes);
-    (start..bytes.len()).any(|offset| parse_header(&bytes[offset..]).is_some())
+pub fn has_later_frame(bytes: &[u8], seed: u64) -> bool {
+    let start = parse_header(bytes, seed).map_or(1, |header| header.frame_bytes);
+    let remainder = bytes.get(start..).unwrap_or_default();
+    memchr::memmem::find_iter(remainder, &MAGIC).any(|offset| parse_header(&remainder[offset..], seed).is_some())
 }
 
 #[cfg(test)]
@@ -77,15 +97,22 @@ mod tests {
     #[test]
     fn detect_every_flipped_bit_and_truncation() {
         let frame = encode_frame(&"payload");
-        assert_eq!(decode_frame::<String>("file", &frame, 0).unwrap(), ("payload".to_owned(), frame.len()));
+        assert_eq!(decode_frame::<String>("file", &frame, 0, FILE_SEED).unwrap(), ("payload".to_owned(), frame.len()));
         for offset in 0..frame.len() {
             let mut corrupt = frame.clone();
             corrupt[offset] ^= 1;
-            assert!(decode_frame::<String>("file", &corrupt, 0).unwrap_err().is_data_loss());
-            assert!(has_later_frame(&[corrupt, frame.clone()].concat()));
-            assert!(decode_frame::<String>("file", &frame[..offset], 0).unwrap_err().is_data_loss());
-            assert!(!has_later_frame(&frame[..offset]));
+            assert!(decode_frame::<String>("file", &corrupt, 0, FILE_SEED).unwrap_err().is_data_loss());
+            assert!(has_later_frame(&[corrupt, frame.clone()].concat(), FILE_SEED));
+            assert!(decode_frame::<String>("file", &frame[..offset], 0, FILE_SEED).unwrap_err().is_data_loss());
+            assert!(!has_later_frame(&frame[..offset], FILE_SEED));
         }
+    }
+
+    #[test]
+    fn ignore_the_frames_of_another_seed() {
+        let frames = encode_frame(&"payload").repeat(2);
+        assert!(decode_frame::<String>("file", &frames, 0, 1).unwrap_err().is_data_loss());
+        assert!(!has_later_frame(&frames, 1));
     }
 
     #[test]
@@ -94,7 +121,7 @@ mod tests {
         frame[4] = 9;
         let header_checksum = xxh3_64(&frame[..24]);
         frame[24..32].copy_from_slice(&header_checksum.to_le_bytes());
-        let message = decode_frame::<String>("checkpoint", &frame, 0).unwrap_err().to_string();
-        assert_eq!(message, "checkpoint has format version 9, but this program reads version 1");
+        let message = decode_frame::<String>("checkpoint", &frame, 0, FILE_SEED).unwrap_err().to_string();
+        assert_eq!(message, "checkpoint has format version 9, but this program reads version 2");
     }
 }

@@ -1,7 +1,11 @@
 //! The write-ahead journal: every change of durable state, for all shards and for Raft, in one sequence.
 //!
 //! One write is in flight at a time. It appends one frame with all events queued so far, and calls fsync once.
+//!
+//! A new file is normally a recycled one. Overwriting its blocks changes no file system metadata, which halves the time
+//! of an fsync. The end of a file is therefore not the end of its frames: `Event::FileEnded` marks that.
 
+use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -9,13 +13,18 @@ use livejoin_protocol::record::PartId;
 use livejoin_protocol::replication::{Gap, LogEntry};
 use serde::{Deserialize, Serialize};
 
-use super::frame::encode_frame;
+use super::checkpoint::list_numbered_files;
+use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
 use crate::consensus::{StateSnapshot, Vote};
 use crate::disk::JobHandle;
-use crate::{Disk, Lane, LogError, LogMetrics};
+use crate::{Disk, FileSystem, Lane, LogError, LogMetrics};
 
 pub const JOURNAL_FILE_PREFIX: &str = "journal-";
+const SPARE_FILE_NAME: &str = "spare-journal";
+
+/// The buffer of a larger frame is freed after its write.
+const RETAINED_FRAME_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Event {
@@ -35,10 +44,36 @@ pub enum Event {
         added: Option<u64>,
         removed: Vec<u64>,
     },
+    /// The next event is in the next file.
+    FileEnded,
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
     format!("{JOURNAL_FILE_PREFIX}{number:010}")
+}
+
+/// Returns the seed of the frames in file `number`.
+pub fn compute_journal_seed(salt: u64, number: u64) -> u64 {
+    salt.wrapping_add(number)
+}
+
+/// Removes the files below `first_number`, and keeps the last of them for reuse.
+pub fn recycle_journal_files(file_system: &dyn FileSystem, first_number: u64) -> Result<(), LogError> {
+    let files = list_numbered_files(file_system, JOURNAL_FILE_PREFIX)?;
+    let mut obsolete_files = files.iter().filter(|(number, _)| *number < first_number);
+    obsolete_files.try_for_each(|(_, name)| {
+        file_system.rename_file(name, SPARE_FILE_NAME).map_err(LogError::wrap_io("rename", name))
+    })
+}
+
+fn write_frame(file_system: &dyn FileSystem, name: &str, offset: usize, frame: &[u8]) -> io::Result<()> {
+    if offset == 0
+        && let Err(error) = file_system.rename_file(SPARE_FILE_NAME, name)
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        return Err(error);
+    }
+    file_system.write_range(name, offset as u64, frame)
 }
 
 /// Counts the events since the start of the process. An event is durable once the journal's durable sequence is at
@@ -46,7 +81,11 @@ pub fn format_journal_file_name(number: u64) -> String {
 pub type Sequence = u64;
 
 pub struct Journal {
+    pub salt: u64,
     file_number: u64,
+    /// The end of the durable frames in that file.
+    file_offset: usize,
+    frame: Vec<u8>,
     /// The bytes written since the last checkpoint.
     pub written_bytes: usize,
     /// The bytes of the parts in `queued_events`.
@@ -61,15 +100,18 @@ pub struct Journal {
 struct CompletedWrite {
     sequence: Sequence,
     file_number: u64,
-    byte_count: usize,
+    frame: Vec<u8>,
     started_at: Instant,
 }
 
 impl Journal {
-    pub fn new(file_number: u64, written_bytes: usize) -> Self {
+    pub fn new(salt: u64, file_number: u64, file_offset: usize, written_bytes: usize) -> Self {
         let queued_events = Vec::new();
         Self {
+            salt,
             file_number,
+            file_offset,
+            frame: Vec::new(),
             written_bytes,
             queued_bytes: 0,
             queued_events,
@@ -99,33 +141,41 @@ impl Journal {
     pub fn finish_write(&mut self, now: Instant, metrics: &LogMetrics) -> Result<(), LogError> {
         if let Some(write) = JobHandle::take_result(&mut self.write).transpose()? {
             self.durable_sequence = write.sequence;
-            self.written_bytes += if write.file_number == self.file_number { write.byte_count } else { 0 };
-            metrics.journal_written_bytes.inc_by(write.byte_count as u64);
+            if write.file_number == self.file_number {
+                self.written_bytes += write.frame.len();
+                self.file_offset += write.frame.len();
+            }
+            metrics.journal_written_bytes.inc_by(write.frame.len() as u64);
+            self.frame = Some(write.frame).filter(|it| it.capacity() <= RETAINED_FRAME_BYTES_MAX).unwrap_or_default();
             metrics.journal_write_seconds.observe((now - write.started_at).as_secs_f64());
         }
         Ok(())
     }
 
-    /// Starts a write if one is needed and none is in flight, and returns whether it did.
-    pub fn start_write(&mut self, disk: &dyn Disk, now: Instant) -> bool {
-        if self.write.is_some() || self.is_durable() {
-            return false;
-        }
-        let events = std::mem::take(&mut self.queued_events);
-        let (sequence, file_number) = (self.queued_sequence, self.file_number);
-        self.queued_bytes = 0;
-        self.write = Some(JobHandle::submit(disk, Lane::Journal, move |file_system| {
-            let (name, frame) = (format_journal_file_name(file_number), encode_frame(&events));
-            file_system.append_to_file(&name, &frame).map_err(LogError::wrap_io("append to", &name))?;
-            Ok(CompletedWrite { sequence, file_number, byte_count: frame.len(), started_at: now })
-        }));
-        true
+    /// Returns whether a write is needed and none is in flight.
+    pub fn is_write_due(&self) -> bool {
+        self.write.is_none() && !self.is_durable()
     }
 
-    /// Directs later writes to a new file, and returns its number. No event may be queued.
-    pub fn rotate_file(&mut self) -> u64 {
-        assert!(self.queued_events.is_empty(), "the journal rotates only at the start of a write");
-        (self.file_number, self.written_bytes) = (self.file_number + 1, 0);
+    /// Requires `is_write_due`.
+    pub fn start_write(&mut self, disk: &dyn Disk, now: Instant) {
+        let (events, mut frame) = (std::mem::take(&mut self.queued_events), std::mem::take(&mut self.frame));
+        let (sequence, file_number, offset) = (self.queued_sequence, self.file_number, self.file_offset);
+        let seed = compute_journal_seed(self.salt, file_number);
+        self.queued_bytes = 0;
+        self.write = Some(JobHandle::submit(disk, Lane::Journal, move |file_system| {
+            let name = format_journal_file_name(file_number);
+            encode_frame_into(&events, seed, &mut frame);
+            write_frame(file_system, &name, offset, &frame).map_err(LogError::wrap_io("append to", &name))?;
+            Ok(CompletedWrite { sequence, file_number, frame, started_at: now })
+        }));
+    }
+
+    /// As `start_write`, and directs later writes to a new file. Returns its number.
+    pub fn start_last_write(&mut self, disk: &dyn Disk, now: Instant) -> u64 {
+        self.queued_events.push(Event::FileEnded);
+        self.start_write(disk, now);
+        (self.file_number, self.file_offset, self.written_bytes) = (self.file_number + 1, 0, 0);
         self.file_number
     }
 }

@@ -45,7 +45,7 @@ pub struct Storage {
     pub parts: PartStore,
     blocks: BlockIndex,
     next_file_number: u64,
-    /// A flush that waits for the last write to the journal files that it deletes.
+    /// A flush that waits for the last write to the journal files that it recycles.
     prepared_flush: Option<(Sequence, Flush)>,
     flush: Option<JobHandle<Result<DataFile, LogError>>>,
     compaction: Option<JobHandle<Result<CompactedFile, JobError>>>,
@@ -69,7 +69,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
         Event::GapOpened(gap) => parts.open_gap(gap),
         Event::GapClosed(gap) => parts.close_gap(gap, config),
-        Event::Applied(_) | Event::FilesChanged { .. } => {}
+        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded => {}
     }
 }
 
@@ -234,16 +234,20 @@ impl Storage {
         // A checkpoint repeats the pending parts, so they do not count toward the next one.
         let is_flush_due = self.journal.written_bytes >= self.config.flush_bytes + self.parts.get_pending_bytes();
         let can_flush = self.prepared_flush.is_none() && self.flush.is_none();
-        if self.journal.start_write(&*self.disk, now) && is_flush_due && can_flush {
-            self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log)));
+        if self.journal.is_write_due() && is_flush_due && can_flush {
+            let journal_number = self.journal.start_last_write(&*self.disk, now);
+            self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log, journal_number)));
+        } else if self.journal.is_write_due() {
+            self.journal.start_write(&*self.disk, now);
         }
     }
 
-    fn prepare_flush(&mut self, log: &RecordLog) -> Flush {
+    fn prepare_flush(&mut self, log: &RecordLog, journal_number: u64) -> Flush {
         let data_file_number = self.allocate_file_number();
         let checkpoint = Checkpoint {
             layout: self.config.get_layout(),
-            journal_number: self.journal.rotate_file(),
+            journal_number,
+            journal_salt: self.journal.salt,
             log: log.copy_tail(self.config.flush_bytes / 16),
             inventory: self.parts.get_inventory().clone(),
             data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),

@@ -11,7 +11,7 @@ use super::block_index::BlockIndex;
 use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_numbered_files, remove_files};
 use super::data_file::{DATA_FILE_PREFIX, DataFile};
 use super::frame::{decode_frame, has_later_frame};
-use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, format_journal_file_name};
+use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name};
 use super::parts::{Inventory, PartStore};
 use super::{Storage, apply_event};
 use crate::consensus::RecordLog;
@@ -28,21 +28,23 @@ struct Replay<'a> {
     last_file_number: u64,
 }
 
+/// `new_salt` is a random number for a directory that is empty.
 pub fn open_storage(
     disk: Box<dyn Disk>,
     config: &LogConfig,
     metrics: &LogMetrics,
+    new_salt: u64,
 ) -> Result<(Storage, RecordLog), LogError> {
     let file_system = disk.get_file_system();
-    let Checkpoint { layout, journal_number, log, inventory, data_file_numbers } =
-        read_or_create_checkpoint(file_system, config)?;
+    let Checkpoint { layout, journal_number, journal_salt, log, inventory, data_file_numbers } =
+        read_or_create_checkpoint(file_system, config, new_salt)?;
     if layout != config.get_layout() {
         return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
     }
     let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
     let (parts, data_file_numbers) = (PartStore::new(inventory), data_file_numbers.into_iter().collect());
     let mut replay = Replay { file_system, config, metrics, log, parts, data_file_numbers, last_file_number };
-    let journal = replay.replay_journal(journal_number)?;
+    let journal = replay.replay_journal(journal_number, journal_salt)?;
     let (blocks, lost_numbers) = replay.read_data_files()?;
     let Replay { mut log, parts, data_file_numbers, last_file_number, .. } = replay;
     remove_files(file_system, DATA_FILE_PREFIX, |number| {
@@ -61,7 +63,11 @@ pub fn open_storage(
     Ok((storage, log))
 }
 
-fn read_or_create_checkpoint(file_system: &dyn FileSystem, config: &LogConfig) -> Result<Checkpoint, LogError> {
+fn read_or_create_checkpoint(
+    file_system: &dyn FileSystem,
+    config: &LogConfig,
+    journal_salt: u64,
+) -> Result<Checkpoint, LogError> {
     let has_files = |prefix| list_numbered_files(file_system, prefix).map(|files| !files.is_empty());
     match Checkpoint::read(file_system) {
         Err(LogError::MissingFile { .. }) if !has_files(JOURNAL_FILE_PREFIX)? && !has_files(DATA_FILE_PREFIX)? => {
@@ -69,6 +75,7 @@ fn read_or_create_checkpoint(file_system: &dyn FileSystem, config: &LogConfig) -
             let checkpoint = Checkpoint {
                 layout: config.get_layout(),
                 journal_number: 1,
+                journal_salt,
                 log: RecordLog::default(),
                 inventory: Inventory::default(),
                 data_file_numbers: Vec::new(),
@@ -81,39 +88,38 @@ fn read_or_create_checkpoint(file_system: &dyn FileSystem, config: &LogConfig) -
 }
 
 impl Replay<'_> {
-    fn replay_journal(&mut self, first_number: u64) -> Result<Journal, LogError> {
+    fn replay_journal(&mut self, first_number: u64, salt: u64) -> Result<Journal, LogError> {
         let files = list_numbered_files(self.file_system, JOURNAL_FILE_PREFIX)?;
         let last_number = files.last().map_or(0, |(number, _)| *number);
-        let (mut file_number, mut written_bytes) = (first_number, 0);
-        for number in first_number..=last_number {
-            file_number = number;
-            let (valid_bytes, is_intact) = self.replay_journal_file(number, number == last_number)?;
+        let (mut number, mut written_bytes) = (first_number, 0);
+        while number <= last_number {
+            let seed = compute_journal_seed(salt, number);
+            let (valid_bytes, has_ended) = self.replay_journal_file(number, seed, number == last_number)?;
             written_bytes += valid_bytes;
-            if !is_intact {
-                break;
+            if !has_ended {
+                return Ok(Journal::new(salt, number, valid_bytes, written_bytes));
             }
+            number += 1;
         }
-        Ok(Journal::new(file_number, written_bytes))
+        Ok(Journal::new(salt, number, 0, written_bytes))
     }
 
-    /// Returns the length of the valid frames, and whether they are the whole file.
-    fn replay_journal_file(&mut self, number: u64, is_last: bool) -> Result<(usize, bool), LogError> {
+    /// Returns the length of the valid frames, and whether they end with `Event::FileEnded`.
+    fn replay_journal_file(&mut self, number: u64, seed: u64, is_last: bool) -> Result<(usize, bool), LogError> {
         let name = format_journal_file_name(number);
         let bytes = match self.file_system.read_file(&name, 0, u64::MAX).map_err(LogError::wrap_io("read", &name)) {
             Ok(bytes) => bytes,
             Err(error) => return self.discard_journal_after(number, error).map(|()| (0, false)),
         };
-        let mut offset = 0;
-        while offset < bytes.len() {
-            match decode_frame::<Vec<Event>>(&name, &bytes, offset) {
+        let (mut offset, mut has_ended) = (0, false);
+        while !has_ended {
+            match decode_frame::<Vec<Event>>(&name, &bytes, offset, seed) {
                 Ok((events, end_offset)) => {
+                    (offset, has_ended) = (end_offset, matches!(events.last(), Some(Event::FileEnded)));
                     events.into_iter().try_for_each(|event| self.replay_event(event))?;
-                    offset = end_offset;
                 }
-                Err(error) if error.is_data_loss() && is_last && !has_later_frame(&bytes[offset..]) => {
-                    tracing::info!(file_name = name, offset, "truncating a torn journal write");
-                    break;
-                }
+                // The end of the journal, possibly with a torn write.
+                Err(error) if error.is_data_loss() && is_last && !has_later_frame(&bytes[offset..], seed) => break,
                 Err(error) => {
                     self.discard_journal_after(number, error)?;
                     break;
@@ -122,7 +128,7 @@ impl Replay<'_> {
         }
         // Also for an intact file: a killed process may have left its last frame unsynced.
         self.file_system.truncate_file(&name, offset as u64).map_err(LogError::wrap_io("truncate", &name))?;
-        Ok((offset, offset == bytes.len()))
+        Ok((offset, has_ended))
     }
 
     fn discard_journal_after(&self, last_number: u64, error: LogError) -> Result<(), LogError> {
