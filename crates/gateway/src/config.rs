@@ -13,6 +13,7 @@ const DEFAULT: GatewayConfig = GatewayConfig {
     max_fetches_in_flight: 128,
     max_view_buffer_bytes: 1 << 20,
     max_buffer_bytes: 256 << 20,
+    cache_results: false,
 };
 
 #[derive(Args, Clone, Copy, Debug)]
@@ -50,6 +51,13 @@ pub struct GatewayConfig {
     /// The same limit over all views
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_buffer_bytes)]
     pub max_buffer_bytes: usize,
+
+    /// Keep each open view's whole result until it changes, and answer new subscriptions from it
+    // Saves the fetch when a view is already open on this gateway. Off because few are, unless a team's tabs are routed
+    // to one gateway, and it holds every result in memory. Turn it on for large, rarely changing, widely shared views.
+    // See journal/gateway-result-cache.md.
+    #[arg(long, env = "LIVEJOIN_CACHE_RESULTS")]
+    pub cache_results: bool,
 }
 
 impl Default for GatewayConfig {

@@ -129,6 +129,7 @@ impl Upstream {
         let opening = self.views[key].opening.as_mut().expect("a link lists only open views");
         let first_batch_index =
             opening.head.map_or(self.links[opening.link].batch_count, |head| head.first_batch_index);
+        opening.cached_result.take_if(|answer| answer.change.handle.checksum != checksum);
         opening.head = Some(Head { version, checksum, first_batch_index });
     }
 

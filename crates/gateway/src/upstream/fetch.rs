@@ -42,6 +42,9 @@ impl Upstream {
             None => (start.resume, None),
         };
         let minimum_version = advance_above.map_or(start.minimum_version, get_successor).max(self.context_version);
+        if start.resume.is_none() && self.attach_to_cached_result(id, minimum_version) {
+            return;
+        }
         let key = FetchKey { is_first_result: !start.is_active, request_id: self.allocate_id() };
         let view = &mut self.views[view_key];
         let is_equivalent = |fetch: &&mut PendingFetch| {
@@ -68,6 +71,19 @@ impl Upstream {
             Some(opening) => drop(self.links[opening.link].queued_fetches.insert(key, view_key)),
             None => drop(self.unrouted_views.insert(view_key)),
         }
+    }
+
+    fn attach_to_cached_result(&mut self, id: CursorId, minimum_version: Version) -> bool {
+        let view = &self.views[self.cursors[id].view];
+        let Some(answer) = view.opening.as_ref().and_then(|opening| opening.cached_result.clone()) else {
+            return false;
+        };
+        let Some(version) = self.get_view_frontier(view).filter(|version| *version >= minimum_version) else {
+            return false;
+        };
+        self.cursors[id].state = CursorState::Attached { version, answer: Some(answer) };
+        self.woken_connections.push(self.cursors[id].connection);
+        true
     }
 
     /// Removes the cursor from its fetch, and cancels a fetch that has no other cursor.
@@ -144,6 +160,12 @@ impl Upstream {
             _ => None,
         };
         let answer = Arc::new(Answer { kind, change });
+        if let Some(opening) = &mut self.views[view_key].opening
+            && self.config.cache_results
+            && kind == FetchKind::Initial
+        {
+            opening.cached_result = Some(answer.clone());
+        }
         for id in fetch.cursors {
             let cursor = &mut self.cursors[id];
             self.woken_connections.push(cursor.connection);

@@ -263,7 +263,7 @@ impl Upstream {
             {
                 let (link, id) = (self.get_or_open_link(environment, &address), ViewId(self.allocate_id()));
                 let view = &mut self.views[key];
-                view.opening = Some(Opening { link, id, head: None });
+                view.opening = Some(Opening { link, id, head: None, cached_result: None });
                 self.links[link].views.insert(id, key);
                 self.links[link].queued_fetches.extend(view.fetches.iter().map(|fetch| (fetch.key, key)));
             }

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::{ResultChange, ViewId};
 
+use super::cursor::Answer;
 use super::fetch::PendingFetch;
 use super::{CursorId, LinkKey, Upstream, ViewKey};
 use crate::catalog::ViewSpec;
@@ -29,6 +31,8 @@ pub(super) struct Opening {
     pub id: ViewId,
     /// `None` until the first fetch is answered.
     pub head: Option<Head>,
+    /// The whole result at `head`, if `GatewayConfig::cache_results` is set and no delta has followed it.
+    pub cached_result: Option<Arc<Answer>>,
 }
 
 /// A view's newest event.

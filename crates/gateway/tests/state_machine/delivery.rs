@@ -210,3 +210,15 @@ fn admit_a_bounded_number_of_fetches_and_time_out_stalled_ones() {
     cluster.run_for_ms(350);
     cluster.assert_current(other);
 }
+
+#[test]
+fn answer_from_the_result_cache_until_the_view_changes() {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { cache_results: true, ..GatewayConfig::default() });
+    for expected_fetch_count in [1, 2] {
+        let clients = [(); 3].map(|()| cluster.add_client(&[("items", 0)]));
+        assert_eq!(cluster.metrics.fetches.get(), expected_fetch_count);
+        cluster.commit_change(0);
+        cluster.run_for_ms(5);
+        clients.into_iter().for_each(|client| cluster.assert_current(client));
+    }
+}

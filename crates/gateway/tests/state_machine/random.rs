@@ -129,11 +129,15 @@ fn inject_fault(cluster: &mut Cluster, random: &mut StdRng) -> Option<ResetReaso
 
 /// Returns every message that was sent to clients.
 fn run_fault_schedule(seed: u64) -> Vec<Vec<String>> {
+    run_fault_schedule_with_config(seed, GatewayConfig::default())
+}
+
+fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<String>> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start_with_config(GatewayConfig {
         max_fetches_in_flight: *[2, 128].choose(&mut random).unwrap(),
         max_view_buffer_bytes: *[0, 500, 1 << 20].choose(&mut random).unwrap(),
-        ..GatewayConfig::default()
+        ..config
     });
     (0..CLIENT_COUNT).for_each(|_| _ = cluster.add_client(&[]));
     let mut expected_resets = Vec::new();
@@ -192,4 +196,13 @@ fn keep_every_result_exact_under_random_faults() {
 #[test]
 fn replay_a_seed_exactly() {
     assert_eq!(run_fault_schedule(1), run_fault_schedule(1));
+}
+
+#[test]
+fn deliver_exact_results_under_random_faults_with_the_result_cache() {
+    for seed in 0..20 {
+        let transcripts =
+            run_fault_schedule_with_config(seed, GatewayConfig { cache_results: true, ..GatewayConfig::default() });
+        assert!(transcripts.iter().any(|messages| !messages.is_empty()), "seed {seed}");
+    }
 }
