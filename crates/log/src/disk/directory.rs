@@ -88,6 +88,9 @@ impl Directory {
         for name in directory.list_files()? {
             if name.ends_with(TEMPORARY_SUFFIX) {
                 fs::remove_file(directory.path.join(name))?;
+            } else if directory.path.join(&name).is_file() {
+                // A file that was just restored from a backup may exist only in the page cache.
+                File::open(directory.path.join(name))?.sync_all()?;
             }
         }
         // A killed process may have left a rename that is visible but not durable.
