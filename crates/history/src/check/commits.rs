@@ -40,11 +40,7 @@ pub struct CommitLog {
 
 impl CommitLog {
     pub fn build(entries: &[Entry], deadlines: &Deadlines, report: &mut Report) -> Self {
-        let forks = entries.iter().rev().find_map(|entry| match &entry.event {
-            Event::StatusAnswered { response, .. } => Vec::deserialize(&response.body["forks"]).ok(),
-            _ => None,
-        });
-        let mut log = Self { forks: forks.unwrap_or_default(), ..Self::default() };
+        let mut log = Self { forks: collect_forks(entries), ..Self::default() };
         let mut calls = HashMap::new();
         for &Entry { time, ref event } in entries {
             match event {
@@ -220,4 +216,22 @@ impl CommitLog {
             preceding_version < version && version.0 < outcome_timeline && !self.is_included(version, outcome_timeline)
         })
     }
+}
+
+/// Returns the forks of the newest status, and a later one whose request was answered before the cluster failed.
+fn collect_forks(entries: &[Entry]) -> Vec<Version> {
+    let mut forks: Vec<Version> = Vec::new();
+    for entry in entries {
+        match &entry.event {
+            Event::StatusAnswered { response, .. } => {
+                forks = Vec::deserialize(&response.body["forks"]).unwrap_or(forks)
+            }
+            Event::ForkAnswered { response } => {
+                let timeline = forks.last().map_or(1, |fork| fork.0);
+                forks.extend(parse_version(&response.body["version"]).filter(|version| version.0 > timeline));
+            }
+            _ => {}
+        }
+    }
+    forks
 }
