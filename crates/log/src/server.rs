@@ -331,7 +331,7 @@ impl Node for LogServer {
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
         self.replica.peers.handle_link_closed(link, environment.get_time());
         self.replica.confirmations.handle_link_closed(link);
-        self.writers.handle_link_closed(link);
+        self.writers.handle_link_closed(&self.replica, link, environment.get_time());
         self.feeds.handle_link_closed(link);
         self.reads.handle_link_closed(link);
     }

@@ -14,7 +14,8 @@ use crate::record::{LogState, Part, Record, RecordPoint};
 /// The active writer sends `Heartbeat` to every log server this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The leader refuses a new epoch while it has heard from the active writer within this time. It affects only liveness.
+/// The leader refuses a new epoch while it has heard from the active writer within this time, or within a shorter one
+/// if its link has closed. It affects only liveness.
 pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

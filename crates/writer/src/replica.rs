@@ -2,7 +2,7 @@
 //!
 //! A replica either follows the log (a standby, or a writer that is catching up) or is detached and changed by the
 //! active writer. It can resume following from any committed record that its rows reflect, so fencing reloads nothing
-//! and a rewind reloads only the streams that the discarded commits touched.
+//! and a rewind reloads at most the streams that the discarded commits touched.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,9 +13,10 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId, TableId};
 use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::{LogState, RecordPoint};
-use livejoin_reader::{InputSource, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
+use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
 use livejoin_sql::Application;
 
+use crate::undo::FollowerUndoLog;
 use crate::{ReplicaWorkers, RowAccess, RowStore};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
@@ -38,6 +39,7 @@ pub struct Replica {
     is_application_unreadable: bool,
     unloaded_streams: BTreeSet<StreamId>,
     workers: Option<ReplicaWorkers>,
+    undo_log: Option<FollowerUndoLog>,
 }
 
 impl Replica {
@@ -52,6 +54,7 @@ impl Replica {
             is_application_unreadable: false,
             unloaded_streams: BTreeSet::new(),
             workers: None,
+            undo_log: None,
         }
     }
 
@@ -59,6 +62,13 @@ impl Replica {
     pub fn set_workers(&mut self, workers: ReplicaWorkers) {
         self.store.set_slab_source(workers.slab_source.clone());
         self.workers = Some(workers);
+    }
+
+    /// Keeps `bytes_max` of before-images while following, so that a short rewind reloads nothing. Call it before the
+    /// first poll.
+    pub fn enable_undo(&mut self, bytes_max: usize) {
+        self.undo_log = Some(FollowerUndoLog::new(bytes_max));
+        self.reader.iter_mut().for_each(LogReader::enable_undo);
     }
 
     pub fn get_store(&self) -> &RowStore {
@@ -107,7 +117,10 @@ impl Replica {
     pub fn detach_at(&mut self, environment: &mut dyn Environment, head: RecordPoint) -> bool {
         let is_at_head = self.is_loaded() && self.get_followed_head() == Some(head);
         let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
-        reader.map(|mut reader| reader.close_links(environment)).is_some()
+        let Some(mut reader) = reader else { return false };
+        reader.close_links(environment);
+        self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
+        true
     }
 
     /// Follows the log after `state.head`. The replica must be detached, with the rows and application of that record.
@@ -115,7 +128,12 @@ impl Replica {
         let head_position = state.head.version.position;
         let get_input = |stream| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
         let inputs: Vec<_> = self.list_streams().into_iter().map(get_input).collect();
-        self.reader = Some(LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs));
+        let mut reader = LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs);
+        if let Some(undo_log) = &mut self.undo_log {
+            undo_log.reset_history(head_position);
+            reader.enable_undo();
+        }
+        self.reader = Some(reader);
     }
 
     /// Creates the new tables of `application`, and drops the rows of the tables that it lacks.
@@ -150,20 +168,22 @@ impl Replica {
     }
 
     fn apply_events(&mut self) {
-        let mut parts = Vec::new();
-        while let Some(event) = self.reader.as_mut().and_then(LogReader::poll_event) {
-            match event {
-                ReaderEvent::Rows { input: InputId::Stream(stream), rows } => parts.push((stream, rows)),
-                ReaderEvent::Changes { input: InputId::Stream(stream), parts: changes, .. } => {
-                    parts.extend(changes.into_iter().map(|changes| (stream, changes)));
+        let (mut rows, mut changes) = (Vec::new(), Vec::new());
+        loop {
+            match self.reader.as_mut().and_then(LogReader::poll_event) {
+                Some(ReaderEvent::Rows { input: InputId::Stream(stream), rows: bytes }) => rows.push((stream, bytes)),
+                Some(ReaderEvent::Changes { input: InputId::Stream(stream), parts, .. }) => {
+                    changes.extend(parts.into_iter().map(|bytes| (stream, bytes)));
                 }
+                // Another event lies between the rows and the changes of one stream, so the two lists are independent.
                 event => {
-                    self.apply_parts(&std::mem::take(&mut parts));
+                    self.apply_parts(&std::mem::take(&mut rows), false);
+                    self.apply_parts(&std::mem::take(&mut changes), true);
+                    let Some(event) = event else { return };
                     self.apply_control_event(event);
                 }
             }
         }
-        self.apply_parts(&parts);
     }
 
     fn apply_control_event(&mut self, event: ReaderEvent) {
@@ -174,6 +194,7 @@ impl Replica {
                 let application = state.and_then(|state| state.application.clone());
                 self.store.set_tables(&[]);
                 self.unloaded_streams.clear();
+                self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
                 self.follow_application(application, &BTreeSet::new());
             }
             ReaderEvent::Deployed { application, .. } => {
@@ -182,7 +203,9 @@ impl Replica {
             ReaderEvent::Loaded { input: InputId::Stream(stream), last_change_position, .. } => {
                 self.store.set_last_change_position(stream, last_change_position);
                 self.unloaded_streams.remove(&stream);
+                self.undo_log.iter_mut().for_each(|undo_log| undo_log.handle_loaded(stream, last_change_position));
             }
+            ReaderEvent::Forked { version, rewound_inputs } => self.rewind_inputs(version.position, rewound_inputs),
             // An event that was queued before its table was dropped is ignored.
             ReaderEvent::Invalidated { input: InputId::Stream(stream), .. } if self.store.has_table(stream.table) => {
                 self.store.clear_stream(stream);
@@ -192,21 +215,36 @@ impl Replica {
         }
     }
 
+    fn rewind_inputs(&mut self, position: u64, inputs: Vec<InputId>) {
+        let (Some(undo_log), Some(reader)) = (&mut self.undo_log, &mut self.reader) else { return };
+        let get_stream = |input| if let InputId::Stream(stream) = input { Some(stream) } else { None };
+        let streams = inputs.into_iter().filter_map(get_stream).collect();
+        for stream in undo_log.rewind_streams(&mut self.store, position, streams) {
+            reader.reload_input(InputId::Stream(stream), InvalidationCause::Rewind);
+        }
+    }
+
     /// Applies many parts together, so that the cache misses of different streams overlap.
-    fn apply_parts(&mut self, parts: &[(StreamId, Bytes)]) {
+    fn apply_parts(&mut self, parts: &[(StreamId, Bytes)], is_undoable: bool) {
         let mut changes = Vec::new();
         for (stream, bytes) in parts {
             changes.extend(ChangeReader::new(bytes).map(|change| (*stream, change)));
         }
         let compressed_batches =
             self.workers.as_ref().map(|it| it.compress_new_rows(&self.store, &changes)).unwrap_or_default();
+        let mut undo_log = self.undo_log.as_mut().filter(|_| is_undoable);
         for (batch_index, batch) in changes.chunks(RowStore::PREFETCH_ROW_COUNT).enumerate() {
             self.store.prefetch_rows(batch.iter().map(|(stream, change)| RowAccess::new(*stream, change.key)));
             let compressed_batch = compressed_batches.get(batch_index).inspect(|it| it.prefetch_rows());
             for (index, &(stream, change)) in batch.iter().enumerate() {
-                self.store.apply_compressed_change(stream, change, compressed_batch.and_then(|it| it.get_row(index)));
+                let compressed_row = compressed_batch.and_then(|it| it.get_row(index));
+                match &mut undo_log {
+                    Some(undo_log) => undo_log.log.apply_change(&mut self.store, stream, change, compressed_row),
+                    None => self.store.apply_compressed_change(stream, change, compressed_row),
+                }
             }
         }
+        undo_log.into_iter().for_each(FollowerUndoLog::trim_history);
     }
 
     /// Switches to the encoded application, and makes the reader follow its streams instead of `old_streams`.

@@ -1,6 +1,6 @@
 //! Before-images of recent changes, which take a row store back to an earlier position without reading the log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use livejoin_data::{Change, ChangeReader, StreamId, append_change};
 
@@ -94,11 +94,23 @@ impl UndoLog {
 
     /// Undoes the changes above `position` in `store`. Requires `can_restore(position)`.
     pub fn restore_position(&mut self, store: &mut RowStore, position: u64) {
+        self.restore_streams(store, position, |_| true);
+    }
+
+    /// As `restore_position`, but only forgets the changes of a stream for which `is_restored` returns false.
+    pub(crate) fn restore_streams(
+        &mut self,
+        store: &mut RowStore,
+        position: u64,
+        is_restored: impl Fn(StreamId) -> bool,
+    ) {
         assert!(self.can_restore(position), "position {position} is below the undo log at {}", self.oldest_position);
         let Some(first_index) = self.chunks.iter().position(|chunk| chunk.position_max > position) else { return };
         let chunks = self.chunks.split_off(first_index);
         for chunk in chunks.iter().rev() {
-            let mut images: Vec<_> = chunk.iterate_images().filter(|(_, image)| image.position > position).collect();
+            let images =
+                chunk.iterate_images().filter(|(origin, it)| it.position > position && is_restored(origin.stream));
+            let mut images: Vec<_> = images.collect();
             images.reverse();
             images.chunks(RowStore::PREFETCH_ROW_COUNT).for_each(|batch| restore_images(store, batch, position));
         }
@@ -111,5 +123,51 @@ fn restore_images(store: &mut RowStore, images: &[(Origin, Change<'_>)], positio
     store.prefetch_rows(images.iter().map(|(origin, image)| RowAccess::new(origin.stream, image.key)));
     for &(Origin { stream, is_compressed }, Change { key, row, .. }) in images {
         store.restore_entry(stream, position, key, row.map(|row| Entry { key, row, is_compressed }));
+    }
+}
+
+/// The undo log of a replica that follows the log, whose streams are loaded at different positions.
+pub(crate) struct FollowerUndoLog {
+    pub log: UndoLog,
+    bytes_max: usize,
+    /// The last change that each stream's load included. Nothing up to it has a before-image.
+    loaded_positions: BTreeMap<StreamId, u64>,
+}
+
+impl FollowerUndoLog {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { log: UndoLog::new(0), bytes_max, loaded_positions: BTreeMap::new() }
+    }
+
+    /// Forgets everything. The store is at `position`.
+    pub fn reset_history(&mut self, position: u64) {
+        (self.log, self.loaded_positions) = (UndoLog::new(position), BTreeMap::new());
+    }
+
+    pub fn trim_history(&mut self) {
+        self.log.trim_history(u64::MAX, self.bytes_max);
+    }
+
+    pub fn handle_loaded(&mut self, stream: StreamId, last_change_position: u64) {
+        self.loaded_positions.insert(stream, last_change_position);
+    }
+
+    /// Takes `streams` back to the `position` of a fork. Returns those that must be reloaded instead.
+    pub fn rewind_streams(
+        &mut self,
+        store: &mut RowStore,
+        position: u64,
+        streams: BTreeSet<StreamId>,
+    ) -> BTreeSet<StreamId> {
+        if !self.log.can_restore(position) {
+            // The streams that the fork leaves alone have no change above it.
+            self.reset_history(position);
+            return streams;
+        }
+        let can_restore =
+            |stream: &StreamId| self.loaded_positions.get(stream).is_none_or(|loaded| *loaded <= position);
+        let (restored, reloaded): (BTreeSet<_>, _) = streams.into_iter().partition(can_restore);
+        self.log.restore_streams(store, position, |stream| restored.contains(&stream));
+        reloaded
     }
 }

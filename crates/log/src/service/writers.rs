@@ -1,12 +1,12 @@
 //! Serves `WriterRequest`: parts on every server, epochs and records on the leader.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::ChangeReader;
 use livejoin_protocol::record::{LogId, Part, Record, RecordPoint};
-use livejoin_protocol::writer::{WRITER_LEASE, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
 
 use super::leader::{Leader, RETRY_RESPONSE};
 use crate::consensus::{Command, Waiter};
@@ -16,6 +16,9 @@ use crate::storage::{Event, Sequence};
 /// Further requests to a new leader that is not yet established are answered by `NotLeader`.
 const DEFERRED_REQUEST_COUNT_MAX: usize = 256;
 const UNSENT_ACKNOWLEDGEMENT_COUNT_MAX: usize = 65_536;
+
+/// What remains of the lease once the active writer's link has closed. A live writer reconnects at its next heartbeat.
+const RECONNECT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 #[derive(Default)]
 struct WriterLink {
@@ -36,8 +39,8 @@ pub struct Writers {
     unsent_acknowledgements: VecDeque<(Sequence, LinkId, u64)>,
     /// The newest applied record that its writer has not been told of, with its epoch.
     unannounced_record: Option<(u64, RecordPoint)>,
-    /// When the active writer was last heard, or this server started.
-    lease_renewed_at: Option<Instant>,
+    /// Renewed when the active writer is heard, and when this server starts.
+    lease_expires_at: Option<Instant>,
 }
 
 impl Writers {
@@ -49,14 +52,16 @@ impl Writers {
             deferred_requests: Vec::new(),
             unsent_acknowledgements: VecDeque::new(),
             unannounced_record: None,
-            lease_renewed_at: None,
+            lease_expires_at: None,
         }
     }
 
-    pub fn handle_link_closed(&mut self, link: LinkId) {
-        if self.links.remove(&link).is_some() {
-            self.deferred_requests.retain(|(other, _)| *other != link);
-            self.unsent_acknowledgements.retain(|(_, other, _)| *other != link);
+    pub fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Instant) {
+        let Some(writer) = self.links.remove(&link) else { return };
+        self.deferred_requests.retain(|(other, _)| *other != link);
+        self.unsent_acknowledgements.retain(|(_, other, _)| *other != link);
+        if writer.epoch == Some(replica.get_state().writer_epoch) {
+            self.lease_expires_at = self.lease_expires_at.map(|time| time.min(now + RECONNECT_TIMEOUT));
         }
     }
 
@@ -81,7 +86,7 @@ impl Writers {
         }
         self.links.entry(link).or_default().epoch = epoch;
         if epoch == Some(current_epoch) {
-            self.lease_renewed_at = Some(now);
+            self.lease_expires_at = Some(now + WRITER_LEASE);
         }
         let leader_index = replica.consensus.get_leader_index();
         let response = match request {
@@ -138,7 +143,7 @@ impl Writers {
     ) -> Option<WriterResponse> {
         let (leader, writer) = (self.leader.as_mut()?, self.links.get_mut(&link)?);
         let is_lease_held = leader.tail.writer_epoch > replica.get_state().writer_epoch
-            || (leader.tail.writer_epoch > 0 && self.lease_renewed_at.is_none_or(|time| now < time + WRITER_LEASE));
+            || (leader.tail.writer_epoch > 0 && self.lease_expires_at.is_none_or(|time| now < time));
         if writer.awaited_epoch.is_some() {
             return None;
         }
@@ -195,7 +200,7 @@ impl Writers {
         self.announce_records(environment);
         let (applied, epoch) = (replica.get_state(), replica.get_state().writer_epoch);
         tracing::info!(epoch, writer_name = applied.writer_name, "new writer epoch");
-        self.lease_renewed_at = Some(environment.get_time());
+        self.lease_expires_at = Some(environment.get_time() + WRITER_LEASE);
         for (link, writer) in &mut self.links {
             if writer.awaited_epoch.take_if(|awaited| *awaited == epoch).is_some() {
                 let state = applied.build_log_state(&replica.config.topology).expect("the log precedes its epochs");
@@ -215,7 +220,7 @@ impl Writers {
     }
 
     pub fn acknowledge_parts(&mut self, environment: &mut dyn Environment, replica: &Replica) {
-        self.lease_renewed_at.get_or_insert(environment.get_time());
+        self.lease_expires_at.get_or_insert(environment.get_time() + WRITER_LEASE);
         if !replica.consensus.is_started() || replica.storage.is_flush_behind() {
             return;
         }

@@ -106,10 +106,12 @@ impl<Caller> Primary<Caller> {
             ReaderConfig { log_servers: log_servers.clone(), seed, pending_bytes_max: READER_PENDING_BYTES_MAX };
         let writer_config =
             WriterConfig { name, log_servers, commit_interval, buffer_bytes_max: UNCOMMITTED_BYTES_MAX };
+        let mut replica = Replica::new(reader_config, metrics.reader.clone());
+        replica.enable_undo(config.undo_bytes_max);
         Self {
             config,
             writer: LogWriter::new(writer_config),
-            replica: Replica::new(reader_config, metrics.reader.clone()),
+            replica,
             directory: Directory::new(application),
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
             active: None,

@@ -1,10 +1,12 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use livejoin_primary::{Precondition, Request};
 use livejoin_progress::Version;
+use rand::Rng;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_delete, create_insert, create_update};
+use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_delete, create_insert, create_update, get_outcome};
 
 #[test]
 fn discard_commits_and_their_idempotency_keys() {
@@ -76,4 +78,60 @@ fn start_a_new_timeline_when_all_disks_go_back() {
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.commit_operations(&[create_insert(2, 3)]), Ok(Version::new(2, 2)));
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 3, null, 2]]));
+}
+
+#[test]
+fn take_over_within_half_a_second_of_a_failover_without_loading_rows() {
+    let mut cluster = Cluster::start(6);
+    (1..=3).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+    cluster.commit_operations(&[create_update(1, json!({"team_id": 5})), create_delete(2)]).unwrap();
+    let standby_index = 1 - cluster.wait_for_active();
+    let request_id = cluster.submit_request(1 - standby_index, Request::Failover { lag: 2 });
+    let elapsed = cluster.wait_until(|cluster| {
+        assert_eq!(cluster.primaries[standby_index].get_replica().get_unloaded_stream_count(), 0);
+        cluster.primaries[standby_index].is_active()
+    });
+    assert!(elapsed < Duration::from_millis(500), "{elapsed:?}");
+    assert_eq!(get_outcome(cluster.wait_for_response(request_id)), Ok(Version::new(2, 2)));
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 2, null, 2]]));
+}
+
+#[test]
+fn keep_the_standby_exact_through_rewinds_around_its_load() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(seed);
+        // The team of each row, at each position.
+        let mut history = vec![BTreeMap::new()];
+        let mut timeline = 1;
+        for _ in 0..60 {
+            let [action, id, team_id] = [10, 6, 4].map(|count| cluster.random.random_range(0..count));
+            let mut rows = history[history.len() - 1].clone();
+            let operation = match (action, rows.insert(id, team_id)) {
+                (0, _) => {
+                    let standby_index = 1 - cluster.wait_for_active();
+                    cluster.restart_primary(standby_index);
+                    let delay_ms = cluster.random.random_range(0..30);
+                    cluster.run_for(Duration::from_millis(delay_ms));
+                    continue;
+                }
+                (1 | 2, _) => {
+                    history.truncate(history.len().saturating_sub(id as usize).max(1));
+                    timeline = cluster.rewind_log(timeline, history.len() as u64 - 1).unwrap().timeline;
+                    continue;
+                }
+                (_, None) => create_insert(id, team_id),
+                (3, Some(_)) => rows.remove(&id).map(|_| create_delete(id)).unwrap(),
+                (_, Some(_)) => create_update(id, json!({"team_id": team_id})),
+            };
+            cluster.commit_operations(&[operation]).unwrap();
+            history.push(rows);
+        }
+        cluster.wait_until_ready();
+        let former_index = cluster.wait_for_active();
+        cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+        assert_ne!(cluster.wait_for_active(), former_index);
+        let expected: Vec<_> =
+            history.pop().unwrap().into_iter().map(|(id, team)| json!([id, team, null, 2])).collect();
+        assert_eq!(cluster.read_rows("issues"), json!(expected), "seed {seed}");
+    }
 }
