@@ -1,0 +1,232 @@
+import { Connection, type WebSocketConstructor } from "./connection.js";
+import { LiveError, wrapError } from "./error.js";
+import { Listeners, callListener } from "./listeners.js";
+import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
+import { buildRowFactory } from "./rows.js";
+import { ResultStore } from "./store.js";
+import { TokenCache, type TokenSource } from "./tokens.js";
+import type {
+  ConnectionState,
+  Json,
+  Query,
+  QueryResult,
+  ResetEvent,
+  Unsubscribe,
+  UntypedRow,
+  Version,
+} from "./types.js";
+import { VersionWaiters } from "./waiters.js";
+
+export interface ClientOptions {
+  /** A gateway, such as `https://live.example.com`. Several are tried in turn, starting at a random one. */
+  readonly url: string | readonly string[];
+  /** A function is called again before its token expires, and after a token is refused. */
+  readonly token: TokenSource;
+  /** Needed where there is no global `WebSocket`: on Node.js 20, pass that of the `ws` package. */
+  readonly WebSocket?: WebSocketConstructor;
+}
+
+export interface FetchOptions {
+  /** The version of a commit that the result must include. */
+  readonly minimumVersion?: Version;
+  readonly signal?: AbortSignal;
+}
+
+type QueryResponse =
+  { version: Version; columns: Column[]; rows: Json[][] } | { error: { code: string; message: string } };
+
+/** One connection, and any number of live queries that are all at the same version. It connects on first use. */
+export class LiveClient {
+  readonly #urls: readonly URL[];
+  readonly #tokens: TokenCache;
+  readonly #socketClass: WebSocketConstructor | undefined;
+  readonly #store = new ResultStore(() => this.#scheduleRequests());
+  readonly #waiters = new VersionWaiters();
+  readonly #listeners = new Listeners<undefined>();
+  #connection: Connection | undefined;
+  #state: ConnectionState = { status: "idle" };
+  #areRequestsScheduled = false;
+
+  constructor({ url, token, WebSocket }: ClientOptions) {
+    this.#urls = [url].flat().map(parseGatewayUrl);
+    if (this.#urls.length === 0) throw new TypeError("url is an empty list");
+    this.#tokens = new TokenCache(token);
+    this.#socketClass = WebSocket;
+  }
+
+  /**
+   * Calls `listener` with the current result, and again after each change. Equal queries share one subscription.
+   * When a listener runs, `getResult` already returns every other query at the same version.
+   */
+  subscribe<Params extends object, Row = UntypedRow>(
+    query: Query<Params, Row>,
+    params: NoInfer<Params>,
+    listener: (result: QueryResult<Row>) => void,
+  ): Unsubscribe {
+    const paramsJson = serializeParams(params);
+    this.#connect();
+    const untypedListener = listener as (result: QueryResult) => void;
+    const unsubscribe = this.#store.addListener(query, paramsJson, untypedListener);
+    callListener(untypedListener, this.#store.getResult(query, paramsJson));
+    return unsubscribe;
+  }
+
+  /** Returns the current result. It does not subscribe, so a query without a subscription is `loading`. */
+  getResult<Params extends object, Row = UntypedRow>(
+    query: Query<Params, Row>,
+    params: NoInfer<Params>,
+  ): QueryResult<Row> {
+    return this.#store.getResult(query, serializeParams(params)) as QueryResult<Row>;
+  }
+
+  /** Runs a query once, over HTTP and without retries. */
+  async fetchRows<Params extends object, Row = UntypedRow>(
+    query: Query<Params, Row>,
+    params: NoInfer<Params>,
+    { minimumVersion, signal }: FetchOptions = {},
+  ): Promise<{ version: Version; rows: Row[] }> {
+    const body = JSON.stringify({
+      query,
+      params: JSON.parse(serializeParams(params)) as object,
+      minimum_version: minimumVersion,
+    });
+    const headers = { authorization: `Bearer ${await this.#tokens.getToken()}` };
+    const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
+    const answer = await fetch(url, { method: "POST", headers, body, signal })
+      .then((response) => response.json() as Promise<QueryResponse>)
+      .catch((cause: unknown) => {
+        signal?.throwIfAborted();
+        throw wrapError(cause, "disconnected", `POST ${url.href} failed`);
+      });
+    if ("error" in answer) {
+      if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
+      throw new LiveError(answer.error.code, answer.error.message);
+    }
+    return { version: answer.version, rows: answer.rows.map(buildRowFactory(answer.columns)) as Row[] };
+  }
+
+  /**
+   * Resolves once all results include the commit of `version`, and keeps waiting across reconnects.
+   * Rejects with the code `rewound` if a rewind discarded that commit.
+   */
+  async waitForVersion(version: Version, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    if (!isVersion(version))
+      throw new TypeError(`version must be [timeline, position], got ${JSON.stringify(version)}`);
+    this.#connect();
+    this.#scheduleRequests();
+    return this.#waiters.addWaiter(version, signal);
+  }
+
+  /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
+  async refreshToken(): Promise<void> {
+    this.#tokens.invalidateToken();
+    await this.#connection?.refreshToken();
+  }
+
+  /** Returns the version of all results that have rows. */
+  getVersion(): Version | undefined {
+    return this.#store.version;
+  }
+
+  getConnectionState(): ConnectionState {
+    return this.#state;
+  }
+
+  /** Calls `listener` after the version or the connection state may have changed, once per message. */
+  addChangeListener(listener: () => void): Unsubscribe {
+    return this.#listeners.add(listener);
+  }
+
+  /** Calls `listener` for each result that the server replaces, after the new rows are in place. */
+  addResetListener(listener: (event: ResetEvent) => void): Unsubscribe {
+    return this.#store.resetListeners.add(listener);
+  }
+
+  /** Disconnects for good. Results and pending waits end with the code `closed`. */
+  close(): void {
+    if (this.#state.status === "closed") return;
+    this.#connection?.close();
+    this.#connection = undefined;
+    this.#handleDisconnect({ status: "closed" }, createClosedError(), true);
+  }
+
+  #connect(): void {
+    if (this.#state.status === "closed") throw createClosedError();
+    if (this.#connection) return;
+    const socketClass = this.#socketClass ?? (globalThis as { WebSocket?: WebSocketConstructor }).WebSocket;
+    if (!socketClass)
+      throw new TypeError('there is no global WebSocket; pass the WebSocket option from the "ws" package');
+    this.#connection = new Connection(this.#urls, this.#tokens, socketClass, {
+      handleOpen: () => {
+        this.#state = { status: "connected" };
+        this.#store.handleConnect();
+        this.#finishChange();
+      },
+      handleMessage: (message) => this.#handleMessage(message),
+      handleClose: (error, isRefusal) => this.#handleDisconnect({ status: "reconnecting", error }, error, isRefusal),
+    });
+    this.#state = { status: "connecting" };
+    this.#listeners.notify(undefined);
+  }
+
+  #handleMessage(message: ServerMessage): void {
+    if (message.type === "subscribed" || message.type === "update") {
+      this.#store.applyResults(message);
+    } else if (message.type === "rewound") {
+      this.#waiters.handleRewound(message.version);
+    } else if (message.type === "error" && message.id !== undefined) {
+      this.#store.applyError(message.id, new LiveError(message.code, message.message));
+    }
+    this.#finishChange();
+  }
+
+  #handleDisconnect(state: ConnectionState, error: LiveError, isRefusal: boolean): void {
+    this.#state = state;
+    this.#store.handleDisconnect(error, isRefusal);
+    if (isRefusal) this.#waiters.rejectWaiters(error);
+    else this.#waiters.forgetRequests();
+    this.#finishChange();
+  }
+
+  #finishChange(): void {
+    this.#sendRequests();
+    this.#store.notifyListeners();
+    this.#listeners.notify(undefined);
+  }
+
+  /** Queries that are subscribed in one task share a message, so their first results arrive together. */
+  #scheduleRequests(): void {
+    if (this.#areRequestsScheduled) return;
+    this.#areRequestsScheduled = true;
+    queueMicrotask(() => {
+      this.#areRequestsScheduled = false;
+      this.#sendRequests();
+    });
+  }
+
+  #sendRequests(): void {
+    if (!this.#connection?.isOpen) return;
+    const requests = this.#store.takeRequests();
+    if (!this.#store.isResuming) requests.push(...this.#waiters.advanceWaiters(this.#store.version));
+    for (const request of requests) this.#connection.sendMessage(request);
+  }
+}
+
+/** Returns an HTTP URL whose path ends with a slash, so that a path prefix is kept. */
+function parseGatewayUrl(text: string): URL {
+  if (!/^(http|ws)s?:\/\//.test(text))
+    throw new TypeError(`url must start with http://, https://, ws:// or wss://, got "${text}"`);
+  const url = new URL(text.replace(/^ws/, "http"));
+  url.pathname = url.pathname.replace(/\/?(v1\/live)?$/, "/");
+  return url;
+}
+
+function isVersion(value: unknown): boolean {
+  if (!Array.isArray(value) || value.length !== 2 || !value.every(Number.isSafeInteger)) return false;
+  const [timeline, position] = value as [number, number];
+  return timeline >= 1 && timeline < 2 ** 32 && position >= 0;
+}
+
+function createClosedError(): LiveError {
+  return new LiveError("closed", "the client is closed");
+}

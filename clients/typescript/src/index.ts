@@ -1,0 +1,5 @@
+export { LiveClient, type ClientOptions, type FetchOptions } from "./client.js";
+export type { WebSocketConstructor } from "./connection.js";
+export { LiveError } from "./error.js";
+export type { TokenSource } from "./tokens.js";
+export type * from "./types.js";

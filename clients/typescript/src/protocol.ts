@@ -1,0 +1,68 @@
+/** The messages of the client protocol. */
+
+import type { Json, ResetReason, Version } from "./types.js";
+
+export interface Column {
+  name: string;
+  type: string;
+}
+
+export interface ResultDelta {
+  id: number;
+  handle?: string;
+  columns?: Column[];
+  resumed?: boolean;
+  reset?: ResetReason;
+  insert?: Record<string, Json[]>;
+  update?: Record<string, Record<string, Json>>;
+  delete?: string[];
+  index?: Record<string, number>;
+}
+
+export interface ResultsMessage {
+  type: "subscribed" | "update";
+  version: Version;
+  results?: ResultDelta[];
+}
+
+export type ServerMessage =
+  | ResultsMessage
+  | { type: "rewound"; version: Version }
+  | { type: "refreshed"; expires_at: number }
+  | { type: "error"; id?: number; code: string; message: string };
+
+export interface SubscribeEntry {
+  id: number;
+  query: string;
+  params: object;
+  resume?: { handle: string; version: Version };
+}
+
+export type ClientMessage =
+  | { type: "hello" | "refresh"; token: string }
+  | { type: "subscribe"; subscriptions: SubscribeEntry[] }
+  | { type: "unsubscribe"; ids: number[] }
+  | { type: "sync"; version: Version };
+
+export function compareVersions(left: Version, right: Version): number {
+  return left[0] - right[0] || left[1] - right[1];
+}
+
+/**
+ * Returns the wire form of `params`, with sorted names, so that equal parameters give equal text.
+ *
+ * @throws RangeError for an integer beyond ±(2^53 − 1) that is a `number`, since it may have lost digits already.
+ */
+export function serializeParams(params: object): string {
+  const entries = Object.entries(params).sort(([left], [right]) => (left < right ? -1 : 1));
+  return JSON.stringify(Object.fromEntries(entries), (name, value: unknown) => {
+    if (typeof value === "bigint") return Number.isSafeInteger(Number(value)) ? Number(value) : String(value);
+    if (typeof value !== "number") return value;
+    // JSON would turn NaN into null, which switches an optional filter off.
+    if (!Number.isFinite(value)) return String(value);
+    if (Number.isInteger(value) && !Number.isSafeInteger(value)) {
+      throw new RangeError(`parameter "${name}" is ${value}, which is not a safe integer; pass a bigint or a string`);
+    }
+    return value;
+  });
+}

@@ -1,0 +1,125 @@
+/**
+ * Applies deltas to immutable rows.
+ *
+ * A delta costs one copy of the array of row references, plus work for the rows that it names. Rows whose values do not
+ * change keep their identity, also across a reset. A delta that contradicts the rows throws.
+ */
+
+import type { Column, ResultDelta } from "./protocol.js";
+import type { Json, UntypedRow } from "./types.js";
+
+/** Up to this many keys are found with `indexOf`, which is much faster per row than a lookup in a `Set`. */
+const LINEAR_SEARCH_KEY_COUNT_MAX = 8;
+
+export interface RowSet {
+  readonly columns: readonly Column[];
+  readonly keys: readonly string[];
+  readonly rows: readonly UntypedRow[];
+}
+
+/** A row with its index in the new result. */
+interface Placement {
+  index: number;
+  key: string;
+  row: UntypedRow;
+}
+
+/** Returns the whole result that `delta` holds. Rows that equal those of `previous` are reused. */
+export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): RowSet {
+  const next = applyDelta({ columns: delta.columns ?? previous?.columns ?? [], keys: [], rows: [] }, delta);
+  if (!previous || JSON.stringify(previous.columns) !== JSON.stringify(next.columns)) return next;
+  const previousRows = new Map(previous.keys.map((key, index) => [key, previous.rows[index]]));
+  const rows = next.rows.map((row, index) => {
+    const previousRow = previousRows.get(next.keys[index] as string);
+    return previousRow ? updateRow(previousRow, row) : row;
+  });
+  return { ...next, rows };
+}
+
+/** Returns `previous` itself if `delta` changes nothing. */
+export function applyDelta(previous: RowSet, delta: ResultDelta): RowSet {
+  const inserts = new Map(Object.entries(delta.insert ?? {}));
+  const updates = Object.entries(delta.update ?? {});
+  const targets = new Map(Object.entries(delta.index ?? {}));
+  const movedKeys = [...targets.keys()].filter((key) => !inserts.has(key));
+  const removedKeys = [...(delta.delete ?? []), ...movedKeys];
+  const findIndex = buildIndexFinder(previous.keys, [...updates.map(([key]) => key), ...removedKeys]);
+
+  let updatedRows: UntypedRow[] | undefined;
+  for (const [key, values] of updates) {
+    const index = findIndex(key);
+    const row = updateRow(previous.rows[index] as UntypedRow, values);
+    if (row !== previous.rows[index]) (updatedRows ??= previous.rows.slice())[index] = row;
+  }
+  const current = updatedRows ? { ...previous, rows: updatedRows } : previous;
+  if (inserts.size === 0 && removedKeys.length === 0) return current;
+
+  const placements = movedKeys.map((key) => ({
+    index: targets.get(key) as number,
+    key,
+    row: current.rows[findIndex(key)] as UntypedRow,
+  }));
+  const createRow = buildRowFactory(previous.columns);
+  let appendIndex = previous.keys.length - removedKeys.length;
+  for (const [key, values] of inserts) {
+    placements.push({ index: targets.get(key) ?? appendIndex++, key, row: createRow(values) });
+  }
+  return rearrangeRows(current, removedKeys.map(findIndex), placements);
+}
+
+export function buildRowFactory(columns: readonly Column[]): (values: readonly Json[]) => UntypedRow {
+  // Copies of one template share their shape, and even a column named `__proto__` is an own property.
+  const template: UntypedRow = Object.fromEntries(columns.map(({ name }) => [name, null]));
+  return (values) => {
+    const row = { ...template };
+    columns.forEach(({ name }, index) => (row[name] = values[index] as Json));
+    return row;
+  };
+}
+
+function updateRow(row: UntypedRow, values: UntypedRow): UntypedRow {
+  const changes = Object.entries(values).filter(([name, value]) => !areValuesEqual(row[name], value));
+  return changes.length === 0 ? row : { ...row, ...Object.fromEntries(changes) };
+}
+
+function areValuesEqual(left: Json | undefined, right: Json): boolean {
+  return Object.is(left, right) || (typeof left === "object" && JSON.stringify(left) === JSON.stringify(right));
+}
+
+/** Returns a function that gives the index in `keys` of any of `searchedKeys`. */
+function buildIndexFinder(keys: readonly string[], searchedKeys: readonly string[]): (key: string) => number {
+  const indexes = new Map(searchedKeys.map((key) => [key, -1]));
+  if (indexes.size <= LINEAR_SEARCH_KEY_COUNT_MAX) {
+    for (const key of indexes.keys()) indexes.set(key, keys.indexOf(key));
+  } else {
+    keys.forEach((key, index) => indexes.has(key) && indexes.set(key, index));
+  }
+  return (key) => {
+    const index = indexes.get(key) ?? -1;
+    if (index < 0) throw new Error(`the result has no row with key "${key}"`);
+    return index;
+  };
+}
+
+/** Removes the rows at `removedIndexes` and inserts `placements`, in one pass. */
+function rearrangeRows(previous: RowSet, removedIndexes: number[], placements: Placement[]): RowSet {
+  // Both lists are consumed from their ends.
+  removedIndexes.sort((left, right) => right - left);
+  placements.sort((left, right) => right.index - left.index);
+  const rowCount = previous.keys.length - removedIndexes.length + placements.length;
+  const [keys, rows] = [new Array<string>(rowCount), new Array<UntypedRow>(rowCount)];
+  let [placement, removedIndex, sourceIndex] = [placements.pop(), removedIndexes.pop() ?? -1, 0];
+  for (let index = 0; index < rowCount; index++) {
+    if (placement?.index === index) {
+      keys[index] = placement.key;
+      rows[index] = placement.row;
+      placement = placements.pop();
+      continue;
+    }
+    for (; sourceIndex === removedIndex; sourceIndex++) removedIndex = removedIndexes.pop() ?? -1;
+    keys[index] = previous.keys[sourceIndex] as string;
+    rows[index] = previous.rows[sourceIndex++] as UntypedRow;
+  }
+  if (placement) throw new Error(`index ${placement.index} is repeated or outside a result of ${rowCount} rows`);
+  return { columns: previous.columns, keys, rows };
+}

@@ -1,0 +1,146 @@
+// @vitest-environment happy-dom
+
+import { beforeEach, describe, expect, test, vi } from "vitest";
+
+import { buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
+
+const MINUTE_MS = 60_000;
+
+beforeEach(() => {
+  vi.useFakeTimers();
+  let state = 1;
+  const random = vi.spyOn(Math, "random").mockImplementation(() => (state = (state * 48271) % 2147483647) / 2147483647);
+  return () => random.mockRestore();
+});
+
+async function createLiveClient(lifetimeMs = 60 * MINUTE_MS) {
+  const getToken = vi.fn(() => Promise.resolve(createToken(lifetimeMs)));
+  const fixture = createFakeClient(getToken);
+  const { results } = fixture.recordResults("first");
+  const socket = await fixture.acceptSocket();
+  socket.emitSubscribed([1, 10], buildResult(1, 0));
+  await socket.takeMessages();
+  return { ...fixture, getToken, results, socket };
+}
+
+describe("reconnecting", () => {
+  test("the clients of a restarted gateway spread their retries, and reuse their tokens", async () => {
+    const fixtures = [];
+    for (let index = 0; index < 500; index++) fixtures.push(await createLiveClient());
+    const closeTime = Date.now();
+    for (const { socket } of fixtures) socket.emitEvent("close");
+    await vi.advanceTimersByTimeAsync(1_000);
+    const bucketIndexes = fixtures.map(({ sockets }) =>
+      Math.floor(((sockets[1]?.creationTime ?? NaN) - closeTime) / 100),
+    );
+    for (let bucketIndex = 0; bucketIndex < 10; bucketIndex++) {
+      const clientCount = bucketIndexes.filter((index) => index === bucketIndex).length;
+      expect(Math.abs(clientCount - 50)).toBeLessThan(25);
+    }
+    expect(fixtures.every(({ getToken }) => getToken.mock.calls.length === 1)).toBe(true);
+  });
+
+  test("the delay doubles up to 15 s, and gateways are tried in turn", async () => {
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    const { sockets, recordResults, waitForSocket } = createFakeClient("token", [
+      "https://a.test/live",
+      "ws://b.test/v1/live",
+    ]);
+    recordResults("first");
+    for (let index = 0; index < 7; index++) (await waitForSocket()).emitEvent("close");
+    const delaysMs = sockets.slice(1).map((socket, index) => socket.creationTime - (sockets[index]?.creationTime ?? 0));
+    expect(delaysMs).toEqual([500, 1_000, 2_000, 4_000, 7_500, 7_500]);
+    expect(sockets.slice(0, 2).map(({ url }) => url)).toEqual(["ws://b.test/v1/live", "wss://a.test/live/v1/live"]);
+  });
+
+  test("a handshake that never completes is abandoned", async () => {
+    const { recordResults, waitForSocket } = createFakeClient();
+    recordResults("first");
+    const socket = await waitForSocket();
+    await waitForSocket();
+    expect(socket.isClosed).toBe(true);
+  });
+
+  test("a silent connection is probed, and replaced if the probe gets no answer", async () => {
+    const { socket, results } = await createLiveClient();
+    await vi.advanceTimersByTimeAsync(31_000);
+    expect(await socket.takeMessages()).toMatchObject([{ type: "refresh" }]);
+    socket.emitMessage({ type: "refreshed", expires_at: 0 });
+    await vi.advanceTimersByTimeAsync(45_000);
+    expect(socket.isClosed).toBe(false);
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect([socket.isClosed, results.at(-1)?.status]).toEqual([true, "stale"]);
+  });
+
+  test("coming online skips the backoff", async () => {
+    const { socket, sockets } = await createLiveClient();
+    socket.emitEvent("close");
+    window.dispatchEvent(new Event("online"));
+    await vi.advanceTimersByTimeAsync(0);
+    expect(sockets).toHaveLength(2);
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect(sockets).toHaveLength(2);
+  });
+});
+
+describe("tokens", () => {
+  test("a background tab whose timers run once per minute stays connected and refreshes in time", async () => {
+    const { socket, results, getToken } = await createLiveClient(10 * MINUTE_MS);
+    let expiryTime = Date.now() + 10 * MINUTE_MS;
+    for (let minute = 1; minute <= 60; minute++) {
+      vi.setSystemTime(Date.now() + MINUTE_MS - 1_000);
+      await vi.advanceTimersByTimeAsync(1_000);
+      expect(Date.now()).toBeLessThan(expiryTime);
+      for (const message of await socket.takeMessages()) {
+        if (message.type === "refresh" && message.token === createToken(10 * MINUTE_MS))
+          expiryTime = Date.now() + 10 * MINUTE_MS;
+        socket.emitMessage({ type: "refreshed", expires_at: expiryTime / 1000 });
+      }
+    }
+    socket.emitUpdate([1, 11], buildChange(1, 7));
+    expect(results.map(({ status }) => status)).toEqual(["loading", "live", "live"]);
+    expect(getToken).toHaveBeenCalledTimes(8);
+  });
+
+  test("after a sleep past the expiry, the client gets a new token and resumes", async () => {
+    const { socket, results, acceptSocket } = await createLiveClient(10 * MINUTE_MS);
+    vi.setSystemTime(Date.now() + 600 * MINUTE_MS);
+    socket.emitMessage({ type: "error", code: "unauthorized", message: "the token has expired" });
+    const nextSocket = await acceptSocket();
+    expect(await nextSocket.takeMessages()).toMatchObject([
+      { type: "hello", token: createToken(10 * MINUTE_MS) },
+      { subscriptions: [{ resume: { version: [1, 10] } }] },
+    ]);
+    nextSocket.emitSubscribed([1, 10], { id: 2, resumed: true });
+    expect(results.map(({ status }) => status)).toEqual(["loading", "live", "stale", "live"]);
+  });
+
+  test("a refused new token is an error of every query, until one is accepted", async () => {
+    const { recordResults, acceptSocket } = createFakeClient(() => createToken(MINUTE_MS));
+    const { results } = recordResults("first");
+    (await acceptSocket()).emitMessage({ type: "error", code: "unauthorized", message: "bad signature" });
+    expect(results.at(-1)?.error).toMatchObject({ code: "unauthorized", message: "bad signature" });
+    (await acceptSocket()).emitSubscribed([1, 1], buildResult(2, 0));
+    expect(results.at(-1)?.status).toBe("live");
+  });
+
+  test("a token function that fails or hangs is reported and called again", async () => {
+    const getToken = vi.fn(() => Promise.resolve("token"));
+    getToken.mockRejectedValueOnce(new Error("offline")).mockReturnValueOnce(new Promise(() => undefined));
+    const { client, recordResults, acceptSocket } = createFakeClient(getToken);
+    const messages: unknown[] = [];
+    client.addChangeListener(() => messages.push(client.getConnectionState().error?.message));
+    recordResults("first");
+    await acceptSocket();
+    expect(messages.filter(Boolean)).toEqual([
+      "the token function failed: offline",
+      "the token function did not return within 15000 ms",
+    ]);
+  });
+
+  test("a local clock that is ahead does not cause a refresh loop", async () => {
+    const { getToken } = await createLiveClient(-MINUTE_MS);
+    await vi.advanceTimersByTimeAsync(20_000);
+    expect(getToken).toHaveBeenCalledTimes(1);
+  });
+});
