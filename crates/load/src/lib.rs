@@ -18,11 +18,9 @@ pub mod client;
 mod model;
 mod session;
 mod statistics;
-mod traffic;
 mod workload;
 
 pub use bench::{BenchOptions, run_bench};
 pub use client::sign_token;
 pub use session::Endpoints;
-pub use traffic::{FeaturedBoard, Traffic};
 pub use workload::{BOARDS_FILES, write_boards_application};

@@ -2,9 +2,11 @@
 
 mod admin;
 mod application;
+mod codegen;
 mod completions;
 mod connection;
 mod demo;
+mod primary_client;
 mod status;
 mod subscribe;
 mod token;
@@ -16,7 +18,7 @@ use crate::logging::LoggingOptions;
 #[derive(Debug, clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
 pub enum Command {
-    /// Start a temporary cluster with data and traffic, and watch a board change
+    /// Start a temporary cluster with data and traffic, and serve a live board as a web page
     Demo(demo::DemoOptions),
     /// Run a replicated cluster on this machine, one process per node
     Up(ClusterOptions),
@@ -24,6 +26,8 @@ pub enum Command {
     Check(application::CheckOptions),
     /// Show the plan, indexes and streams of queries
     Explain(application::ExplainOptions),
+    /// Write TypeScript types for the parameters and rows of an application's queries
+    Codegen(codegen::CodegenOptions),
     /// Show a query's result and keep it current
     Subscribe(subscribe::SubscribeOptions),
     /// Print a JWT for development
@@ -63,6 +67,7 @@ pub async fn run_command(command: Command, logging: &LoggingOptions) -> anyhow::
         Command::Up(options) => up::run_up(&options, logging).await,
         Command::Check(options) => application::check_application(&options).await,
         Command::Explain(options) => application::explain_queries(&options).await,
+        Command::Codegen(options) => codegen::run_codegen(&options).await,
         Command::Subscribe(options) => subscribe::run_subscribe(options).await,
         Command::Token(options) => token::print_token(options),
         Command::Bench(options) => livejoin_load::run_bench(options).await,

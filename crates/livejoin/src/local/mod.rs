@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 pub use layout::{ClusterOptions, UpstreamOptions};
-pub use manifest::Manifest;
+pub use manifest::{Manifest, ManifestNode};
 use process::{Launcher, NodeEvent};
 pub use secrets::{ADMIN_TOKEN_VARIABLE, JWT_SECRET_VARIABLE, SECRETS_FILE_NAME, read_secret};
 use tokio::sync::{mpsc, watch};

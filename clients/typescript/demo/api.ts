@@ -1,0 +1,31 @@
+/** The HTTP API of `livejoin demo`. */
+
+import type { Version } from "livejoin";
+
+export type Table = "issues" | "comments" | "users";
+
+export interface Session {
+  token: string;
+  gateway_urls: string[];
+  project_id: number;
+}
+
+export interface ClusterStatus {
+  version: Version;
+  /** `frontiers` is null while an engine is down. */
+  engines: { name: string; frontiers: Record<Table, Version> | null }[];
+  withheld_tables: Table[];
+  is_traffic_paused: boolean;
+}
+
+export async function callApi<Answer>(method: string, path: string, body?: object): Promise<Answer> {
+  const headers = { "content-type": "application/json" };
+  const response = await fetch(`/api/${path}`, { method, headers, body: body && JSON.stringify(body) });
+  if (response.ok) return (await response.json()) as Answer;
+  const answer = (await response.json().catch(() => undefined)) as { error: { message: string } } | undefined;
+  throw new Error(answer?.error.message ?? `${method} /api/${path} failed with status ${response.status}`);
+}
+
+export function formatVersion([timeline, position]: Version): string {
+  return `${timeline}:${position}`;
+}

@@ -1,0 +1,76 @@
+import type { Int64 } from "livejoin";
+import { useConnectionState, useLiveClient, useLiveQuery, useVersion } from "livejoin/react";
+import { useEffect, useState } from "react";
+
+import { logEvent } from "./activity.js";
+import { formatVersion } from "./api.js";
+import { Board } from "./board.js";
+import { ClusterPanel } from "./cluster.js";
+import { IssueDetail } from "./detail.js";
+import { queries } from "./queries.js";
+import { Avatar } from "./widgets.js";
+
+export function App({ projectId }: { projectId: number }) {
+  const [openIssueId, setOpenIssueId] = useState<Int64>();
+  const members = useLiveQuery(queries.team_members, {}).rows ?? [];
+  useClientEventLog();
+  return (
+    <>
+      <header className="top-bar">
+        <span className="logo" aria-hidden />
+        <h1>Wuxi Boards</h1>
+        <span className="project-name">Web app</span>
+        <span className="members">
+          {members.map((member) => (
+            <Avatar key={member.id} name={member.display_name} />
+          ))}
+        </span>
+        <ConnectionBadge />
+      </header>
+      <main>
+        <Board projectId={projectId} onOpen={setOpenIssueId} />
+        {openIssueId !== undefined && (
+          <IssueDetail
+            key={openIssueId}
+            issueId={openIssueId}
+            members={members}
+            onClose={() => setOpenIssueId(undefined)}
+          />
+        )}
+      </main>
+      <ClusterPanel />
+    </>
+  );
+}
+
+function ConnectionBadge() {
+  const { status } = useConnectionState();
+  const version = useVersion();
+  return (
+    <span className="connection" data-status={status}>
+      {status === "connected" ? "Live" : status === "reconnecting" ? "Reconnecting" : "Connecting"}
+      {version && <code>{formatVersion(version)}</code>}
+    </span>
+  );
+}
+
+function useClientEventLog(): void {
+  const client = useLiveClient();
+  useEffect(
+    () =>
+      client.addResetListener(({ query, reason, version }) => {
+        logEvent("warning", `Reset of ${query} (${reason}) at ${formatVersion(version)}`);
+      }),
+    [client],
+  );
+  useEffect(() => {
+    let previousStatus = client.getConnectionState().status;
+    return client.addChangeListener(() => {
+      const { status } = client.getConnectionState();
+      if (status === previousStatus) return;
+      if (status === "reconnecting") logEvent("warning", "Disconnected; the results are stale");
+      if (status === "connected") logEvent("info", previousStatus === "reconnecting" ? "Reconnected" : "Connected");
+      previousStatus = status;
+    });
+  }, [client]);
+}

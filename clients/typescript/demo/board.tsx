@@ -1,0 +1,97 @@
+import type { Int64 } from "livejoin";
+import { useLiveQuery } from "livejoin/react";
+import { type DragEvent, memo, useEffect, useRef } from "react";
+
+import { useWrite } from "./activity.js";
+import { type BoardRow, queries } from "./queries.js";
+import { Avatar, LineForm, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+
+const OPEN_STATUSES = ["backlog", "todo", "in_progress", "in_review"] as const;
+const DRAG_TYPE = "application/x-issue-id";
+
+interface OpenHandler {
+  onOpen: (issueId: Int64) => void;
+}
+
+export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler) {
+  const board = useLiveQuery(queries.board, { project_id: projectId });
+  const { sendWrite } = useWrite();
+  if (board.status === "loading") return <p className="placeholder">Loading the board…</p>;
+  if (board.status === "error") return <p className="placeholder">{board.error.message}</p>;
+
+  function handleDrop(event: DragEvent, status: string) {
+    const issueId = event.dataTransfer.getData(DRAG_TYPE);
+    if (issueId !== "") void sendWrite("PATCH", `issues/${issueId}`, { status });
+  }
+  const columns = OPEN_STATUSES.map((status) => (
+    <section
+      key={status}
+      className="column"
+      data-status={status}
+      onDragOver={(event) => event.preventDefault()}
+      onDrop={(event) => handleDrop(event, status)}
+    >
+      <h2>
+        {STATUS_LABELS[status]} <IssueCount projectId={projectId} status={status} />
+      </h2>
+      <div className="cards">
+        {board.rows
+          .filter((issue) => issue.status === status)
+          .map((issue) => (
+            <Card key={issue.id} issue={issue} onOpen={onOpen} />
+          ))}
+        <LineForm
+          placeholder="+ New issue"
+          maxLength={200}
+          onSubmit={(title) => void sendWrite("POST", "issues", { title, status })}
+        />
+      </div>
+    </section>
+  ));
+  return (
+    <div className="board" data-result={board.status}>
+      {columns}
+    </div>
+  );
+}
+
+/** The counts are a query of their own, and still agree with the cards in every frame. */
+function IssueCount({ projectId, status }: { projectId: number; status: string }) {
+  const { rows } = useLiveQuery(queries.status_counts, { project_id: projectId });
+  return rows && <span className="count">{rows.find((row) => row.status === status)?.issue_count ?? 0}</span>;
+}
+
+/** An unchanged row keeps its identity, so only the cards that changed render and highlight. */
+const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHandler) {
+  const element = useRef<HTMLButtonElement>(null);
+  useEffect(() => {
+    element.current?.animate({ boxShadow: ["0 0 0 2px #5b5bd680", "0 0 0 2px transparent"] }, 1_200);
+  }, [issue]);
+  return (
+    <button
+      ref={element}
+      className="card"
+      data-id={issue.id}
+      draggable
+      onDragStart={(event) => event.dataTransfer.setData(DRAG_TYPE, String(issue.id))}
+      onClick={() => onOpen(issue.id)}
+    >
+      <span className="title">{issue.title}</span>
+      <span className="details">
+        <span className="issue-key">WB-{issue.id}</span>
+        <span className="priority" data-priority={issue.priority}>
+          {PRIORITY_LABELS[issue.priority]}
+        </span>
+        {issue.comment_count > 0 && (
+          <span className="comment-count" title="Comments">
+            <svg viewBox="0 0 16 16" aria-hidden>
+              <path d="M3.5 2.5h9A1.5 1.5 0 0 1 14 4v6a1.5 1.5 0 0 1-1.5 1.5H8L5 14v-2.5H3.5A1.5 1.5 0 0 1 2 10V4a1.5 1.5 0 0 1 1.5-1.5z" />
+            </svg>
+            {issue.comment_count}
+          </span>
+        )}
+        <Avatar name={issue.assignee_name} />
+      </span>
+    </button>
+  );
+});

@@ -1,0 +1,16 @@
+import { LiveClient } from "livejoin";
+import { LiveProvider } from "livejoin/react";
+import { createRoot } from "react-dom/client";
+
+import { type Session, callApi } from "./api.js";
+import { App } from "./app.js";
+
+const createSession = () => callApi<Session>("POST", "session");
+const session = await createSession();
+const client = new LiveClient({ url: session.gateway_urls, token: async () => (await createSession()).token });
+
+createRoot(document.getElementById("root") as HTMLElement).render(
+  <LiveProvider client={client}>
+    <App projectId={session.project_id} />
+  </LiveProvider>,
+);

@@ -1,0 +1,235 @@
+/** The page of `livejoin demo` in headless Chromium. One tab runs the embedded bundle, and one a bundle with React. */
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { type IncomingMessage, createServer, get } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { type Browser, type Page, chromium } from "playwright-core";
+import { afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+
+import type { ClusterStatus } from "../demo/api.js";
+import { BUNDLE_PATH, bundlePage } from "../demo/build.js";
+import { PACKAGE_DIRECTORY, startLivejoin } from "./support/processes.js";
+
+interface FrameRecord {
+  frameCount: number;
+  disagreements: string[];
+}
+
+let browser: Browser;
+let pageUrl: string;
+let tabs: [Page, Page];
+const pageErrors: Error[] = [];
+
+beforeAll(async () => {
+  const { match, stopProcess } = await startLivejoin(["demo"], /Open (\S+) in a browser/);
+  pageUrl = match[1] as string;
+  const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  tabs = await Promise.all([openTab(), openTab(bundlePage("react"))]);
+  return () => Promise.all([browser.close(), stopProcess()]);
+});
+
+async function openTab(script?: string): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 1360, height: 680 } });
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => pageErrors.push(error));
+  if (script) await page.route("**/app.js", (route) => route.fulfill({ body: script, contentType: "text/javascript" }));
+  await page.goto(pageUrl);
+  await page.locator(".count").first().waitFor();
+  await page.evaluate(recordFrames);
+  return page;
+}
+
+/** Runs in the page. Compares each column's cards with its count in every frame, and after every DOM change. */
+function recordFrames(): void {
+  const record: FrameRecord = { frameCount: 0, disagreements: [] };
+  function compareCounts() {
+    const columns = [...document.querySelectorAll(".column")];
+    const cardCounts = columns.map((column) => column.querySelectorAll(".card").length).join();
+    const counts = columns.map((column) => column.querySelector(".count")?.textContent).join();
+    if (columns.length === 0 || cardCounts !== counts)
+      record.disagreements.push(`cards ${cardCounts}, counts ${counts}`);
+  }
+  function handleFrame() {
+    record.frameCount++;
+    compareCounts();
+    requestAnimationFrame(handleFrame);
+  }
+  new MutationObserver(compareCounts).observe(document.body, { subtree: true, childList: true, characterData: true });
+  handleFrame();
+  Object.assign(window, { record });
+}
+
+const readRecord = (page: Page) => page.evaluate(() => (window as unknown as { record: FrameRecord }).record);
+const clickButton = (name: string) => tabs[0].getByRole("button", { name, exact: true }).click();
+const findCard = (page: Page, title: string) => page.locator(".card", { hasText: title });
+const waitInBothTabs = (waitInTab: (page: Page) => Promise<unknown>) => Promise.all(tabs.map(waitInTab));
+const waitForEvent = (page: Page, text: string) => page.getByRole("log").getByText(text).first().waitFor();
+const saveScreenshot = (name: string) =>
+  tabs[0].screenshot({ path: join(PACKAGE_DIRECTORY, "test-output", `${name}.png`) });
+
+function callApi(method: string, path: string, body: object, origin = pageUrl): Promise<Response> {
+  const headers = { origin, "content-type": "application/json" };
+  return fetch(`${pageUrl}/api/${path}`, { method, headers, body: JSON.stringify(body) });
+}
+
+async function fetchStatus(): Promise<ClusterStatus> {
+  return (await (await fetch(`${pageUrl}/api/status`)).json()) as ClusterStatus;
+}
+
+async function submitText(page: Page, placeholder: string, text: string): Promise<void> {
+  await page.getByPlaceholder(placeholder).first().fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** The simulated traffic leaves new issues alone. */
+async function createIssue(title: string): Promise<void> {
+  await submitText(tabs[0], "New issue", title);
+  await waitInBothTabs((page) => findCard(page, title).waitFor());
+}
+
+test("the committed bundle is current", () => {
+  expect(readFileSync(BUNDLE_PATH, "utf8") === bundlePage("preact"), 'run "npm run build:demo"').toBe(true);
+});
+
+describe("two tabs", () => {
+  afterEach(async () => {
+    for (const page of tabs) {
+      const { frameCount } = await readRecord(page);
+      await expect.poll(async () => (await readRecord(page)).frameCount).toBeGreaterThan(frameCount);
+      expect((await readRecord(page)).disagreements).toEqual([]);
+    }
+    expect(pageErrors).toEqual([]);
+  });
+
+  test("follow one issue's edits", async () => {
+    await createIssue("Support right-to-left text");
+    await findCard(tabs[0], "Support right-to-left text").click();
+    await submitText(tabs[0], "Title", "Support Arabic and Hebrew");
+    await tabs[0].getByLabel("Status").selectOption("In review");
+    await tabs[0].getByLabel("Assignee").selectOption("Priya Nair");
+    await submitText(tabs[0], "Write a comment", "The layout is mirrored now.");
+    const card = tabs[1].locator("[data-status=in_review] .card", { hasText: "Support Arabic and Hebrew" });
+    await card.getByTitle("Priya Nair").waitFor();
+    await expect.poll(() => card.getByTitle("Comments").textContent()).toBe("1");
+    await tabs[0].getByText("The layout is mirrored now.").waitFor();
+    await saveScreenshot("detail");
+    await clickButton("Close");
+  });
+
+  test("follow a dragged card", async () => {
+    await clickButton("Pause traffic");
+    await waitForEvent(tabs[0], "Paused the traffic");
+    await createIssue("Print a board");
+    await findCard(tabs[0], "Print a board").dragTo(tabs[0].locator("[data-status=todo] h2"));
+    await tabs[1].locator("[data-status=todo] .card", { hasText: "Print a board" }).waitFor();
+    await clickButton("Resume traffic");
+  });
+
+  test("wait while a stream with a change is held, and catch up after its release", async () => {
+    await createIssue("Snooze notifications");
+    await findCard(tabs[1], "Snooze notifications").click();
+    await tabs[1].getByPlaceholder("Write a comment").waitFor();
+    await clickButton("Hold comments");
+    await waitForEvent(tabs[0], "Holding the comments stream");
+    await submitText(tabs[1], "Write a comment", "This comment is delayed.");
+    const readLag = async () => parseInt(await tabs[0].locator("[data-table=comments] .lag").innerText());
+    await expect.poll(readLag).toBeGreaterThan(60);
+    expect(await tabs[1].locator(".saving").count()).toBe(1);
+    expect(await findCard(tabs[0], "Snooze notifications").getByTitle("Comments").count()).toBe(0);
+    await saveScreenshot("held-stream");
+    await clickButton("Release comments");
+    await findCard(tabs[0], "Snooze notifications").getByTitle("Comments").waitFor();
+    await tabs[1].locator(".saving").waitFor({ state: "detached" });
+    await tabs[1].keyboard.press("Escape");
+  });
+
+  test("continue through an engine kill and a gateway kill, without a reset", async () => {
+    await clickButton("Kill an engine");
+    await waitForEvent(tabs[0], "Killed engine-");
+    await createIssue("Created after the engine kill");
+    await clickButton("Kill the gateway");
+    await waitInBothTabs((page) => waitForEvent(page, "Disconnected"));
+    await createIssue("Created after the gateway kill");
+    for (const page of tabs) expect(await page.getByRole("log").innerText()).not.toContain("Reset");
+  });
+
+  test("get resets after a rewind, and lose the discarded edit", async () => {
+    await createIssue("Discarded by the rewind");
+    // Each click discards a fixed number of positions, and a slow machine may need several to reach the edit.
+    const isCardGone = async () => {
+      const timeline = (await fetchStatus()).version[0];
+      await clickButton("Rewind the log");
+      await tabs[0].locator(".connection code", { hasText: new RegExp(`^${timeline + 1}:`) }).waitFor();
+      return (await findCard(tabs[0], "Discarded by the rewind").count()) === 0;
+    };
+    await expect.poll(isCardGone).toBe(true);
+    await waitInBothTabs((page) => waitForEvent(page, "Reset of board (rewind)"));
+    await waitInBothTabs((page) => findCard(page, "Discarded by the rewind").waitFor({ state: "detached" }));
+    await createIssue("Created after the rewind");
+    await saveScreenshot("rewind");
+  });
+
+  test("show markup in a title as text", async () => {
+    const title = '<img src="data:," onerror="document.title=1"><b>bold</b> &amp;';
+    await createIssue(title);
+    for (const page of tabs) {
+      const element = findCard(page, title).locator(".title");
+      expect([await element.textContent(), await element.locator("*").count()]).toEqual([title, 0]);
+    }
+  });
+
+  test("are checked by a comparison that detects a wrong count", async () => {
+    const page = await openTab();
+    onTestFinished(() => page.close());
+    await page.evaluate(() => document.querySelector(".count")?.append("0"));
+    expect((await readRecord(page)).disagreements).not.toEqual([]);
+  });
+});
+
+describe("the demo's API", () => {
+  test("cannot be driven, read or framed by another page", async () => {
+    const server = createServer((_, response) =>
+      response.setHeader("content-type", "text/html").end(`<iframe src="${pageUrl}"></iframe>`),
+    );
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    const page = await browser.newPage();
+    onTestFinished(() => page.close().then(() => void server.close()));
+    await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    expect(await page.frames()[1]?.title()).not.toContain("Wuxi Boards");
+
+    const simpleResponse = page.waitForResponse(`${pageUrl}/api/kill-gateway`);
+    const outcomes = await page.evaluate(async (url) => {
+      const headers = { "content-type": "application/json" };
+      const outcomes = await Promise.allSettled([
+        fetch(`${url}/api/kill-gateway`, { method: "POST", mode: "no-cors" }),
+        fetch(`${url}/api/traffic`, { method: "PUT", headers, body: '{"is_paused": true}' }),
+        fetch(`${url}/api/session`, { method: "POST" }),
+      ]);
+      return outcomes.slice(1).map(({ status }) => status);
+    }, pageUrl);
+    expect([(await simpleResponse).status(), ...outcomes]).toEqual([403, "rejected", "rejected"]);
+    expect((await fetchStatus()).is_traffic_paused).toBe(false);
+  });
+
+  test("refuses a foreign Host and an opaque Origin", async () => {
+    const [response] = (await once(get(pageUrl, { headers: { host: "rebound.test" } }), "response")) as [
+      IncomingMessage,
+    ];
+    expect(response.resume().statusCode).toBe(403);
+    expect((await callApi("POST", "session", {}, "null")).status).toBe(403);
+  });
+
+  test.each([
+    [{ title: " " }, "title must have 1 to 200 characters"],
+    [{ status: "closed" }, "status must be one of"],
+    [{ assignee_id: 201 }, "assignee_id must be null or the id of a team member"],
+    [{ team_id: 2 }, "team_id is not an editable column"],
+  ])("refuses the edit %j", async (values, expectedMessage) => {
+    const response = await callApi("PATCH", "issues/101", values);
+    expect([response.status, await response.text()]).toEqual([400, expect.stringContaining(expectedMessage)]);
+  });
+});

@@ -1,0 +1,155 @@
+//! What a plan proves about its values beyond their SQL types.
+//!
+//! The analysis is conservative: a value is nullable unless its definition rules NULL out. Filters are not considered.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::{AggregateFunction, DataType, Datum, ExprKind, Function, Schema};
+use livejoin_sql::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable};
+
+/// Built-in functions that return NULL only for a NULL argument.
+const TOTAL_FUNCTIONS: [&str; 15] =
+    ["+", "-", "*", "/", "%", "||", "~~", "~~*", "abs", "left", "length", "lower", "replace", "round", "upper"];
+
+#[derive(Clone, Copy, Default)]
+pub struct ValueFacts {
+    pub is_not_null: bool,
+    /// The value is NULL or an integer within ±(2^53 − 1), so its JSON form is never a string.
+    pub is_safe_integer: bool,
+}
+
+impl ValueFacts {
+    /// Returns what holds for a value that is any one of `alternatives`.
+    fn intersect(alternatives: impl IntoIterator<Item = Self>) -> Self {
+        alternatives.into_iter().fold(Self { is_not_null: true, is_safe_integer: true }, |left, right| Self {
+            is_not_null: left.is_not_null && right.is_not_null,
+            is_safe_integer: left.is_safe_integer && right.is_safe_integer,
+        })
+    }
+
+    fn from_nullability(is_not_null: bool) -> Self {
+        Self { is_not_null, is_safe_integer: false }
+    }
+}
+
+pub struct QueryFacts {
+    /// Indexed by variable. During the traversal, an entry holds above the node that was visited last.
+    values: Vec<ValueFacts>,
+    null_tested_variables: BTreeSet<Variable>,
+}
+
+impl QueryFacts {
+    pub fn infer(plan: &Plan, schema: &Schema) -> Self {
+        let values = vec![ValueFacts::default(); plan.variables.len()];
+        let mut facts = Self { values, null_tested_variables: BTreeSet::new() };
+        facts.visit_node(&plan.root, schema);
+        facts
+    }
+
+    pub fn get_value(&self, variable: Variable) -> ValueFacts {
+        self.values[variable.get_index()]
+    }
+
+    /// Returns whether `variable` is an argument of `IS NULL`, `IS DISTINCT FROM` or `COALESCE`.
+    pub fn is_tested_for_null(&self, variable: Variable) -> bool {
+        self.null_tested_variables.contains(&variable)
+    }
+
+    fn visit_node(&mut self, node: &Node, schema: &Schema) {
+        node.list_inputs().into_iter().for_each(|input| self.visit_node(input, schema));
+        match &node.operator {
+            Operator::Scan(scan) => {
+                let table = schema.get_table(scan.table).expect("a plan scans tables of its schema");
+                for &(index, variable) in &scan.columns {
+                    self.values[variable.get_index()].is_not_null = !table.columns[index].is_nullable;
+                }
+                self.visit_expressions(scan.key.iter().map(|key| &key.1).chain(&scan.filter));
+            }
+            Operator::Elements { array, output } => {
+                self.visit_expression(array);
+                self.values[output.get_index()].is_not_null = true;
+            }
+            Operator::Filter { predicate, .. } => self.visit_expressions([predicate]),
+            Operator::Map { columns, .. } => {
+                for (variable, expression) in columns {
+                    self.values[variable.get_index()] = self.visit_expression(expression);
+                }
+            }
+            Operator::Join { kind: JoinKind::Left, right, .. } => {
+                right.columns.iter().for_each(|variable| self.values[variable.get_index()].is_not_null = false);
+            }
+            Operator::Reduce { group_key, aggregates, .. } => {
+                for aggregate in aggregates {
+                    self.values[aggregate.output.get_index()] = self.visit_aggregate(aggregate, !group_key.is_empty());
+                }
+            }
+            Operator::TopK { limit, offset, .. } => self.visit_expressions(limit.iter().chain(offset)),
+            Operator::UnionAll { branches, outputs } => {
+                for (index, output) in outputs.iter().enumerate() {
+                    let alternatives = branches.iter().map(|(_, variables)| self.get_value(variables[index]));
+                    self.values[output.get_index()] = ValueFacts::intersect(alternatives);
+                }
+            }
+            Operator::SingleRow | Operator::Join { kind: JoinKind::Inner, .. } | Operator::MaxOneRow { .. } => {}
+        }
+    }
+
+    fn visit_aggregate(&mut self, aggregate: &Aggregate, is_grouped: bool) -> ValueFacts {
+        use AggregateFunction::*;
+        self.visit_expressions(&aggregate.filter);
+        let argument = aggregate.argument.as_ref().map(|argument| self.visit_expression(argument)).unwrap_or_default();
+        let has_input = is_grouped && aggregate.filter.is_none();
+        match aggregate.function {
+            Count => ValueFacts { is_not_null: true, is_safe_integer: true },
+            ArrayAgg | JsonAgg | JsonbAgg => ValueFacts::from_nullability(has_input),
+            _ => ValueFacts::from_nullability(has_input && argument.is_not_null),
+        }
+    }
+
+    fn visit_expressions<'a>(&mut self, expressions: impl IntoIterator<Item = &'a Scalar>) {
+        expressions.into_iter().for_each(|expression| _ = self.visit_expression(expression));
+    }
+
+    fn visit_expression(&mut self, expression: &Scalar) -> ValueFacts {
+        let (function, arguments) = match &expression.kind {
+            ExprKind::Column(variable) => return self.get_value(*variable),
+            ExprKind::Literal(value) => {
+                let datum = value.as_datum();
+                let is_safe_integer = matches!(datum, Datum::Integer(integer) if integer.unsigned_abs() < 1 << 53);
+                return ValueFacts { is_not_null: !matches!(datum, Datum::Null), is_safe_integer };
+            }
+            ExprKind::Call(function, arguments) => (function, arguments),
+        };
+        if matches!(function, Function::IsNull | Function::IsDistinctFrom | Function::Coalesce) {
+            self.null_tested_variables.extend(arguments.iter().filter_map(find_cast_variable));
+        }
+        let facts: Vec<_> = arguments.iter().map(|argument| self.visit_expression(argument)).collect();
+        let common = ValueFacts::intersect(facts.iter().copied());
+        match function {
+            Function::Coalesce | Function::Greatest | Function::Least => {
+                ValueFacts { is_not_null: facts.iter().any(|argument| argument.is_not_null), ..common }
+            }
+            Function::Case => ValueFacts::intersect(facts.iter().skip(1).step_by(2).chain(facts.last()).copied()),
+            Function::IsNull | Function::IsDistinctFrom | Function::Array => ValueFacts::from_nullability(true),
+            Function::Cast if matches!(arguments[0].data_type, DataType::Json | DataType::Jsonb) => {
+                ValueFacts::default()
+            }
+            Function::And | Function::Or | Function::Not | Function::Compare(_) | Function::Cast => {
+                ValueFacts::from_nullability(common.is_not_null)
+            }
+            Function::Builtin(builtin) => {
+                ValueFacts::from_nullability(common.is_not_null && TOTAL_FUNCTIONS.contains(&builtin.get_name()))
+            }
+            Function::Any(_) | Function::All(_) | Function::NullIf => ValueFacts::default(),
+        }
+    }
+}
+
+/// Returns the variable that `expression` is, apart from casts.
+fn find_cast_variable(expression: &Scalar) -> Option<Variable> {
+    match &expression.kind {
+        ExprKind::Column(variable) => Some(*variable),
+        ExprKind::Call(Function::Cast, arguments) => find_cast_variable(&arguments[0]),
+        _ => None,
+    }
+}

@@ -1,0 +1,207 @@
+//! `livejoin demo`: a temporary cluster with data and traffic, shown in a web page and in the terminal.
+//!
+//! The page's source is in `clients/typescript/demo`.
+
+mod controls;
+mod data;
+mod edits;
+mod traffic;
+mod web;
+
+use std::fs::{self, File};
+use std::io::{IsTerminal, stdout};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Context;
+use clap::Parser;
+use livejoin_cluster::wait_for_termination;
+use livejoin_load::client::LiveClient;
+use livejoin_load::write_boards_application;
+use livejoin_progress::Version;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use self::data::{FEATURED_TEAM_ID, PROJECT_ID, VIEWER_ID};
+use super::connection::Connection;
+use super::primary_client::find_active_primary;
+use super::subscribe::{TOKEN_LIFETIME, print_results, show_results};
+use super::token::sign_development_token;
+use crate::local::{ADMIN_TOKEN_VARIABLE, ClusterOptions, LocalCluster, Manifest, read_secret};
+use crate::logging::LoggingOptions;
+use crate::terminal::LiveTable;
+
+const PARTITION_COUNT: u32 = 10_000;
+const PAGE_QUERIES: &str = include_str!("../../../../../clients/typescript/demo/queries.sql");
+
+#[derive(Debug, clap::Args)]
+pub struct DemoOptions {
+    /// Port of the web page, on 127.0.0.1. 0 picks a free port
+    #[arg(long, default_value_t = 0)]
+    web_port: u16,
+
+    /// Port of the gateway; the primaries take the next ones. 0 picks free ports
+    #[arg(long, default_value_t = 0)]
+    port: u16,
+
+    /// Print this many results of the board as lines of JSON, and exit
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    count: Option<u64>,
+}
+
+/// What the web server and the traffic share.
+struct Demo {
+    data_directory: PathBuf,
+    gateway_urls: Vec<String>,
+    primaries: Connection,
+    state: Mutex<DemoState>,
+}
+
+#[derive(Default)]
+struct DemoState {
+    /// The position of the initial data, below which the log is never rewound.
+    initial_position: u64,
+    withheld_tables: Vec<data::Table>,
+    is_traffic_paused: bool,
+    allocated_id_count: u64,
+}
+
+impl Demo {
+    fn lock_state(&self) -> MutexGuard<'_, DemoState> {
+        self.state.lock().expect("no code panics while it holds the lock")
+    }
+
+    /// Returns an id for a new issue or comment. Ids are not reused after a rewind.
+    fn allocate_id(&self) -> u64 {
+        let mut state = self.lock_state();
+        state.allocated_id_count += 1;
+        data::INITIAL_ID_MAX + state.allocated_id_count
+    }
+
+    async fn commit_operations(&self, operations: Vec<Value>) -> anyhow::Result<Version> {
+        find_active_primary(&self.primaries)
+            .await?
+            .post_request("transactions", json!({"operations": operations}))
+            .await
+    }
+
+    fn sign_viewer_token(&self, lifetime: std::time::Duration) -> anyhow::Result<String> {
+        let claims = vec![("team_id".into(), FEATURED_TEAM_ID.into()), ("sub".into(), VIEWER_ID.to_string().into())];
+        sign_development_token(&self.data_directory, claims, lifetime)
+    }
+}
+
+pub async fn run_demo(options: &DemoOptions, logging: &LoggingOptions) -> anyhow::Result<()> {
+    let termination = wait_for_termination()?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, options.web_port))
+        .await
+        .with_context(|| format!("--web-port {} is not available (choose another, or 0 for any)", options.web_port))?;
+    let directory = tempfile::Builder::new().prefix("livejoin-demo-").tempdir()?;
+    let (app_directory, log_path) = (directory.path().join("app"), directory.path().join("nodes.log"));
+    write_application(&app_directory)?;
+    let cluster_options = ClusterOptions {
+        app_directory,
+        data_directory: directory.path().to_owned(),
+        port: options.port,
+        ..ClusterOptions::parse_from(["up", "--app=.", "--engine-arg=--fault-injection"])
+    };
+
+    eprintln!("Starting 3 log servers, 2 primaries, 2 engines and a gateway...");
+    let mut cluster = LocalCluster::start(&cluster_options, logging, Some(File::create(&log_path)?))?;
+    let run_cluster = async {
+        let readiness = cluster.wait_until_ready().await;
+        readiness
+            .with_context(|| format!("the nodes logged:\n{}", fs::read_to_string(&log_path).unwrap_or_default()))?;
+        let manifest = cluster.get_manifest().clone();
+        tokio::select! {
+            result = cluster.track_restarts() => result,
+            result = serve_boards(options, directory.path(), manifest, listener) => result,
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        () = termination => Ok(()),
+        result = run_cluster => result,
+    };
+    result.and(cluster.stop().await)
+}
+
+fn write_application(directory: &Path) -> std::io::Result<()> {
+    write_boards_application(directory, PARTITION_COUNT)?;
+    let queries_path = directory.join("queries.sql");
+    fs::write(&queries_path, fs::read_to_string(&queries_path)? + "\n" + PAGE_QUERIES)
+}
+
+async fn serve_boards(
+    options: &DemoOptions,
+    data_directory: &Path,
+    manifest: Manifest,
+    listener: TcpListener,
+) -> anyhow::Result<()> {
+    let primaries = Connection {
+        client: reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?,
+        urls: manifest.primary_urls,
+        admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)?,
+    };
+    let demo = Arc::new(Demo {
+        data_directory: data_directory.to_owned(),
+        gateway_urls: manifest.gateway_urls,
+        primaries,
+        state: Mutex::default(),
+    });
+    let initial_version = demo.commit_operations(data::list_initial_operations()).await?;
+    demo.lock_state().initial_position = initial_version.position;
+
+    let page_url = format!("http://{}", listener.local_addr()?);
+    eprintln!("Open {page_url} in a browser.");
+    tokio::select! {
+        result = axum::serve(listener, web::build_router(demo.clone())).into_future() => Ok(result?),
+        never = traffic::generate_traffic(&demo) => match never {},
+        never = controls::repeat_withheld_streams(&demo) => match never {},
+        result = show_board(options, &demo, &page_url) => result,
+    }
+}
+
+async fn show_board(options: &DemoOptions, demo: &Demo, page_url: &str) -> anyhow::Result<()> {
+    let mut client = LiveClient::new(demo.gateway_urls.clone(), demo.sign_viewer_token(TOKEN_LIFETIME)?);
+    let parameters = json!({"project_id": PROJECT_ID});
+    let board_id = client.subscribe("board", &parameters);
+    if options.count.is_some() || !stdout().is_terminal() {
+        return print_results(client, board_id, options.count.unwrap_or(u64::MAX)).await;
+    }
+    let tables = vec![
+        LiveTable::new(client.subscribe("status_counts", &parameters), "status_counts".to_owned()),
+        LiveTable::new(board_id, "board (issues, joined with users and comment counts)".to_owned()),
+    ];
+    show_results(client, tables, || format_header(&demo.data_directory, page_url)).await
+}
+
+/// Reads the manifest each time, so that the process id follows restarts.
+fn format_header(data_directory: &Path, page_url: &str) -> String {
+    let nodes = Manifest::read(data_directory).map(|manifest| manifest.nodes).unwrap_or_default();
+    let processes: Vec<_> = nodes.iter().map(|node| format!("{} {}", node.name, node.pid)).collect();
+    format!(
+        "Wuxi Boards, under simulated traffic. Open {page_url} in a browser. Ctrl-C exits.\n\
+         In another terminal, `kill -9` a node or run another query:\n  \
+         {}\n  \
+         export LIVEJOIN_DATA_DIR={}\n  \
+         livejoin subscribe inbox --claim team_id={FEATURED_TEAM_ID} --claim sub={VIEWER_ID}\n\n",
+        processes.chunks(5).map(|line| line.join(", ")).collect::<Vec<_>>().join("\n  "),
+        data_directory.display(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{application::compile_directory, codegen::generate_module};
+
+    #[test]
+    fn keep_query_types_of_page_current() {
+        let directory = tempfile::tempdir().unwrap();
+        super::write_application(directory.path()).unwrap();
+        let module = generate_module(&compile_directory(directory.path(), None).unwrap()).unwrap();
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript/demo/queries.ts");
+        expect_test::expect_file![path].assert_eq(&module);
+    }
+}
