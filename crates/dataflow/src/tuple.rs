@@ -62,7 +62,19 @@ pub(crate) fn copy_tuple(sources: &[Source]) -> Tuple {
     if sources.len() > 3 {
         return sources.iter().cloned().collect();
     }
-    Tuple::from_buf_and_len([0, 1, 2].map(|index| sources.get(index).cloned().flatten()), sources.len())
+    let copy_source = |index: usize| sources.get(index)?.clone();
+    Tuple::from_buf_and_len([copy_source(0), copy_source(1), copy_source(2)], sources.len())
+}
+
+/// Moves `sources` into a tuple, without touching their reference counts.
+#[inline]
+pub(crate) fn take_tuple(sources: &mut [Source]) -> Tuple {
+    let length = sources.len();
+    if length > 3 {
+        return sources.iter_mut().map(Option::take).collect();
+    }
+    let mut take_source = |index: usize| sources.get_mut(index)?.take();
+    Tuple::from_buf_and_len([take_source(0), take_source(1), take_source(2)], length)
 }
 
 /// The address of a value: a column of one source of the tuple, or of the binding.

@@ -18,6 +18,22 @@ pub(crate) struct Update {
 }
 
 impl Update {
+    /// Visits (either row, old row, new row) once if `is_same_key`, and otherwise as a delete and an insert.
+    #[inline]
+    pub fn visit_changes<'a>(
+        &'a self,
+        is_same_key: impl FnOnce(&StoredRow, &StoredRow) -> bool,
+        mut visit: impl FnMut(&'a StoredRow, Option<&'a StoredRow>, Option<&'a StoredRow>),
+    ) {
+        let (mut old, new) = (self.old.as_ref(), self.new.as_ref());
+        if let Some(old) = old.take_if(|old| !new.is_some_and(|new| is_same_key(old, new))) {
+            visit(old, Some(old), None);
+        }
+        if let Some(new) = new {
+            visit(new, old, Some(new));
+        }
+    }
+
     /// A new row is counted by the arrangement, and then by the update that replaces it.
     fn get_retained_bytes(&self) -> usize {
         size_of::<Self>() + self.old.as_ref().map_or(0, StoredRow::get_allocated_bytes)

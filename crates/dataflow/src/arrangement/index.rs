@@ -1,8 +1,9 @@
 //! Access paths of an arrangement, and their reads of older states.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use livejoin_data::Row;
+use livejoin_data::EncodedValue;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -14,12 +15,44 @@ use crate::stored_row::StoredRow;
 /// A read scans up to this many later updates. Beyond it, the updates are indexed by key.
 const SCANNED_UPDATES_MAX: u64 = if cfg!(test) { 1 } else { 8 };
 
+/// Ascending column indexes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ColumnSet(SmallVec<[u32; 4]>);
+
+impl FromIterator<usize> for ColumnSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(columns: I) -> Self {
+        Self(BTreeSet::from_iter(columns).into_iter().map(|column| column as u32).collect())
+    }
+}
+
+impl ColumnSet {
+    pub fn iter_columns(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().copied()
+    }
+
+    /// Returns the values of `row` in these columns, in one pass over it.
+    #[inline]
+    fn iter_values<'a>(&self, row: &'a StoredRow) -> impl Iterator<Item = EncodedValue<'a>> {
+        let (mut values, mut next_column) = (row.get_values().iter_encoded(), 0);
+        self.0.iter().map(move |&column| {
+            let skipped_count = column - std::mem::replace(&mut next_column, column + 1);
+            values.nth(skipped_count as usize).unwrap_or(EncodedValue::NULL)
+        })
+    }
+
+    /// Returns whether these columns have the same representation in two versions of a row.
+    #[inline]
+    pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
+        self.iter_values(old).zip(self.iter_values(new)).all(|(old, new)| old == new)
+    }
+}
+
 /// The columns by which a scan selects rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum IndexKey {
     Primary,
-    /// Ascending column indexes. Empty for a full scan.
-    Columns(SmallVec<[u32; 4]>),
+    /// Empty for a full scan.
+    Columns(ColumnSet),
 }
 
 impl IndexKey {
@@ -28,11 +61,8 @@ impl IndexKey {
     pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         let Self::Columns(columns) = self else { return Some(row.get_key()) };
         buffer.clear();
-        let (mut remainder, mut remainder_start): (Row<'_>, u32) = (row.get_values(), 0);
-        for &column in columns {
-            remainder = remainder.split_at((column - remainder_start) as usize).1;
-            remainder_start = column;
-            remainder.iter_encoded().next().filter(|value| !value.is_null())?.append_key(buffer);
+        for value in columns.iter_values(row) {
+            Some(value).filter(|value| !value.is_null())?.append_key(buffer);
         }
         Some(buffer)
     }
@@ -41,8 +71,7 @@ impl IndexKey {
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
         let Self::Columns(columns) = self else { return true };
-        let (old, new) = (old.get_values(), new.get_values());
-        columns.iter().all(|&column| old.get_encoded(column as usize) == new.get_encoded(column as usize))
+        columns.is_unchanged(old, new)
     }
 
     #[inline]
@@ -67,7 +96,7 @@ struct UpdateIndex {
 
 impl Index {
     pub fn new(key: IndexKey) -> Self {
-        let has_columns = matches!(&key, IndexKey::Columns(columns) if !columns.is_empty());
+        let has_columns = matches!(&key, IndexKey::Columns(columns) if !columns.0.is_empty());
         Self { key, slots: has_columns.then(MultiIndex::default), updates: None }
     }
 

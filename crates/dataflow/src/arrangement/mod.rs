@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
-pub(crate) use self::index::IndexKey;
+pub(crate) use self::index::{ColumnSet, IndexKey};
 use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -33,7 +33,7 @@ impl Layout {
     pub fn add_scan(&mut self, columns: impl Iterator<Item = usize>, key: &IndexKey) {
         columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
         if let IndexKey::Columns(columns) = key {
-            columns.iter().for_each(|&column| *get_or_grow(&mut self.is_column_used, column) = true);
+            columns.iter_columns().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
         }
         if !self.index_keys.contains(key) {
             self.index_keys.push(key.clone());
@@ -168,30 +168,38 @@ impl Arrangement {
         }
     }
 
-    /// Fills the empty `rows` with a superset of the rows at `cursor` whose key has `hash`.
+    /// Visits a superset of the rows at `cursor` whose key has `hash`.
     #[inline]
-    pub fn read_rows(
+    pub fn visit_rows(
         &mut self,
         index_number: usize,
         hash: u32,
         cursor: Cursor,
         hasher: &KeyedHasher,
-        rows: &mut Vec<StoredRow>,
+        mut visit: impl FnMut(&StoredRow),
     ) {
+        if cursor == self.history.get_end() {
+            return self.visit_newest_rows(index_number, hash, visit);
+        }
+        let mut rows = Vec::new();
+        self.visit_newest_rows(index_number, hash, |row| rows.push(row.clone()));
         let index = self.indexes[index_number].as_mut().expect("an index outlives its scans");
-        let get_row = |slot: Slot| self.rows[slot as usize].clone();
+        index.undo_updates(&self.history, cursor, hash, hasher, &mut rows);
+        rows.iter().for_each(&mut visit);
+    }
+
+    #[inline]
+    fn visit_newest_rows(&self, index_number: usize, hash: u32, mut visit: impl FnMut(&StoredRow)) {
+        let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
         match (&index.slots, &index.key) {
-            (Some(slots), _) => rows.extend(slots.iter(hash).filter_map(get_row)),
+            (Some(slots), _) => slots.iter(hash).for_each(|slot| visit(self.get_row(slot))),
             (None, IndexKey::Primary) => {
                 self.primary_index.find(hash, |slot| {
-                    rows.extend(get_row(slot));
+                    visit(self.get_row(slot));
                     false
                 });
             }
-            (None, IndexKey::Columns(_)) => rows.extend(self.rows.iter().flatten().cloned()),
-        }
-        if cursor < self.history.get_end() {
-            index.undo_updates(&self.history, cursor, hash, hasher, rows);
+            (None, IndexKey::Columns(_)) => self.rows.iter().flatten().for_each(visit),
         }
     }
 
@@ -219,9 +227,12 @@ impl Arrangement {
         Some(previous_bytes - self.history.get_retained_bytes())
     }
 
-    /// Adds `weight` to the number of bindings of `instance` whose key has `hash`.
-    pub fn update_watcher(&mut self, hash: u32, instance: Slot, weight: i64) {
-        add_count(&mut self.watchers, (hash, instance), weight);
+    /// Adds `weight` to the number of keys with `hash` that the instance `watcher` reads, if it is not a reader.
+    #[inline]
+    pub fn update_watcher(&mut self, hash: u32, watcher: Option<Slot>, weight: i64) {
+        if let Some(instance) = watcher {
+            add_count(&mut self.watchers, (hash, instance), weight);
+        }
     }
 
     /// Visits the instances that the updates from `cursor` on may affect, some of them several times.

@@ -8,19 +8,19 @@ mod attribution;
 
 use std::collections::VecDeque;
 use std::mem;
-use std::ops::Range;
 use std::rc::Rc;
 
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::arrangement::{Arrangement, Cursor};
+use crate::arrangement::{Arrangement, IndexKey};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
+use crate::operator::delta_join::{DeltaJoin, LookupIndex};
 use crate::operator::join::Join;
 use crate::operator::scan::Scan;
-use crate::operator::{Buffers, Context, Operator};
+use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
 use crate::program::{Program, StepId, StepKind};
 use crate::tuple::RowChange;
 
@@ -60,17 +60,12 @@ impl Queue {
     }
 }
 
-pub(crate) struct CircuitInput {
-    pub arrangement: usize,
-    /// The updates left to feed. Scans read the arrangement at `pending.start`.
-    pub pending: Range<Cursor>,
-}
-
 pub(crate) struct Circuit {
     pub program: Rc<Program>,
     pub bindings: Bindings,
     pub inputs: SmallVec<[CircuitInput; 3]>,
     scans: Vec<Scan>,
+    delta_joins: Vec<DeltaJoin>,
     joins: Vec<Join>,
     operators: Vec<Box<dyn Operator>>,
     /// One per step and one for the output, or none while idle.
@@ -89,16 +84,26 @@ impl Circuit {
         instance: Option<Slot>,
         resources: &mut Resources,
     ) -> Self {
+        let mut open_index = |input: usize, key: &IndexKey| {
+            let index_number = resources.arrangements[arrangements[input]].ensure_index(key, &resources.hasher);
+            (index_number, instance.filter(|_| program.is_replicated(&program.inputs[input])))
+        };
         let scans = program.scans.iter().map(|definition| {
-            let arrangement = &mut resources.arrangements[arrangements[definition.input]];
-            let index_number = arrangement.ensure_index(&definition.index_key, &resources.hasher);
-            let watcher = instance.filter(|_| program.is_replicated(&program.inputs[definition.input]));
+            let (index_number, watcher) = open_index(definition.input, &definition.index_key);
             Scan::new(definition.clone(), index_number, watcher)
+        });
+        let scans = scans.collect();
+        let delta_joins = program.delta_joins.iter().map(|definition| {
+            DeltaJoin::new(definition, |lookup| {
+                let (index_number, watcher) = open_index(lookup.input, &lookup.index_key);
+                LookupIndex::new(index_number, watcher)
+            })
         });
         Self {
             bindings: Bindings::new(program.stateful_steps.len()),
             inputs: arrangements.iter().map(|&arrangement| CircuitInput { arrangement, pending: 0..0 }).collect(),
-            scans: scans.collect(),
+            scans,
+            delta_joins: delta_joins.collect(),
             joins: program.joins.clone(),
             operators: program.operator_factories.iter().map(|create_operator| create_operator()).collect(),
             queues: Vec::new(),
@@ -113,6 +118,10 @@ impl Circuit {
         for scan in &self.scans {
             let arrangement = &mut resources.arrangements[self.inputs[scan.get_input()].arrangement];
             scan.remove_watchers(arrangement, &resources.hasher);
+        }
+        let inputs = &mut InputReader { inputs: &self.inputs, arrangements: &mut resources.arrangements };
+        for (join, definition) in self.delta_joins.iter().zip(&self.program.delta_joins) {
+            join.remove_watchers(definition, inputs);
         }
     }
 
@@ -189,12 +198,19 @@ impl Circuit {
                 && let Some(cursor) = input.pending.next()
             {
                 let update = arrangements[input.arrangement].history.get_update(cursor);
-                for &(scan, step) in &definition.scans {
+                for &(step, lookup_index) in &definition.readers {
                     let step = &self.program.steps[step];
                     let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
                     let previous_length = output.len();
-                    let mut context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
-                    self.scans[scan].apply_update(update, &mut context);
+                    let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
+                    match step.kind {
+                        StepKind::Scan(scan) => self.scans[scan].apply_update(update, context),
+                        StepKind::DeltaJoin(join) => {
+                            let definition = &self.program.delta_joins[join];
+                            self.delta_joins[join].apply_update(definition, lookup_index, update, context);
+                        }
+                        _ => unreachable!("only scans and delta joins read inputs"),
+                    }
                     self.has_queued_work |= output.len() > previous_length;
                     work += 1 + output.len() - previous_length;
                 }
@@ -228,16 +244,23 @@ impl Circuit {
         let context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
         let row_count_max = context.bindings.get_total_row_count() + CHUNK_LENGTH;
         let mut chunk = Chunk { context, work: 0, output_length_max: ignored_length + CHUNK_LENGTH, row_count_max };
+        let inputs = &mut InputReader { inputs: &self.inputs, arrangements };
         match step.kind {
             StepKind::Scan(scan) => {
-                let input = &self.inputs[self.scans[scan].get_input()];
-                let (scan, arrangement) = (&mut self.scans[scan], &mut arrangements[input.arrangement]);
+                let scan = &mut self.scans[scan];
+                let (arrangement, cursor) = inputs.get_input(scan.get_input());
                 while let Some(binding) = chunk.take_item(&mut queue.new_bindings) {
-                    chunk.work += scan.add_binding(binding, arrangement, input.pending.start, &mut chunk.context);
+                    chunk.work += scan.add_binding(binding, arrangement, cursor, &mut chunk.context);
                 }
             }
             StepKind::Operator(operator) => {
                 chunk.run_operator(&mut *self.operators[operator], queue, is_input_complete)
+            }
+            StepKind::DeltaJoin(join) => {
+                let (join, definition) = (&mut self.delta_joins[join], &self.program.delta_joins[join]);
+                while let Some(change) = chunk.take_item(&mut queue.changes) {
+                    chunk.work += join.apply_left_change(definition, change, inputs, &mut chunk.context);
+                }
             }
             StepKind::JoinDemand(join) => {
                 while let Some(change) = chunk.take_item(&mut queue.changes) {
@@ -262,15 +285,15 @@ impl Circuit {
     }
 
     fn remove_binding_state(&mut self, scope: ScopeId, binding: Slot, resources: &mut Resources) {
+        let inputs = &mut InputReader { inputs: &self.inputs, arrangements: &mut resources.arrangements };
         for &step in &self.program.stateful_steps[scope] {
             match self.program.steps[step].kind {
                 StepKind::Scan(scan) => {
-                    let arrangement = self.inputs[self.scans[scan].get_input()].arrangement;
-                    self.scans[scan].remove_binding(
-                        binding,
-                        &mut resources.arrangements[arrangement],
-                        &resources.hasher,
-                    );
+                    let scan = &mut self.scans[scan];
+                    scan.remove_binding(binding, inputs.get_input(scan.get_input()).0, &resources.hasher);
+                }
+                StepKind::DeltaJoin(join) => {
+                    self.delta_joins[join].remove_binding(&self.program.delta_joins[join], binding, inputs);
                 }
                 StepKind::Operator(operator) => self.operators[operator].remove_binding(binding),
                 StepKind::JoinRight(join) => self.joins[join].remove_right_binding(binding),

@@ -5,6 +5,7 @@
 
 pub(crate) mod aggregate;
 pub(crate) mod consolidate;
+pub(crate) mod delta_join;
 pub(crate) mod filter;
 pub(crate) mod join;
 pub(crate) mod max_one_row;
@@ -18,10 +19,13 @@ pub(crate) mod top_k;
 pub(crate) mod values;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bumpalo::Bump;
+use slab::Slab;
 
 use crate::ViewError;
+use crate::arrangement::{Arrangement, Cursor};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::Slot;
 use crate::hash::KeyedHasher;
@@ -56,6 +60,27 @@ pub(crate) struct Buffers {
     pub other_bytes: Vec<u8>,
     pub rows: Vec<StoredRow>,
     pub arena: Bump,
+}
+
+pub(crate) struct CircuitInput {
+    pub arrangement: usize,
+    /// The updates left to feed. Operators read the arrangement at `pending.start`.
+    pub pending: Range<Cursor>,
+}
+
+/// The inputs of one circuit.
+pub(crate) struct InputReader<'a> {
+    pub inputs: &'a [CircuitInput],
+    pub arrangements: &'a mut Slab<Arrangement>,
+}
+
+impl InputReader<'_> {
+    /// Returns the arrangement of the program's `input`, and the cursor at which operators must read it.
+    #[inline]
+    pub fn get_input(&mut self, input: usize) -> (&mut Arrangement, Cursor) {
+        let input = &self.inputs[input];
+        (&mut self.arrangements[input.arrangement], input.pending.start)
+    }
 }
 
 pub(crate) struct Context<'a> {

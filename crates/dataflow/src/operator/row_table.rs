@@ -1,7 +1,7 @@
 //! Tuples of one width by binding and row id, in flat arrays.
 
 use crate::collections::{HashIndex, Lists, NO_SLOT, Slot, SlotAllocator, grow_to};
-use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id};
+use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, take_tuple};
 
 #[derive(Clone, Copy)]
 pub(super) struct RowHeader {
@@ -54,8 +54,19 @@ impl RowTable {
     }
 
     #[inline]
-    pub fn set_sources(&mut self, slot: Slot, tuple: &Tuple) {
-        self.sources[slot as usize * self.width..][..self.width].clone_from_slice(tuple);
+    pub fn get_sources_mut(&mut self, slot: Slot) -> &mut [Source] {
+        &mut self.sources[slot as usize * self.width..][..self.width]
+    }
+
+    #[inline]
+    pub fn set_sources(&mut self, slot: Slot, tuple: &[Source]) {
+        self.get_sources_mut(slot).iter_mut().zip(tuple).for_each(|(stored, source)| *stored = source.clone());
+    }
+
+    /// Leaves the row's sources empty.
+    #[inline]
+    pub fn take_sources(&mut self, slot: Slot) -> Tuple {
+        take_tuple(self.get_sources_mut(slot))
     }
 
     #[inline]
@@ -82,7 +93,7 @@ impl RowTable {
     }
 
     #[inline]
-    pub fn insert_row(&mut self, header: RowHeader, tuple: &Tuple) -> Slot {
+    pub fn insert_row(&mut self, header: RowHeader, tuple: &[Source]) -> Slot {
         let slot = self.directory.as_mut().map_or(header.binding, |directory| {
             let slot = directory.slots.allocate_slot();
             directory.index.insert(hash_row_id(header.binding, header.id), slot);
@@ -100,7 +111,7 @@ impl RowTable {
     #[inline]
     pub fn remove_row(&mut self, slot: Slot) -> RowHeader {
         let header = std::mem::replace(&mut self.headers[slot as usize], FREE_HEADER);
-        self.sources[slot as usize * self.width..][..self.width].fill(None);
+        self.get_sources_mut(slot).fill_with(|| None);
         if let Some(directory) = &mut self.directory {
             directory.slots.free_slot(slot);
             directory.index.remove(hash_row_id(header.binding, header.id), slot);

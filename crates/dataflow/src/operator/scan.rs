@@ -2,6 +2,8 @@
 //!
 //! An update costs one hash lookup plus the bindings of its old and new keys. With a range condition it costs a
 //! logarithmic lookup plus the bindings whose range contains the row. A scan stores no rows.
+//!
+//! An update of columns that the plan does not read is skipped. Later operators then keep the older version of the row.
 
 use std::mem;
 use std::rc::Rc;
@@ -13,7 +15,7 @@ use super::filter::Filter;
 use super::range_condition::RangeCondition;
 use super::{Context, INSERT, RETRACT};
 use crate::ViewError;
-use crate::arrangement::{Arrangement, Cursor, IndexKey, Update};
+use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey, Update};
 use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -25,6 +27,8 @@ pub(crate) struct ScanDefinition {
     pub index_key: IndexKey,
     /// One expression over the binding per column of `index_key`.
     pub key: Vec<Scalar>,
+    /// Everything that the plan reads of a row.
+    pub columns: ColumnSet,
     pub filter: Option<Filter>,
     /// Derived from `filter`.
     pub range_condition: Option<RangeCondition>,
@@ -75,7 +79,7 @@ impl Scan {
         let Some((key, interval)) = self.compute_lookup(binding, context) else { return 0 };
         let hash = context.hasher.hash_bytes(&key) as u32;
         let mut rows = mem::take(&mut context.buffers.rows);
-        arrangement.read_rows(self.index_number, hash, cursor, context.hasher, &mut rows);
+        arrangement.visit_rows(self.index_number, hash, cursor, context.hasher, |row| rows.push(row.clone()));
         let read_count = rows.len();
         let is_complete = self.emit_rows(binding, &key, &interval, rows.drain(..), context);
         context.buffers.rows = rows;
@@ -88,7 +92,7 @@ impl Scan {
                     index.insert(hash, get_or_grow(intervals, binding).insert(interval), binding);
                 }
             }
-            self.update_watcher(hash, INSERT, arrangement);
+            arrangement.update_watcher(hash, self.watcher, INSERT);
         }
         read_count
     }
@@ -102,13 +106,13 @@ impl Scan {
                 index.remove(hash, &intervals[binding as usize].take().expect("a key has an interval"), binding);
             }
         }
-        self.update_watcher(hash, RETRACT, arrangement);
+        arrangement.update_watcher(hash, self.watcher, RETRACT);
     }
 
     pub fn remove_watchers(&self, arrangement: &mut Arrangement, hasher: &KeyedHasher) {
         if self.watcher.is_some() {
             for key in self.keys.iter().flatten() {
-                self.update_watcher(hasher.hash_bytes(key) as u32, RETRACT, arrangement);
+                arrangement.update_watcher(hasher.hash_bytes(key) as u32, self.watcher, RETRACT);
             }
         }
     }
@@ -118,7 +122,10 @@ impl Scan {
         if let (Some(old), Some(new)) = (&update.old, &update.new)
             && self.has_same_bindings(old, new, context)
         {
-            return self.route_change(new, Some(old), Some(new), context);
+            if !self.definition.columns.is_unchanged(old, new) {
+                self.route_change(new, Some(old), Some(new), context);
+            }
+            return;
         }
         if let Some(old) = &update.old {
             self.route_change(old, Some(old), None, context);
@@ -222,12 +229,5 @@ impl Scan {
         let tuple = create_tuple(row);
         let filter = self.definition.filter.as_ref();
         filter.is_none_or(|filter| filter.test_row(binding, &tuple, weight, context)).then_some(tuple)
-    }
-
-    #[inline]
-    fn update_watcher(&self, hash: u32, weight: i64, arrangement: &mut Arrangement) {
-        if let Some(instance) = self.watcher {
-            arrangement.update_watcher(hash, instance, weight);
-        }
     }
 }

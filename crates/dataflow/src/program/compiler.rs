@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{ExprKind, Schema, SortOrder};
+use livejoin_data::{ExprKind, Schema, SortOrder, Table};
 use livejoin_sql::plan::{self, JoinKind, Node, Plan, SortKey, Variable};
 use rustc_hash::FxHashMap;
 
@@ -33,6 +33,7 @@ pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hash
         inputs: Vec::new(),
         stateful_steps: vec![Vec::new()],
         scans: Vec::new(),
+        delta_joins: Vec::new(),
         joins: Vec::new(),
         operator_factories: Vec::new(),
         processed_row_count: Default::default(),
@@ -46,43 +47,43 @@ pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hash
     compiler.program
 }
 
-struct Compiler<'a> {
+pub(super) struct Compiler<'a> {
     plan: &'a Plan,
     schema: &'a Schema,
-    program: Program,
+    pub program: Program,
 }
 
 #[derive(Clone, Copy)]
-struct Scope<'a> {
+pub(super) struct Scope<'a> {
     id: ScopeId,
     /// The values of a binding, in order.
     variables: &'a [Variable],
 }
 
 /// The output of a compiled subplan.
-struct Relation<'a> {
-    scope: Scope<'a>,
+pub(super) struct Relation<'a> {
+    pub scope: Scope<'a>,
     first_step: StepId,
     /// The steps whose consumer is not connected yet.
-    producers: Vec<StepId>,
-    shape: Shape,
+    pub producers: Vec<StepId>,
+    pub shape: Shape,
     locations: FxHashMap<Variable, Location>,
 }
 
 impl Relation<'_> {
-    fn locate(&self, variable: Variable) -> Location {
+    pub fn locate(&self, variable: Variable) -> Location {
         self.locations.get(&variable).copied().unwrap_or_else(|| {
             let column = self.scope.variables.iter().position(|&bound| bound == variable);
             Location { source: Location::BINDING_SOURCE, column: column.expect("a variable is defined") as u32 }
         })
     }
 
-    fn resolve(&self, scalar: &plan::Scalar) -> Scalar {
+    pub fn resolve(&self, scalar: &plan::Scalar) -> Scalar {
         scalar.map_columns(&mut |&variable| self.locate(variable))
     }
 
     /// Appends a source that holds each variable at the given column.
-    fn add_source(&mut self, columns: impl IntoIterator<Item = (usize, Variable)>) {
+    pub fn add_source(&mut self, columns: impl IntoIterator<Item = (usize, Variable)>) {
         let source = self.shape.width as u32;
         let locate = |(column, variable): (usize, Variable)| (variable, Location { source, column: column as u32 });
         self.locations.extend(columns.into_iter().map(locate));
@@ -134,34 +135,52 @@ impl<'a> Compiler<'a> {
 
     fn compile_scan(&mut self, scan: &plan::Scan, scope: Scope<'a>) -> Relation<'a> {
         let mut relation = self.create_relation(scope);
-        let primary_key = &self.schema.get_table(scan.table).expect("a scanned table exists").primary_key;
-        let get_key_index = |column: usize| primary_key.iter().position(|&key_column| key_column == column);
-        let mut key: Vec<_> = scan.key.iter().map(|(column, scalar)| (*column, relation.resolve(scalar))).collect();
-        let is_primary = key.len() == primary_key.len() && key.iter().all(|it| get_key_index(it.0).is_some());
-        let index_key = if is_primary {
-            key.sort_by_key(|(column, _)| get_key_index(*column));
-            IndexKey::Primary
-        } else {
-            IndexKey::Columns(key.iter().map(|(column, _)| *column as u32).collect())
-        };
+        let (input, index_key, key) = self.compile_access_path(scan, &relation);
+        let is_primary = index_key == IndexKey::Primary;
         relation.add_source(scan.columns.iter().copied());
         relation.shape.is_single_row = is_primary;
 
         let scan_index = self.program.scans.len();
         let step = self.add_step(&mut relation, StepKind::Scan(scan_index), true);
-        let input = self.ensure_input(InputKind { table: scan.table, is_confined: scan.is_confined });
-        self.program.inputs[input].scans.push((scan_index, step));
-        self.program.inputs[input].layout.add_scan(scan.columns.iter().map(|(column, _)| *column), &index_key);
+        self.program.inputs[input].readers.push((step, 0));
         let predicate = scan.filter.as_ref().map(|filter| relation.resolve(filter));
         self.program.scans.push(Rc::new(ScanDefinition {
             input,
             index_key,
-            key: key.into_iter().map(|(_, scalar)| scalar).collect(),
+            key,
+            columns: scan.columns.iter().map(|(column, _)| *column).collect(),
             range_condition: predicate.as_ref().filter(|_| !is_primary).and_then(RangeCondition::from_filter),
             filter: predicate.map(|predicate| Filter { predicate: Rc::new(predicate) }),
             row_count_max: self.program.output.limits.intermediate_rows_max,
         }));
         relation
+    }
+
+    /// Adds the input and index of `scan` to the program. Returns them, and the key as expressions over `relation`.
+    pub fn compile_access_path(
+        &mut self,
+        scan: &plan::Scan,
+        relation: &Relation<'_>,
+    ) -> (usize, IndexKey, Vec<Scalar>) {
+        let mut key: Vec<_> = scan.key.iter().collect();
+        let index_key = if self.is_primary_lookup(scan) {
+            key.sort_by_key(|(column, _)| self.get_table(scan).primary_key.iter().position(|it| it == column));
+            IndexKey::Primary
+        } else {
+            IndexKey::Columns(key.iter().map(|(column, _)| *column).collect())
+        };
+        let input = self.ensure_input(InputKind { table: scan.table, is_confined: scan.is_confined });
+        self.program.inputs[input].layout.add_scan(scan.columns.iter().map(|(column, _)| *column), &index_key);
+        (input, index_key, key.into_iter().map(|(_, scalar)| relation.resolve(scalar)).collect())
+    }
+
+    pub fn is_primary_lookup(&self, scan: &plan::Scan) -> bool {
+        let primary_key = &self.get_table(scan).primary_key;
+        scan.key.len() == primary_key.len() && scan.key.iter().all(|(column, _)| primary_key.contains(column))
+    }
+
+    pub fn get_table(&self, scan: &plan::Scan) -> &'a Table {
+        self.schema.get_table(scan.table).expect("a scanned table exists")
     }
 
     fn compile_map(&mut self, input: &'a Node, columns: &[(Variable, plan::Scalar)], scope: Scope<'a>) -> Relation<'a> {
@@ -189,6 +208,9 @@ impl<'a> Compiler<'a> {
 
     fn compile_join(&mut self, kind: JoinKind, left: &'a Node, right_node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         let mut left = self.compile_node(left, scope);
+        if let Some(pattern) = self.match_lookup(right_node) {
+            return self.compile_delta_join(kind, left, right_node, pattern);
+        }
         let right_scope = Scope { id: self.program.stateful_steps.len(), variables: &right_node.bindings };
         let join_index = right_scope.id - 1;
         self.program.stateful_steps.push(Vec::new());
@@ -286,12 +308,12 @@ impl<'a> Compiler<'a> {
     fn ensure_input(&mut self, kind: InputKind) -> usize {
         let inputs = &mut self.program.inputs;
         inputs.iter().position(|input| input.kind == kind).unwrap_or_else(|| {
-            inputs.push(ProgramInput { kind, layout: Layout::default(), scans: Vec::new() });
+            inputs.push(ProgramInput { kind, layout: Layout::default(), readers: Vec::new() });
             inputs.len() - 1
         })
     }
 
-    fn create_relation(&self, scope: Scope<'a>) -> Relation<'a> {
+    pub fn create_relation(&self, scope: Scope<'a>) -> Relation<'a> {
         let (first_step, shape) = (self.program.steps.len(), Shape { width: 0, is_single_row: true });
         Relation { scope, first_step, producers: Vec::new(), shape, locations: FxHashMap::default() }
     }
@@ -303,7 +325,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Appends a step that consumes `relation` and becomes its producer.
-    fn add_step(&mut self, relation: &mut Relation<'_>, kind: StepKind, has_state: bool) -> StepId {
+    pub fn add_step(&mut self, relation: &mut Relation<'_>, kind: StepKind, has_state: bool) -> StepId {
         let (step, scope) = (self.program.steps.len(), relation.scope.id);
         self.connect(relation, step);
         relation.producers = vec![step];

@@ -1,6 +1,7 @@
 //! A plan compiled to steps in topological order. It is immutable, and shared by the instances of all partitions.
 
 mod compiler;
+mod lookups;
 
 use std::rc::Rc;
 
@@ -11,6 +12,7 @@ use crate::arrangement::Layout;
 use crate::bindings::ScopeId;
 use crate::operator::Operator;
 use crate::operator::consolidate::OutputDefinition;
+use crate::operator::delta_join::DeltaJoinDefinition;
 use crate::operator::join::Join;
 use crate::operator::scan::ScanDefinition;
 
@@ -22,6 +24,7 @@ pub(crate) type StepId = usize;
 pub(crate) enum StepKind {
     Scan(usize),
     Operator(usize),
+    DeltaJoin(usize),
     JoinDemand(usize),
     JoinRight(usize),
     JoinLeft(usize),
@@ -59,8 +62,8 @@ impl InputKind {
 pub(crate) struct ProgramInput {
     pub kind: InputKind,
     pub layout: Layout,
-    /// Each scan of this input, with its step.
-    pub scans: Vec<(usize, StepId)>,
+    /// The step of each scan and lookup of this input, with the index of a lookup in its delta join.
+    pub readers: Vec<(StepId, usize)>,
 }
 
 pub(crate) struct Program {
@@ -69,6 +72,7 @@ pub(crate) struct Program {
     /// By scope: the steps that keep state per binding.
     pub stateful_steps: Vec<Vec<StepId>>,
     pub scans: Vec<Rc<ScanDefinition>>,
+    pub delta_joins: Vec<DeltaJoinDefinition>,
     /// Without state. An instance clones them.
     pub joins: Vec<Join>,
     pub operator_factories: Vec<Box<dyn Fn() -> Box<dyn Operator>>>,

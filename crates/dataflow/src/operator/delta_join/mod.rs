@@ -1,0 +1,168 @@
+//! Joins that read their right side from a shared arrangement, and store only their left rows.
+//!
+//! Invariant: the output so far is the stored left rows joined with each arrangement at its cursor. A left change reads
+//! the arrangement at that cursor, and an update of the arrangement finds its left rows by key. Neither needs a
+//! binding, a queue or a copy of the right side, as the general [`Join`](super::join::Join) does.
+//!
+//! A change costs O(1) plus its output, except that the first left row of a counted key reads the rows of that key.
+
+mod lookup;
+mod multi_row;
+mod single_row;
+
+use smallvec::SmallVec;
+
+pub(crate) use self::lookup::{CountRows, Lookup, LookupIndex, LookupKind};
+use super::join::Shape;
+use super::row_table::{RowHeader, RowTable};
+use super::{Buffers, Context, InputReader};
+use crate::arrangement::Update;
+use crate::collections::{NO_SLOT, Slot};
+use crate::stored_row::StoredRow;
+use crate::tuple::{Location, RowChange, RowId, Tuple};
+
+pub(crate) struct DeltaJoinDefinition {
+    pub left: Shape,
+    /// Each appends one source to the left tuple. Consecutive joins share one operator, and so one copy of each row.
+    pub lookups: Vec<Lookup>,
+    pub count_rows: CountRows,
+}
+
+impl DeltaJoinDefinition {
+    /// Returns whether `lookup` is independent of the other lookups, and they keep each left row exactly once.
+    pub fn can_append(&self, lookup: &Lookup) -> bool {
+        let is_in_left = |location: &Location| (location.source as usize) < self.left.width;
+        let is_single_row = |lookup: &Lookup| !matches!(lookup.kind, LookupKind::Rows);
+        self.lookups.iter().all(|earlier| is_single_row(earlier) && !earlier.is_inner)
+            && is_single_row(lookup)
+            && lookup.left_locations.iter().all(is_in_left)
+    }
+}
+
+pub(crate) struct DeltaJoin {
+    /// Each left tuple, extended by one source per lookup. For [`LookupKind::Rows`] it is the number of matches.
+    rows: RowTable,
+    /// By lookup.
+    indexes: SmallVec<[LookupIndex; 2]>,
+}
+
+impl DeltaJoin {
+    pub fn new(definition: &DeltaJoinDefinition, create_index: impl FnMut(&Lookup) -> LookupIndex) -> Self {
+        let rows = RowTable::new(definition.left.width + definition.lookups.len(), definition.left.is_single_row);
+        Self { rows, indexes: definition.lookups.iter().map(create_index).collect() }
+    }
+
+    /// Returns the number of right rows read.
+    #[inline]
+    pub fn apply_left_change(
+        &mut self,
+        definition: &DeltaJoinDefinition,
+        change: RowChange,
+        inputs: &mut InputReader<'_>,
+        context: &mut Context<'_>,
+    ) -> usize {
+        let RowChange { id, binding, old, new, .. } = change;
+        context.buffers.arena.reset();
+        let slot = match old {
+            Some(_) => self.rows.find_slot(binding, id),
+            None => self.rows.insert_row(RowHeader { id, binding, right_binding: NO_SLOT }, &[]),
+        };
+        let (is_deleted, old) = (new.is_none(), old.map(|_| self.rows.take_sources(slot)));
+        let change = LeftChange { slot, id, binding, old, new };
+        let read_count = match definition.lookups[0].kind {
+            LookupKind::Rows => self.expand_left_change(definition, change, inputs, context),
+            _ => self.extend_left_change(definition, change, inputs, context),
+        };
+        if is_deleted {
+            self.rows.remove_row(slot);
+        }
+        read_count
+    }
+
+    /// Applies an update of the input of the lookup with `lookup_index`.
+    #[inline]
+    pub fn apply_update(
+        &mut self,
+        definition: &DeltaJoinDefinition,
+        lookup_index: usize,
+        update: &Update,
+        context: &mut Context<'_>,
+    ) {
+        let lookup = &definition.lookups[lookup_index];
+        context.buffers.arena.reset();
+        update.visit_changes(
+            |old, new| lookup.index_key.is_unchanged(old, new),
+            |row, old, new| {
+                if old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new)) {
+                    return;
+                }
+                let change = RightChange { lookup_index, row, old, new };
+                match &lookup.kind {
+                    LookupKind::Row { filter } => self.replace_right_row(definition, filter, change, context),
+                    LookupKind::Count { filter } => self.count_right_row(definition, filter, change, context),
+                    LookupKind::Rows => self.expand_right_change(definition, change, context),
+                }
+            },
+        );
+    }
+
+    pub fn remove_binding(&mut self, definition: &DeltaJoinDefinition, binding: Slot, inputs: &mut InputReader<'_>) {
+        while let Some(slot) = self.rows.get_first_slot(binding) {
+            self.rows.remove_row(slot);
+            for (index, lookup) in self.indexes.iter_mut().zip(&definition.lookups) {
+                index.remove_slot(slot, inputs.get_input(lookup.input).0);
+            }
+        }
+    }
+
+    pub fn remove_watchers(&self, definition: &DeltaJoinDefinition, inputs: &mut InputReader<'_>) {
+        for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
+            index.remove_watchers(inputs.get_input(lookup.input).0);
+        }
+    }
+
+    /// Visits each left row whose key is that of the changed right row.
+    #[inline]
+    fn visit_left_rows(
+        &mut self,
+        definition: &DeltaJoinDefinition,
+        change: RightChange<'_>,
+        context: &mut Context<'_>,
+        mut visit: impl FnMut(&mut RowTable, Slot, &mut Context<'_>),
+    ) {
+        let lookup = &definition.lookups[change.lookup_index];
+        let mut buffer = std::mem::take(&mut context.buffers.other_bytes);
+        if let Some(key) = lookup.index_key.extract_key(change.row, &mut buffer) {
+            for slot in self.indexes[change.lookup_index].slots.iter(context.hasher.hash_bytes(key) as u32) {
+                let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
+                let left = context.bindings.get_environment(context.scope, binding, tuple);
+                let Buffers { bytes, arena, .. } = &mut *context.buffers;
+                if lookup.encode_key(left, bytes, arena) == Some(key) {
+                    visit(&mut self.rows, slot, context);
+                }
+            }
+        }
+        context.buffers.other_bytes = buffer;
+    }
+}
+
+/// A change of the left row in `slot`, whose sources are empty until `new` is stored.
+struct LeftChange {
+    slot: Slot,
+    id: RowId,
+    binding: Slot,
+    /// With the sources of all lookups.
+    old: Option<Tuple>,
+    /// Without them.
+    new: Option<Tuple>,
+}
+
+/// A change of a right row that keeps its key.
+#[derive(Clone, Copy)]
+struct RightChange<'a> {
+    lookup_index: usize,
+    /// `old` or `new`.
+    row: &'a StoredRow,
+    old: Option<&'a StoredRow>,
+    new: Option<&'a StoredRow>,
+}
