@@ -191,13 +191,15 @@ impl Circuit {
         }
     }
 
+    /// Passes a bounded number of pending updates to the scans and lookups of their inputs.
     fn feed_updates(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> usize {
         let mut work = 0;
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
+            let (arrangement, start) = (&mut arrangements[input.arrangement], input.pending.start);
             while work < CHUNK_LENGTH
                 && let Some(cursor) = input.pending.next()
             {
-                let update = arrangements[input.arrangement].history.get_update(cursor);
+                let update = arrangement.history.get_update(cursor);
                 for &(step, lookup_index) in &definition.readers {
                     let step = &self.program.steps[step];
                     let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
@@ -214,6 +216,13 @@ impl Circuit {
                     self.has_queued_work |= output.len() > previous_length;
                     work += 1 + output.len() - previous_length;
                 }
+            }
+            for &(step, _) in definition.readers.iter().filter(|_| input.pending.start > start) {
+                let step = &self.program.steps[step];
+                let StepKind::Scan(scan) = step.kind else { continue };
+                let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
+                let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
+                work += self.scans[scan].enforce_limit(arrangement, input.pending.start, context);
             }
         }
         work

@@ -17,6 +17,7 @@ pub(crate) mod scan;
 pub(crate) mod sorted_rows;
 pub(crate) mod top_k;
 pub(crate) mod values;
+pub(crate) mod window;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -29,7 +30,6 @@ use crate::arrangement::{Arrangement, Cursor};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::Slot;
 use crate::hash::KeyedHasher;
-use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, RowChange, RowId, Source, Tuple};
 
 /// An operator with one input queue. Scans and joins have other interfaces.
@@ -58,7 +58,8 @@ pub(crate) trait Operator {
 pub(crate) struct Buffers {
     pub bytes: Vec<u8>,
     pub other_bytes: Vec<u8>,
-    pub rows: Vec<StoredRow>,
+    /// The key of a changed row, while its consumers use the other buffers.
+    pub key: Vec<u8>,
     pub arena: Bump,
 }
 

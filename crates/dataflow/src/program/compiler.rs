@@ -24,6 +24,7 @@ use crate::operator::scan::ScanDefinition;
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
 use crate::operator::top_k::{TopK, TopKDefinition};
 use crate::operator::values::Values;
+use crate::operator::window::ScanLimit;
 use crate::tuple::{Location, Scalar};
 
 pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hasher: KeyedHasher) -> Program {
@@ -45,6 +46,12 @@ pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hash
     compiler.program.output.columns = plan.output.iter().map(|&variable| root.locate(variable)).collect();
     compiler.program.output.order = compiler.compile_order(plan.order.as_deref().unwrap_or_default(), &root);
     compiler.program
+}
+
+/// Returns the row count of a window that `scan` can apply itself.
+fn find_scan_limit(scan: &plan::Scan, limit: &Option<plan::Scalar>, offset: &Option<plan::Scalar>) -> Option<usize> {
+    let row_count = usize::try_from(limit.as_ref()?.as_literal()?.as_integer()?).ok()?;
+    (offset.is_none() && !scan.filter.as_ref().is_some_and(plan::Scalar::is_fallible)).then_some(row_count)
 }
 
 pub(super) struct Compiler<'a> {
@@ -101,7 +108,7 @@ impl Relation<'_> {
 impl<'a> Compiler<'a> {
     fn compile_node(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         match &node.operator {
-            plan::Operator::Scan(scan) => self.compile_scan(scan, scope),
+            plan::Operator::Scan(scan) => self.compile_scan(scan, None, scope),
             plan::Operator::SingleRow => self.add_operator(self.create_relation(scope), Values::SingleRow),
             plan::Operator::Elements { array, output } => {
                 let mut relation = self.create_relation(scope);
@@ -120,6 +127,11 @@ impl<'a> Compiler<'a> {
                 self.compile_reduce(input, group_key, aggregates, scope)
             }
             plan::Operator::TopK { input, order, limit, offset } => {
+                if let plan::Operator::Scan(scan) = &input.operator
+                    && let Some(row_count) = find_scan_limit(scan, limit, offset)
+                {
+                    return self.compile_scan(scan, Some((order, row_count)), scope);
+                }
                 let input = self.compile_node(input, scope);
                 let [limit, offset] = [limit, offset].map(|bound| bound.as_ref().map(|it| input.resolve(it)));
                 let top_k = TopK::new(TopKDefinition { order: self.compile_order(order, &input), limit, offset });
@@ -133,7 +145,12 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    fn compile_scan(&mut self, scan: &plan::Scan, scope: Scope<'a>) -> Relation<'a> {
+    fn compile_scan(
+        &mut self,
+        scan: &plan::Scan,
+        limit: Option<(&[SortKey], usize)>,
+        scope: Scope<'a>,
+    ) -> Relation<'a> {
         let mut relation = self.create_relation(scope);
         let (input, index_key, key) = self.compile_access_path(scan, &relation);
         let is_primary = index_key == IndexKey::Primary;
@@ -144,6 +161,8 @@ impl<'a> Compiler<'a> {
         let step = self.add_step(&mut relation, StepKind::Scan(scan_index), true);
         self.program.inputs[input].readers.push((step, 0));
         let predicate = scan.filter.as_ref().map(|filter| relation.resolve(filter));
+        let limit =
+            limit.map(|(order, row_count)| ScanLimit { order: self.compile_order(order, &relation), row_count });
         self.program.scans.push(Rc::new(ScanDefinition {
             input,
             index_key,
@@ -151,6 +170,7 @@ impl<'a> Compiler<'a> {
             columns: scan.columns.iter().map(|(column, _)| *column).collect(),
             range_condition: predicate.as_ref().filter(|_| !is_primary).and_then(RangeCondition::from_filter),
             filter: predicate.map(|predicate| Filter { predicate: Rc::new(predicate) }),
+            limit,
             row_count_max: self.program.output.limits.intermediate_rows_max,
         }));
         relation

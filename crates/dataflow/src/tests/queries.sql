@@ -139,3 +139,22 @@ FROM issues i WHERE i.team_id = :team AND i.project_id = :project AND i.status =
 
 -- name: constant
 SELECT :user::bigint AS id;
+
+-- name: filtered_counts
+SELECT i.id, (SELECT COUNT(c.author_id) FROM comments c WHERE c.author_id = i.assignee_id AND c.body <> 'b') AS a,
+       (SELECT COUNT(*) FILTER (WHERE o.priority > 0) FROM issues o WHERE o.points = i.points) AS b,
+       (SELECT COUNT(title) FROM issues o WHERE o.team_id = :team) AS c
+FROM issues i WHERE i.team_id = :team ORDER BY i.title, i.id LIMIT 2;
+
+-- name: lookups_in_one_table
+SELECT i.id, a.title, b.status FROM issues i
+LEFT JOIN issues a ON a.id = i.assignee_id AND a.priority <= i.priority
+JOIN issues b ON b.id = i.project_id AND b.status <> 'done'
+WHERE i.team_id = :team;
+
+-- name: limited_range
+SELECT id, title FROM issues WHERE priority >= :low AND status <> 'done' ORDER BY title, id LIMIT 3;
+
+-- name: correlated_count
+SELECT i.id, (SELECT COUNT(*) FROM comments c WHERE c.issue_id = i.id AND c.author_id <> i.assignee_id) AS others
+FROM issues i WHERE i.team_id = :team;

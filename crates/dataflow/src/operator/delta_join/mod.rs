@@ -131,7 +131,7 @@ impl DeltaJoin {
         mut visit: impl FnMut(&mut RowTable, Slot, &mut Context<'_>),
     ) {
         let lookup = &definition.lookups[change.lookup_index];
-        let mut buffer = std::mem::take(&mut context.buffers.other_bytes);
+        let mut buffer = std::mem::take(&mut context.buffers.key);
         if let Some(key) = lookup.index_key.extract_key(change.row, &mut buffer) {
             for slot in self.indexes[change.lookup_index].slots.iter(context.hasher.hash_bytes(key) as u32) {
                 let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
@@ -142,7 +142,7 @@ impl DeltaJoin {
                 }
             }
         }
-        context.buffers.other_bytes = buffer;
+        context.buffers.key = buffer;
     }
 }
 

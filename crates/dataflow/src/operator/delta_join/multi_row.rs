@@ -24,7 +24,7 @@ impl DeltaJoin {
         let is_same_key = old.zip(new.as_deref()).is_some_and(|(old, new)| lookup.is_left_unchanged(old, new));
         let changes =
             if is_same_key { [(None, None), (old, new.as_deref())] } else { [(old, None), (None, new.as_deref())] };
-        let (mut buffer, mut read_count) = (std::mem::take(&mut context.buffers.other_bytes), 0);
+        let (mut buffer, mut read_count) = (std::mem::take(&mut context.buffers.key), 0);
         for (old, new) in changes {
             let Some(left) = new.or(old) else { continue };
             let emit_match = |right_id, right: Option<&StoredRow>, context: &mut Context<'_>| {
@@ -56,7 +56,7 @@ impl DeltaJoin {
                 self.rows.set_sources(slot, &join_row(new, definition.count_rows.encode_count(match_count).as_ref()));
             }
         }
-        context.buffers.other_bytes = buffer;
+        context.buffers.key = buffer;
         read_count
     }
 
