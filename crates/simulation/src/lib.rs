@@ -4,13 +4,17 @@
 mod client;
 mod cluster;
 mod config;
-pub mod membership;
+mod faults;
+mod membership;
 mod model;
 pub mod network;
+mod schedule;
 mod simulation;
 mod writers;
 
 pub use client::TabStatistics;
 pub use config::SimulationConfig;
+pub use faults::send_late_part;
 pub use model::{Query, Table, View};
+pub use schedule::{SeedReport, run_seed, run_seeds, sum_event_counts};
 pub use simulation::{Simulation, Traffic};

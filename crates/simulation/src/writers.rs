@@ -23,6 +23,7 @@ const ANSWER_LOSS_PROBABILITY: f64 = 0.03;
 /// One request for a transaction.
 struct Attempt {
     transaction_id: usize,
+    primary_index: usize,
     sent_at: Duration,
     /// The log's head, and the numbers of records and commits, at that time.
     head: RecordId,
@@ -108,16 +109,17 @@ impl Writers {
         let request = Request::Commit { transactions, precondition: Precondition::default() };
         let (record_count, commit_count) = (history.records.len(), history.commits.len());
         let (sent_at, head) = (cluster.network.now, history.get_head_id());
-        let attempt = Attempt { transaction_id, sent_at, head, record_count, commit_count };
         let primaries = cluster.list_nodes(Role::Primary);
-        match self.submit_request(cluster, primaries.start + self.preferred_primary % primaries.len(), request) {
+        let primary_index = self.preferred_primary % primaries.len();
+        let attempt = Attempt { transaction_id, primary_index, sent_at, head, record_count, commit_count };
+        match self.submit_request(cluster, primaries.start + primary_index, request) {
             Some(request_id) => _ = self.attempts.insert(request_id, attempt),
             None => self.retry_transaction(&attempt, sent_at),
         }
     }
 
     fn retry_transaction(&mut self, attempt: &Attempt, now: Duration) {
-        self.preferred_primary += 1;
+        self.preferred_primary = attempt.primary_index + 1;
         self.queue.push_back((now + 10 * TICK_INTERVAL, attempt.transaction_id));
     }
 

@@ -69,7 +69,7 @@ impl Rules<'_> {
             match code {
                 error_code::FORBIDDEN => !view.is_allowed(database, deployment),
                 error_code::UNKNOWN_QUERY => view.get_definition(deployment).is_none(),
-                "division_by_zero" => view.evaluate_query(database, deployment).is_none(),
+                "query_failed" => view.evaluate_query(database, deployment).is_none(),
                 _ => false,
             }
         });

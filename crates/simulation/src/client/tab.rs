@@ -113,6 +113,11 @@ impl Tab {
         }
     }
 
+    /// Stops expecting answers to `sync`, whose versions a restored log may never reach.
+    pub fn forget_syncs(&mut self) {
+        self.connection.iter_mut().for_each(|connection| connection.syncs.clear());
+    }
+
     pub fn disconnect(&mut self, cluster: &mut Cluster) {
         if let Some((gateway, id)) = self.get_gateway(cluster) {
             gateway.handle_client_closed(id);
