@@ -17,6 +17,7 @@ use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, Subscriber};
 use crate::metrics::EngineMetrics;
 use crate::replica::Replica;
+use crate::verification::Verification;
 use crate::views::end_subscription;
 
 /// The views of a closed link stay this long, because its tabs are about to resume through other gateways.
@@ -48,6 +49,7 @@ pub struct Engine {
     pub(crate) published: PublishedFrontier,
     pub(crate) metrics: EngineMetrics,
     placement: Option<Placement>,
+    verification: Verification,
     /// Subscribers to remove from their views, in time order: closed by their gateway, and on closed links.
     closed_views: VecDeque<(ViewId, Subscriber)>,
     orphaned_views: VecDeque<(Instant, ViewId, Subscriber)>,
@@ -66,6 +68,7 @@ impl Engine {
             fetches: Fetches::default(),
             published: PublishedFrontier::new(),
             placement: None,
+            verification: Verification::default(),
             closed_views: VecDeque::new(),
             orphaned_views: VecDeque::new(),
             gauges_due_at: None,
@@ -99,6 +102,11 @@ impl Engine {
             }
             ViewRequest::AwaitFrontier(version) => gateway.await_version(version),
             ViewRequest::AdvanceLog(version) => self.reader.request_advance(environment, version),
+            ViewRequest::VerifyVersion { log_tag, version } => {
+                if self.replica.as_ref().is_some_and(|replica| replica.log_tag == log_tag) {
+                    self.verification.add_version(link, version);
+                }
+            }
         }
     }
 
@@ -115,6 +123,7 @@ impl Engine {
                 }
                 (ReaderEvent::HeadConfirmed { request_id, head }, _) => {
                     self.fetches.handle_head_confirmed(request_id, head.version);
+                    self.verification.handle_head_confirmed(environment, &self.reader, request_id, head.version);
                 }
                 (_, None) => unreachable!("only a replica follows inputs"),
                 (ReaderEvent::Rows { input, rows }, Some(replica)) => {
@@ -274,6 +283,7 @@ impl Node for Engine {
         let reader_deadline = self.reader.poll(environment);
         // Inputs that were reloaded above end their views before any frontier is promised for them.
         self.apply_reader_events(environment);
+        self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);
         if self.gauges_due_at.is_none_or(|time| time <= now) {
             self.gauges_due_at = Some(now + GAUGE_INTERVAL);

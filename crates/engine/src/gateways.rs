@@ -59,6 +59,11 @@ impl GatewayLink {
         }
     }
 
+    /// Makes the link get the log's context again, before its next batch.
+    pub fn invalidate_context(&mut self) {
+        (self.has_context, self.is_batch_urgent) = (false, true);
+    }
+
     fn is_batch_due(&self, now: Instant, frontier: Frontier) -> bool {
         self.is_batch_urgent
             || self.due_versions.first().is_some_and(|version| frontier.is_version_complete(*version))
@@ -86,9 +91,8 @@ impl Gateways {
         self.links.values_mut().for_each(|link| link.is_batch_urgent = true);
     }
 
-    /// Makes every link get the log's context again, before its next batch.
     pub fn invalidate_contexts(&mut self) {
-        self.links.values_mut().for_each(|link| (link.has_context, link.is_batch_urgent) = (false, true));
+        self.links.values_mut().for_each(GatewayLink::invalidate_context);
     }
 
     /// Sends the batches that are due. Returns their number, and the time of the next heartbeat.

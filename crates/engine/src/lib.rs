@@ -16,6 +16,7 @@ mod replica;
 mod server;
 mod status;
 mod supply;
+mod verification;
 mod views;
 
 pub use engine::{Engine, EngineConfig};

@@ -224,7 +224,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.services.upstream.close_links_with_context(environment);
             self.context = None;
         }
-        if self.context.as_ref().is_none_or(|current| current.version < context.version)
+        if self.context.as_ref().is_none_or(|current| current.version <= context.version)
             && let Err(error) = self.adopt_context(context)
         {
             tracing::error!(%error, "cannot decode the application of an engine");
@@ -243,7 +243,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
             self.services.timelines = context.timelines.clone();
-            self.services.upstream.set_context_version(context.version);
+            self.services.upstream.set_context(&context);
             for id in self.connections.keys().collect::<Vec<_>>() {
                 if is_deploy {
                     self.serve_connection(id, Connection::handle_deploy);

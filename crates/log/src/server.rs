@@ -103,6 +103,7 @@ impl LogServer {
                 replica.request_confirmation(link, Waiter::Head { request_id })
             }
             ReaderRequest::AdvanceLog { version } => self.requested_version = self.requested_version.max(Some(version)),
+            ReaderRequest::RequestFork { timeline } => feeds.lost_timeline = feeds.lost_timeline.max(Some(timeline)),
         }
         if feeds.is_over_limit(key) {
             replica.reject_link(link, "it follows too many streams");

@@ -36,11 +36,16 @@ pub enum ReaderRequest {
     ConfirmHead { request_id: u64 },
     /// Asks the writer for an empty record, unless the log is already above `version`. May be lost; not answered.
     AdvanceLog { version: Version },
+    /// Reports that the log has lost a version of `timeline`. The writer forks to a higher timeline, unless it is
+    /// already on one. May be lost; not answered.
+    RequestFork { timeline: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReaderResponse {
     FeedOpened(FeedStart),
+    /// Repeated while `FeedStart::Diverged` waits for its fork, which needs a writer.
+    ForkAwaited,
     /// Every later batch of this feed is filtered to include the streams of the request; no earlier batch was.
     Followed {
         request_id: u64,

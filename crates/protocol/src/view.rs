@@ -41,6 +41,9 @@ pub enum ViewRequest {
     AwaitFrontier(Version),
     /// Asks for a version above this one on a silent log, which a reset needs. May be lost; repeat it.
     AdvanceLog(Version),
+    /// Names a version that another engine has reported, and which the log may have lost since. If the log does not
+    /// reach it, the engine asks for a fork. Answered by `Context` once the engine is at or above `version`.
+    VerifyVersion { log_tag: u32, version: Version },
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.

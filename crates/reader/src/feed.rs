@@ -25,6 +25,7 @@ const ACTIVE_STREAM_COUNT_MAX: usize = 128;
 pub(crate) struct Feed {
     pub server_index: Option<usize>,
     is_open: bool,
+    pub is_awaiting_fork: bool,
     /// Inputs to request. An entry whose input is no longer `Phase::Queued` is skipped.
     pub urgent_queue: VecDeque<InputId>,
     pub background_queue: VecDeque<InputId>,
@@ -54,7 +55,7 @@ impl LogReader {
     }
 
     pub(crate) fn handle_feed_lost(&mut self) {
-        (self.feed.server_index, self.feed.is_open) = (None, false);
+        (self.feed.server_index, self.feed.is_open, self.feed.is_awaiting_fork) = (None, false, false);
         while let Some((request_id, inputs)) = self.feed.requests.pop_front() {
             for source in self.get_requested_sources(request_id, &inputs) {
                 self.inputs.reset_input(source, Phase::Queued, RecordPoint::ORIGIN);

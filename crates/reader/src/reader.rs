@@ -124,6 +124,11 @@ impl LogReader {
         Some(applied_index.saturating_sub(self.state.as_ref()?.head.index))
     }
 
+    /// Returns whether the log has lost the reader's head, so that nothing can be read until a writer appends a fork.
+    pub fn is_awaiting_fork(&self) -> bool {
+        self.feed.is_awaiting_fork
+    }
+
     pub fn is_input_loaded(&self, input: InputId) -> bool {
         self.inputs.get_input(input).is_some_and(|state| state.phase == Phase::Live)
     }
@@ -186,6 +191,11 @@ impl LogReader {
         self.send_to_feed(environment, ReaderRequest::AdvanceLog { version });
     }
 
+    /// Asks the writer for a timeline above `timeline`, of which the log has lost a version. The request may be lost.
+    pub fn request_fork(&self, environment: &mut dyn Environment, timeline: u32) {
+        self.send_to_feed(environment, ReaderRequest::RequestFork { timeline });
+    }
+
     /// Injects a fault: the parts and rows of `streams` are treated as lost, as if their shard were unreachable.
     pub fn set_withheld_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
         self.withheld_streams = streams.into_iter().collect();
@@ -202,6 +212,7 @@ impl LogReader {
         self.servers.record_message(server_index, link, batch, now);
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
+            ReaderResponse::ForkAwaited => self.feed.is_awaiting_fork = true,
             ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
             ReaderResponse::Batch(batch) => {
                 batch.parts.into_iter().for_each(|part| self.handle_part(server_index, part));

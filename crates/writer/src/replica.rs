@@ -104,6 +104,11 @@ impl Replica {
         self.get_followed_head().is_some() && self.unloaded_streams.is_empty() && !self.is_application_unreadable
     }
 
+    /// Returns whether the owner should request the epoch: the rows are loaded, or loading them needs a fork first.
+    pub fn is_eligible_for_epoch(&self) -> bool {
+        self.is_loaded() || self.reader.as_ref().is_some_and(LogReader::is_awaiting_fork)
+    }
+
     /// Returns whether the replica is loaded and close to the head of a server that is in contact with the leader.
     pub fn is_current(&self) -> bool {
         self.is_loaded()

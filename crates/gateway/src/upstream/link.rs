@@ -59,6 +59,8 @@ pub(super) struct Link {
     /// The version of `AdvanceLog`, which is repeated until the frontier is above it.
     advance_above: Option<Version>,
     is_advance_due: bool,
+    /// The version of the last `VerifyVersion`.
+    verified_version: Option<(u32, Version)>,
 }
 
 impl Link {
@@ -83,6 +85,7 @@ impl Link {
             awaited_version: None,
             advance_above: None,
             is_advance_due: false,
+            verified_version: None,
         }
     }
 
@@ -183,9 +186,15 @@ impl Link {
     }
 
     /// Sends everything except fetches.
-    pub fn send_requests(&mut self, environment: &mut dyn Environment) {
+    pub fn send_requests(&mut self, environment: &mut dyn Environment, highest_version: Option<(u32, Version)>) {
         if !self.has_context {
             return;
+        }
+        // After a restore of the log, this gateway may be the only node that still knows of a lost version.
+        if std::mem::replace(&mut self.verified_version, highest_version) != highest_version
+            && let Some((log_tag, version)) = highest_version
+        {
+            environment.send_message(self.id, ViewRequest::VerifyVersion { log_tag, version }.into());
         }
         if !self.closed_views.is_empty() {
             environment.send_message(self.id, ViewRequest::Close(std::mem::take(&mut self.closed_views)).into());

@@ -18,7 +18,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::Version;
+use livejoin_progress::{TimelineHistory, Version};
+use livejoin_protocol::view::LogContext;
 use rustc_hash::FxHashMap;
 use serde_json::json;
 use slotmap::SlotMap;
@@ -60,6 +61,9 @@ pub(crate) struct Upstream {
     buffered_bytes: usize,
     /// The version of the gateway's application and timelines. No fetch is answered below it.
     context_version: Version,
+    timelines: TimelineHistory,
+    /// The log's tag, and the highest version of any adopted context or closed link.
+    highest_version: Option<(u32, Version)>,
     woken_connections: Vec<ConnectionId>,
 }
 
@@ -78,12 +82,16 @@ impl Upstream {
             next_id: 0,
             buffered_bytes: 0,
             context_version: Version::INITIAL,
+            timelines: TimelineHistory::default(),
+            highest_version: None,
             woken_connections: Vec::new(),
         }
     }
 
-    pub fn set_context_version(&mut self, version: Version) {
-        self.context_version = version;
+    pub fn set_context(&mut self, context: &LogContext) {
+        (self.context_version, self.timelines) = (context.version, context.timelines.clone());
+        let highest_version = self.highest_version.filter(|(log_tag, _)| *log_tag == context.log_tag);
+        self.highest_version = highest_version.max(Some((context.log_tag, context.version)));
     }
 
     /// Yields the connections that may be able to advance, possibly more than once each.
@@ -120,7 +128,7 @@ impl Upstream {
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let deadline = self.route_views(environment);
         self.send_fetches(environment);
-        self.links.values_mut().for_each(|link| link.send_requests(environment));
+        self.links.values_mut().for_each(|link| link.send_requests(environment, self.highest_version));
         deadline
     }
 

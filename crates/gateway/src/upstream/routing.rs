@@ -158,6 +158,9 @@ impl Upstream {
         views.into_iter().for_each(|view| self.reopen_view(view, None));
         let link = self.links.remove(key).expect("the link exists");
         self.links_by_id.remove(&link.id);
+        if let (Some((_, highest_version)), Some(version)) = (&mut self.highest_version, link.get_complete_version()) {
+            *highest_version = version.max(*highest_version);
+        }
         self.woken_connections.extend(link.list_waiting_connections());
         link
     }

@@ -63,7 +63,7 @@ pub struct Feeds {
     index: SubscriptionIndex,
     /// Whether `send_batches` has work besides heartbeats.
     is_dirty: bool,
-    /// The highest timeline of a resume point that the log has lost without a fork.
+    /// The highest timeline of a version that the log has lost without a fork.
     pub lost_timeline: Option<u32>,
 }
 
@@ -183,7 +183,10 @@ impl Feeds {
         let mut record_budget = CATCH_UP_RECORD_COUNT_MAX;
         for (_, reader) in &mut self.readers {
             let lost_timeline = reader.try_open_feed(environment, replica).filter(|_| is_tick);
-            self.lost_timeline = self.lost_timeline.max(lost_timeline);
+            if lost_timeline.is_some() {
+                self.lost_timeline = self.lost_timeline.max(lost_timeline);
+                environment.send_message(reader.link, ReaderResponse::ForkAwaited.into());
+            }
             reader.send_batch(environment, replica, &mut record_budget);
             self.is_dirty |= matches!(reader.feed, Feed::Open { is_live: false, .. });
         }

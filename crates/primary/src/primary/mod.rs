@@ -209,7 +209,7 @@ impl<Caller> Primary<Caller> {
         if let Some(application) = self.replica.get_application() {
             self.directory.observe_application(application);
         }
-        let is_candidate = self.replica.is_loaded()
+        let is_candidate = self.replica.is_eligible_for_epoch()
             && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
             && !self.is_draining;
         self.writer.set_candidate(is_candidate);

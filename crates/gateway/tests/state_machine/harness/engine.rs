@@ -120,7 +120,7 @@ impl Link {
                 }
                 ViewRequest::AwaitFrontier(version) => drop(self.awaited_versions.insert(version)),
                 ViewRequest::AdvanceLog(version) if log.get_head().version <= version => _ = log.append_record(|_| {}),
-                ViewRequest::AdvanceLog(_) => {}
+                ViewRequest::AdvanceLog(_) | ViewRequest::VerifyVersion { .. } => {}
             }
         }
     }
