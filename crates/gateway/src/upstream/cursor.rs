@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use livejoin_progress::Version;
+use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
 use super::{CursorId, Upstream, ViewKey};
@@ -30,6 +30,16 @@ pub(crate) struct CursorStart {
     pub minimum_version: Version,
     /// Whether the connection waits for this cursor, because `subscribed` has been sent.
     pub is_active: bool,
+}
+
+impl CursorStart {
+    /// Returns to the client's own version, if `detach_cursor` has raised `resume` above it and no rewind discards it.
+    /// A result can be equal at both versions and differ at a fork between them, which must not reset this client.
+    pub(super) fn lower_resume_version(&mut self, timelines: &TimelineHistory) -> bool {
+        let Some((_, version)) = self.resume.as_mut().filter(|_| self.is_active) else { return false };
+        !timelines.is_discarded(self.minimum_version)
+            && std::mem::replace(version, self.minimum_version) > self.minimum_version
+    }
 }
 
 pub(super) struct Cursor {

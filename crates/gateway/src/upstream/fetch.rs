@@ -173,6 +173,11 @@ impl Upstream {
                 cursor.start.forced_reset = forced_reset;
                 cursor.state = CursorState::Suspended { since: version };
                 self.resume_cursor(id);
+            } else if kind == FetchKind::Reset(ResetReason::Rewind)
+                && cursor.start.lower_resume_version(&self.timelines)
+            {
+                cursor.state = CursorState::Suspended { since: version };
+                self.resume_cursor(id);
             } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {
                 cursor.state = CursorState::Diverged;
             } else {
