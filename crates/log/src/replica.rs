@@ -27,6 +27,17 @@ impl Replica {
         self.get_log().get_state()
     }
 
+    /// Returns the value for `ReplicationMessage::Pong`.
+    pub fn get_gapless_index(&self) -> u64 {
+        self.storage.parts.get_gaps().iter().map(|gap| gap.after_index).fold(self.get_state().head.index, u64::min)
+    }
+
+    /// Trims the entries that no shard needs any longer.
+    pub fn trim_entries(&mut self) {
+        self.peers.set_gapless_index(self.config.server_index, self.get_gapless_index());
+        self.consensus.get_log_mut().set_trimmable_index(self.peers.find_trimmable_index(&self.config), &self.config);
+    }
+
     /// Applies `event`, and returns the sequence at which it is durable.
     pub fn record_event(&mut self, event: Event) -> Sequence {
         self.storage.record_event(self.consensus.get_log_mut(), event);

@@ -132,7 +132,10 @@ impl LogServer {
     ) {
         let Self { replica, reads, .. } = self;
         match request {
-            ReplicationMessage::Ping => environment.send_message(link, ReplicationMessage::Pong.into()),
+            ReplicationMessage::Ping => {
+                environment
+                    .send_message(link, ReplicationMessage::Pong { gapless_index: replica.get_gapless_index() }.into());
+            }
             ReplicationMessage::Raft { recipient_incarnation, payload } => {
                 if recipient_incarnation == replica.peers.own_incarnation {
                     replica.consensus.handle_message(sender, &payload, environment.get_time());
@@ -154,7 +157,7 @@ impl LogServer {
     fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
         let Self { replica, recovery, repair, .. } = self;
         match response {
-            ReplicationMessage::Pong => {}
+            ReplicationMessage::Pong { gapless_index } => replica.peers.set_gapless_index(sender, gapless_index),
             ReplicationMessage::Report { report, catch_up } => {
                 if let Some(recovery) = recovery {
                     recovery.handle_report(replica, sender, report, catch_up);
@@ -215,6 +218,7 @@ impl LogServer {
         replica.peers.maintain_links(environment, &replica.config);
         self.recovery.iter().for_each(|recovery| recovery.request_reports(environment, replica));
         replica.consensus.handle_tick();
+        replica.trim_entries();
         self.repair.handle_tick(replica);
         writers.update_leadership(environment, replica);
         let horizon =

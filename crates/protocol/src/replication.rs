@@ -18,7 +18,10 @@ pub enum ReplicationMessage {
     },
     /// Answered by `Pong`.
     Ping,
-    Pong,
+    Pong {
+        /// The sender has applied every record up to this index, and skipped none of them without a copy of its data.
+        gapless_index: u64,
+    },
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.
     Raft {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
+use livejoin_protocol::record::LogTopology;
 use livejoin_protocol::replication::ReplicationMessage;
 
 use crate::LogConfig;
@@ -24,10 +25,12 @@ struct Peer {
     due_at: Option<Instant>,
     inbound_link: Option<LinkId>,
     incarnation: Option<u64>,
+    /// From its newest `Pong`.
+    gapless_index: u64,
 }
 
 pub struct Peers {
-    /// Indexed by server index. This server's own entry stays unused.
+    /// Indexed by server index. This server's own entry has only its `gapless_index`.
     peers: Vec<Peer>,
     pub own_incarnation: u64,
 }
@@ -89,6 +92,19 @@ impl Peers {
         let peer = &mut self.peers[server_index];
         (peer.has_answered, peer.unanswered_ping_count) = (true, 0);
         Some(server_index)
+    }
+
+    pub fn set_gapless_index(&mut self, server_index: usize, gapless_index: u64) {
+        self.peers[server_index].gapless_index = gapless_index;
+    }
+
+    /// Returns the newest record index through which every shard has a replica without a gap.
+    pub fn find_trimmable_index(&self, config: &LogConfig) -> u64 {
+        let LogTopology { servers, shard_count } = &config.topology;
+        // Further shards repeat the replicas of these.
+        let shards = 0..(*shard_count).min(servers.len() as u32);
+        let get_index = |shard| config.topology.get_replicas(shard).map(|index| self.peers[index].gapless_index).max();
+        shards.filter_map(get_index).min().unwrap_or(0)
     }
 
     /// Returns the link for requests to a peer, if that peer answers on it.

@@ -1,6 +1,8 @@
 //! The Raft entries in memory and the state that the applied ones define.
 //!
-//! Entries stay encoded. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`.
+//! Entries stay encoded. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`, but not
+//! before one replica of every shard has applied them. A server that skips records cannot tell which of its parts they
+//! name, so a shard whose replicas all skipped the same record could never be repaired.
 
 use std::collections::VecDeque;
 
@@ -14,6 +16,12 @@ use crate::{LogConfig, LogError};
 
 /// The estimated memory of an entry beyond its command.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// A leader accepts no record while its applied entries exceed `LogConfig::record_bytes_max` by this much.
+const EXCESS_BYTES_LIMIT: usize = 64 << 20;
+
+/// Any server trims at this excess. The leader would have stopped long before, so only reports can be missing.
+const EXCESS_BYTES_MAX: usize = 3 * EXCESS_BYTES_LIMIT;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -50,6 +58,9 @@ pub struct RecordLog {
     /// The records among the applied `entries`.
     records: VecDeque<AppliedRecord>,
     state: ReplicatedState,
+    /// Every shard has a replica that has applied the records up to this index.
+    #[serde(skip)]
+    trimmable_index: u64,
 }
 
 fn count_entry_bytes(entry: &LogEntry) -> usize {
@@ -121,10 +132,38 @@ impl RecordLog {
         }
         self.applied_bytes += count_entry_bytes(self.get_entry(entry_index));
         self.applied_index = entry_index;
-        while self.applied_bytes > config.record_bytes_max || self.get_oldest_point().index < self.state.horizon.index {
+        self.trim_entries(config);
+        Ok(AppliedEntry { command, orphan_count })
+    }
+
+    pub fn set_trimmable_index(&mut self, record_index: u64, config: &LogConfig) {
+        self.trimmable_index = record_index;
+        self.trim_entries(config);
+    }
+
+    /// Returns whether so many entries wait for a lagging shard that no record may be added.
+    pub fn is_full(&self, config: &LogConfig) -> bool {
+        self.applied_bytes > config.record_bytes_max + EXCESS_BYTES_LIMIT
+    }
+
+    /// Returns the index of the newest entry that no shard needs.
+    fn get_trimmable_entry_index(&self) -> u64 {
+        let record_index = self.trimmable_index.min(self.state.head.index);
+        let record = record_index.checked_sub(1).and_then(|index| self.find_record_after(index));
+        record.map_or(self.base_id.index, |record| record.entry_index)
+    }
+
+    fn trim_entries(&mut self, config: &LogConfig) {
+        let trimmable_entry_index = self.get_trimmable_entry_index();
+        loop {
+            let is_due = self.applied_bytes > config.record_bytes_max
+                || self.get_oldest_point().index < self.state.horizon.index;
+            let is_over_limit = self.applied_bytes > config.record_bytes_max + EXCESS_BYTES_MAX;
+            if !(is_due && self.base_id.index < trimmable_entry_index || is_over_limit) {
+                return;
+            }
             self.trim_first_entry();
         }
-        Ok(AppliedEntry { command, orphan_count })
     }
 
     fn get_entry(&self, index: u64) -> &LogEntry {
@@ -144,10 +183,13 @@ impl RecordLog {
         self.records.pop_front_if(|record| record.entry_index == self.base_id.index);
     }
 
-    /// Returns a copy with about `applied_bytes_max` of the applied entries, for a checkpoint.
+    /// Returns a copy with about `applied_bytes_max` of the applied entries and all that a shard needs, for a checkpoint.
     pub fn copy_tail(&self, applied_bytes_max: usize) -> Self {
         let (mut base_index, mut applied_bytes) = (self.applied_index, 0);
-        while base_index > self.base_id.index && applied_bytes < applied_bytes_max {
+        let trimmable_entry_index = self.get_trimmable_entry_index();
+        while base_index > self.base_id.index
+            && (applied_bytes < applied_bytes_max || base_index > trimmable_entry_index)
+        {
             applied_bytes += count_entry_bytes(self.get_entry(base_index));
             base_index -= 1;
         }
@@ -160,6 +202,7 @@ impl RecordLog {
             applied_bytes,
             records: self.records.range(first_record..).copied().collect(),
             state: self.state.clone(),
+            trimmable_index: self.trimmable_index,
         }
     }
 
