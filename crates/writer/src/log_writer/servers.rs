@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
-use livejoin_protocol::record::Part;
+use livejoin_protocol::record::{Part, REPLICA_COUNT};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
 
 /// A link on which a request has waited this long without any response is closed and reopened.
@@ -117,14 +117,14 @@ impl Server {
     }
 }
 
-/// Returns the leader that most responsive servers report, since a deposed leader may still report itself. Ties and
-/// the absence of reports keep `current_leader`.
+/// Returns the leader that most responsive voters report, since a deposed leader may still report itself, and so may
+/// the learners that are cut off with it. Ties and the absence of reports keep `current_leader`.
 pub(super) fn choose_leader(servers: &[Server], current_leader: usize, now: Instant) -> usize {
     let count_reports = |candidate: usize| {
         let is_reporting = |server: &&Server| {
             server.reported_leader == Some(candidate) && !server.is_silent(now, LEADER_REPORT_LIFETIME)
         };
-        servers.iter().filter(is_reporting).count()
+        servers.iter().take(REPLICA_COUNT).filter(is_reporting).count()
     };
     (0..servers.len())
         .max_by_key(|&candidate| (count_reports(candidate), candidate == current_leader))
