@@ -223,15 +223,19 @@ impl Cluster {
         }
     }
 
+    /// Returns null while the process is down.
+    pub fn get_status(&mut self, node: usize) -> serde_json::Value {
+        let state_machine = self.hosts[node].process.as_mut().map(Process::get_node_mut);
+        state_machine.map(|it| it.get_status(&self.network.get_endpoint(node))).unwrap_or_default()
+    }
+
     pub fn describe_hosts(&mut self) -> String {
-        let describe_host = |(node, host): (usize, &mut Host)| match host.process.as_mut().map(Process::get_node_mut) {
-            Some(state_machine) => {
-                let status = state_machine.get_status(&self.network.get_endpoint(node));
-                format!("{}: is_ready={} {status}\n", host.name, state_machine.is_ready())
-            }
-            None => format!("{}: down\n", host.name),
+        let nodes = 0..self.hosts.len();
+        let describe_host = |node: usize| {
+            let (is_ready, status) = (self.is_ready(node), self.get_status(node));
+            format!("{}: is_ready={is_ready} {status}\n", self.hosts[node].name)
         };
-        self.hosts.iter_mut().enumerate().map(describe_host).collect()
+        nodes.map(describe_host).collect()
     }
 }
 

@@ -14,7 +14,7 @@ mod writers;
 
 pub use client::TabStatistics;
 pub use config::SimulationConfig;
-pub use faults::send_late_part;
-pub use model::{Query, Table, View};
+pub use faults::{Fault, Injector, heal_faults, send_late_part};
+pub use model::{Column, Operation, Query, Table, Variant, View};
 pub use schedule::{SeedReport, run_seed, run_seeds, sum_event_counts};
 pub use simulation::{Simulation, Traffic};

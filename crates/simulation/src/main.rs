@@ -24,7 +24,9 @@ struct Options {
 fn main() -> ExitCode {
     let Options { seed, count, log } = Options::parse();
     match log {
-        Some(filter) => tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).without_time().init(),
+        Some(filter) => {
+            tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_ansi(false).without_time().init()
+        }
         None => std::panic::set_hook(Box::new(|_| {})),
     }
     let reports = run_seeds(seed..seed.saturating_add(count));

@@ -127,6 +127,7 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
     let counts = [
         ("simulated seconds", simulation.get_time().as_secs()),
         ("records", history.records.len() as u64),
+        ("answered one-shot queries", simulation.one_shot_client.answer_count),
         ("forks", forks().count() as u64),
         ("forks inside a record", forks().filter(|fork| !ends_record(fork)).count() as u64),
         ("seeds with a restored backup", history.has_lost_records.into()),

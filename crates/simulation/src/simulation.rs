@@ -7,7 +7,7 @@ use livejoin_cluster::Role;
 use livejoin_data::StreamId;
 
 use crate::SimulationConfig;
-use crate::client::{Rules, Tab};
+use crate::client::{OneShotClient, Rules, Tab};
 use crate::cluster::{Cluster, Process};
 use crate::membership::Membership;
 use crate::model::{History, View};
@@ -30,6 +30,7 @@ pub struct Simulation {
     pub history: History,
     pub writers: Writers,
     pub tabs: Vec<Tab>,
+    pub(crate) one_shot_client: OneShotClient,
     pub(crate) membership: Membership,
     /// The sum of all jumps of the log servers' monotonic clocks, by which retention may end early.
     pub(crate) skipped_retention: Duration,
@@ -49,6 +50,7 @@ impl Simulation {
             cluster,
             history: History::default(),
             writers: Writers::default(),
+            one_shot_client: OneShotClient::default(),
             membership: Membership::default(),
             skipped_retention: Duration::ZERO,
             has_late_message: false,
@@ -107,7 +109,7 @@ impl Simulation {
     pub fn verify_convergence(&mut self) {
         self.writers.is_generating = false;
         self.cluster.config.tab_actions_per_second = 0.0;
-        self.writers.add_transaction(&mut self.cluster, &mut self.history);
+        self.writers.generate_transaction(&mut self.cluster, &mut self.history);
         self.run_until_clear(|it| (it.writers.get_pending_count() > 0).then(|| "transactions are pending".to_owned()));
         self.wait_until_ready();
         self.run_until_clear(Self::find_stale_tab);
@@ -151,6 +153,7 @@ impl Simulation {
             let _span = tracing::error_span!("tab", index, now = ?rules.now).entered();
             tab.run_tick(&mut self.cluster, &rules, actions_per_second);
         }
+        self.one_shot_client.run_tick(&mut self.cluster, &rules, actions_per_second);
         self.observe_messages();
     }
 

@@ -1,6 +1,6 @@
 //! The application's writers and its operator: they send requests to the primaries, retry, and check every answer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use livejoin_cluster::Role;
@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, Process};
 use crate::config::choose_value;
-use crate::model::{History, Operation, RecordId, generate_transaction};
+use crate::model::{History, Operation, RecordId, Table, generate_transaction};
 use crate::simulation::TICK_INTERVAL;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -37,7 +37,7 @@ pub struct Writers {
     pub acknowledged_count: u64,
     pub rejected_count: u64,
     /// The transactions to send, with the time from which each is due.
-    queue: VecDeque<(Duration, usize)>,
+    queue: BTreeSet<(Duration, usize)>,
     /// By request id.
     attempts: BTreeMap<u64, Attempt>,
     request_count: u64,
@@ -67,22 +67,26 @@ impl Writers {
         let burst_probability = (cluster.config.bursts_per_second * TICK_INTERVAL.as_secs_f64()).min(1.0);
         if self.is_generating && cluster.network.random.random_bool(burst_probability) {
             for _ in 0..choose_value(&mut cluster.network.random, &[1, 1, 2, 4]) {
-                self.add_transaction(cluster, history);
+                self.generate_transaction(cluster, history);
             }
         }
-        while let Some((_, transaction_id)) = self.queue.pop_front_if(|(due_at, _)| *due_at <= now) {
+        for (_, transaction_id) in self.queue.extract_if(..=(now, usize::MAX), |_| true).collect::<Vec<_>>() {
             self.send_transaction(cluster, history, transaction_id);
         }
     }
 
-    pub fn add_transaction(&mut self, cluster: &mut Cluster, history: &mut History) {
+    pub fn generate_transaction(&mut self, cluster: &mut Cluster, history: &mut History) {
         if self.get_pending_count() < PENDING_COUNT_MAX {
             let (head, random) = (history.get_head(), &mut cluster.network.random);
             let operations =
                 generate_transaction(history.get_database(head), head.deployment, cluster.config.team_count, random);
-            self.queue.push_front((Duration::ZERO, history.transactions.len()));
-            history.transactions.push(operations);
+            self.add_transaction(history, operations);
         }
+    }
+
+    pub fn add_transaction(&mut self, history: &mut History, operations: Vec<Operation>) {
+        self.queue.insert((Duration::ZERO, history.transactions.len()));
+        history.transactions.push(operations);
     }
 
     /// Sends a deploy, a rewind or a failover to every primary, since any of them may consider itself active.
@@ -102,7 +106,7 @@ impl Writers {
     }
 
     fn send_transaction(&mut self, cluster: &mut Cluster, history: &History, transaction_id: usize) {
-        let receipt = Operation::create_receipt(transaction_id);
+        let receipt = Operation::create_insert(Table::Receipts, transaction_id as i64, &[]);
         let operations = history.transactions[transaction_id].iter().chain([&receipt]).map(Operation::encode_json);
         let body = json!({"operations": operations.collect::<Vec<_>>(), "idempotency_key": transaction_id.to_string()});
         let transactions = vec![Transaction::from_json(Format::Operations, body.to_string().into())];
@@ -120,7 +124,7 @@ impl Writers {
 
     fn retry_transaction(&mut self, attempt: &Attempt, now: Duration) {
         self.preferred_primary = attempt.primary_index + 1;
-        self.queue.push_back((now + 10 * TICK_INTERVAL, attempt.transaction_id));
+        self.queue.insert((now + 10 * TICK_INTERVAL, attempt.transaction_id));
     }
 
     fn handle_response(
@@ -137,7 +141,7 @@ impl Writers {
                 check_outcome(history, &attempt, &outcomes[0]);
                 *if outcomes[0].is_ok() { &mut self.acknowledged_count } else { &mut self.rejected_count } += 1;
                 if is_lost {
-                    self.queue.push_back((now, attempt.transaction_id));
+                    self.queue.insert((now, attempt.transaction_id));
                 }
             }
             (Some(_), response) => panic!("unexpected response to a transaction: {response:?}"),

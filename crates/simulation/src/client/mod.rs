@@ -1,10 +1,12 @@
 //! Browser tabs, which check everything that a gateway sends them.
 
+mod one_shot;
 mod rules;
 mod sockets;
 mod subscription;
 mod tab;
 
+pub use one_shot::OneShotClient;
 pub use rules::Rules;
-pub use sockets::Sockets;
-pub use tab::{JWT_SECRET, Tab, TabStatistics};
+pub use sockets::{JWT_SECRET, Sockets};
+pub use tab::{Tab, TabStatistics};

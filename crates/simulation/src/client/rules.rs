@@ -79,6 +79,14 @@ impl Rules<'_> {
         );
     }
 
+    /// Checks that record `id` is at or above `minimum_version` and contains it.
+    pub fn check_minimum_version(&self, minimum_version: Version, id: RecordId) {
+        let version = self.history.records[id].point.version;
+        let mut records = self.history.list_record_ancestors(id).take_while(|it| it.point.version > minimum_version);
+        let is_discarded = records.any(|it| it.is_fork && it.point.version.position < minimum_version.position);
+        assert!(version >= minimum_version && !is_discarded, "version order: {version} lacks {minimum_version}");
+    }
+
     pub fn check_rewound(&self, version: Version) {
         let mut later_timelines = self.history.list_records_from(Version::new(version.timeline + 1, 0));
         let is_discarded =

@@ -2,7 +2,36 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_gateway::{ClientTransport, ConnectionId, MessageBuffer, Termination, Writability};
+use jsonwebtoken::{EncodingKey, Header};
+use livejoin_gateway::{ClientTransport, ConnectionId, Gateway, MessageBuffer, Termination, Writability};
+use serde_json::json;
+
+use crate::cluster::{Cluster, Process};
+
+pub const JWT_SECRET: &[u8] = b"the secret of the simulated application";
+
+pub(super) fn sign_token(user_id: i64) -> String {
+    let key = EncodingKey::from_secret(JWT_SECRET).expect("the secret is long enough");
+    let claims = json!({"user_id": user_id, "exp": u32::MAX});
+    jsonwebtoken::encode(&Header::default(), &claims, &key).expect("the claims are serializable")
+}
+
+/// The client's end of a socket.
+#[derive(Clone, Copy)]
+pub struct SocketAddress {
+    pub node: usize,
+    /// The `Host::start_count` of the process that accepted it.
+    pub start_count: u64,
+    pub id: ConnectionId,
+}
+
+impl SocketAddress {
+    /// Returns `None` once the process that accepted the socket has ended.
+    pub fn get_gateway(self, cluster: &mut Cluster) -> Option<&mut Gateway<Sockets>> {
+        let host = Some(&mut cluster.hosts[self.node]).filter(|host| host.start_count == self.start_count)?;
+        if let Some(Process::Gateway(gateway)) = &mut host.process { Some(gateway) } else { None }
+    }
+}
 
 #[derive(Default)]
 pub struct Socket {

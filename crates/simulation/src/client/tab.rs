@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use jsonwebtoken::{EncodingKey, Header};
 use livejoin_cluster::Role;
 use livejoin_gateway::{ConnectionId, Gateway, Termination};
 use livejoin_progress::Version;
@@ -11,16 +10,14 @@ use livejoin_protocol::client::{ClientMessage, ResumeToken, ServerMessage, Subsc
 use livejoin_protocol::view::ResetReason;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use serde_json::json;
 
 use super::rules::Transition;
+use super::sockets::{SocketAddress, sign_token};
 use super::subscription::Subscription;
 use super::{Rules, Sockets};
 use crate::cluster::{Cluster, Process};
 use crate::model::View;
 use crate::simulation::TICK_INTERVAL;
-
-pub const JWT_SECRET: &[u8] = b"the secret of the simulated application";
 
 const SUBSCRIPTION_COUNT_MAX: usize = 5;
 
@@ -40,10 +37,7 @@ pub struct TabStatistics {
 }
 
 struct Connection {
-    node: usize,
-    /// The `Host::start_count` of the process that accepted it.
-    start_count: u64,
-    id: ConnectionId,
+    socket: SocketAddress,
     version: Option<Version>,
     /// The versions of the unanswered `sync` messages.
     syncs: BTreeSet<Version>,
@@ -62,12 +56,6 @@ pub struct Tab {
     /// Messages in transit may still name these ids.
     unsubscribed_ids: BTreeSet<u64>,
     outbox: Vec<ClientMessage>,
-}
-
-pub(super) fn sign_token(user_id: i64) -> String {
-    let key = EncodingKey::from_secret(JWT_SECRET).expect("the secret is long enough");
-    let claims = json!({"user_id": user_id, "exp": u32::MAX});
-    jsonwebtoken::encode(&Header::default(), &claims, &key).expect("the claims are serializable")
 }
 
 impl Tab {
@@ -138,7 +126,7 @@ impl Tab {
         let mut syncs = connection.syncs.iter().filter(|version| Some(**version) > connection.version);
         let sync_error = || syncs.next().map(|version| format!("the sync to {version} is not answered"));
         let error = self.subscriptions.values().find_map(find_error).or_else(sync_error)?;
-        Some(format!("at {:?} on node {}, {error}", connection.version, connection.node))
+        Some(format!("at {:?} on node {}, {error}", connection.version, connection.socket.node))
     }
 
     pub fn run_tick(&mut self, cluster: &mut Cluster, rules: &Rules<'_>, actions_per_second: f64) {
@@ -188,11 +176,8 @@ impl Tab {
     }
 
     fn get_gateway<'a>(&self, cluster: &'a mut Cluster) -> Option<(&'a mut Gateway<Sockets>, ConnectionId)> {
-        let connection = self.connection.as_ref()?;
-        let host =
-            Some(&mut cluster.hosts[connection.node]).filter(|host| host.start_count == connection.start_count)?;
-        let Some(Process::Gateway(gateway)) = &mut host.process else { return None };
-        Some((gateway, connection.id))
+        let socket = self.connection.as_ref()?.socket;
+        Some((socket.get_gateway(cluster)?, socket.id))
     }
 
     fn connect(&mut self, cluster: &mut Cluster) {
@@ -202,7 +187,8 @@ impl Tab {
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };
         let Ok(id) = gateway.open_connection(&endpoint) else { return };
         tracing::debug!(node, ?id, "connected");
-        self.connection = Some(Connection { node, start_count, id, version: None, syncs: BTreeSet::new() });
+        self.connection =
+            Some(Connection { socket: SocketAddress { node, start_count, id }, version: None, syncs: BTreeSet::new() });
         self.statistics.connection_count += 1;
         self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id) }];
         self.request_subscriptions(0);
@@ -223,7 +209,7 @@ impl Tab {
     }
 
     fn send_messages(&mut self, cluster: &mut Cluster) {
-        let Some(Connection { node, id, .. }) = self.connection else { return };
+        let Some(Connection { socket: SocketAddress { node, id, .. }, .. }) = self.connection else { return };
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };
         if std::mem::take(&mut gateway.get_transport_mut().get_socket_mut(id).is_blocked) {
             gateway.handle_client_writable(id);

@@ -24,6 +24,9 @@ impl Deployment {
 }
 
 impl Variant {
+    /// Differs from the default in every respect.
+    pub const ALL_CHANGES: Self = Self(VARIANT_COUNT - 1);
+
     pub fn generate(random: &mut impl Rng) -> Self {
         Self(random.random_range(0..VARIANT_COUNT))
     }

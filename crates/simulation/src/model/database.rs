@@ -104,8 +104,13 @@ pub struct Operation {
 }
 
 impl Operation {
-    pub fn create_receipt(transaction_id: usize) -> Self {
-        Self { action: Action::Insert, table: Table::Receipts, id: transaction_id as i64, assignments: Vec::new() }
+    pub fn create_insert(table: Table, id: i64, values: &[(Column, i64)]) -> Self {
+        let assignments = values.iter().map(|&(column, value)| (column, Some(value))).collect();
+        Self { action: Action::Insert, table, id, assignments }
+    }
+
+    pub fn create_delete(table: Table, id: i64) -> Self {
+        Self { action: Action::Delete, table, id, assignments: Vec::new() }
     }
 
     pub fn encode_json(&self) -> Value {
@@ -225,7 +230,7 @@ impl<Random: Rng> Generator<'_, Random> {
         let (id, column) = (choose_value(self.random, &ids), choose_value(self.random, table.list_columns()));
         let has_estimates = table == Table::Issues && self.deployment.variant.has_estimates();
         let assignment = match self.random.random_range(0..20) {
-            0..3 => return Operation { action: Action::Delete, table, id, assignments: Vec::new() },
+            0..3 => return Operation::create_delete(table, id),
             3 => (Column::Id, Some(new_id)),
             4..10 if has_estimates => (Column::Estimate, self.generate_value(Column::Estimate)),
             _ if column == Column::TeamId => (column, Some(self.random.random_range(0..self.team_count))),

@@ -8,6 +8,6 @@ mod history;
 mod queries;
 
 pub use application::{Deployment, Variant};
-pub use database::{Database, Operation, Table, generate_transaction};
+pub use database::{Column, Database, Operation, Table, generate_transaction};
 pub use history::{History, RecordId};
 pub use queries::{Query, ResultRow, View};
