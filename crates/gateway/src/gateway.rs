@@ -224,13 +224,14 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.services.upstream.close_links_with_context(environment);
             self.context = None;
         }
-        if self.context.as_ref().is_none_or(|current| current.version <= context.version)
+        let version = context.version;
+        if self.context.as_ref().is_none_or(|current| current.version <= version)
             && let Err(error) = self.adopt_context(context)
         {
             tracing::error!(%error, "cannot decode the application of an engine");
             return self.services.upstream.abandon_link(environment, link);
         }
-        self.services.upstream.accept_context(link, self.services.now);
+        self.services.upstream.accept_context(link, version, self.services.now);
     }
 
     /// Runs before any batch at or above the context's version is applied, so no connection passes a deploy with the

@@ -19,7 +19,7 @@ impl Upstream {
     pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, batch: Batch) {
         let Some(&link_key) = self.links_by_id.get(&link_id) else { return };
         let link = &mut self.links[link_key];
-        if !link.has_context || batch.previous != link.frontier || Some(batch.frontier) < link.frontier {
+        if !link.has_context() || batch.previous != link.frontier || Some(batch.frontier) < link.frontier {
             tracing::error!(
                 engine = link.address, expected_previous = ?link.frontier, previous = ?batch.previous,
                 frontier = %batch.frontier, "a batch does not continue its link"

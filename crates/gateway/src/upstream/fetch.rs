@@ -112,7 +112,7 @@ impl Upstream {
     }
 
     pub(super) fn send_fetches(&mut self, environment: &mut dyn Environment) {
-        for link in self.links.values_mut().filter(|link| link.has_context) {
+        for link in self.links.values_mut().filter(|link| link.has_context()) {
             let mut fetches = Vec::new();
             while link.fetches_in_flight.len() < self.config.max_fetches_in_flight.into()
                 && let Some((key, view_key)) = link.queued_fetches.pop_first()

@@ -38,7 +38,8 @@ pub(super) struct Waiter {
 pub(super) struct Link {
     pub id: LinkId,
     pub address: Address,
-    pub has_context: bool,
+    /// The version of the engine's newest context, once the gateway has accepted one.
+    pub context_version: Option<Version>,
     pub frontier: Option<Frontier>,
     /// The number of batches that have been applied as a whole.
     pub batch_count: u64,
@@ -70,7 +71,7 @@ impl Link {
         Self {
             id,
             address: address.clone(),
-            has_context: false,
+            context_version: None,
             frontier: None,
             batch_count: 0,
             exceptions: FxHashMap::default(),
@@ -87,6 +88,10 @@ impl Link {
             is_advance_due: false,
             verified_version: None,
         }
+    }
+
+    pub fn has_context(&self) -> bool {
+        self.context_version.is_some()
     }
 
     pub fn get_complete_version(&self) -> Option<Version> {
@@ -159,7 +164,7 @@ impl Link {
 
     pub fn close_view(&mut self, id: ViewId) {
         self.views.remove(&id);
-        if self.has_context {
+        if self.has_context() {
             self.closed_views.push(id);
         }
     }
@@ -187,7 +192,7 @@ impl Link {
 
     /// Sends everything except fetches.
     pub fn send_requests(&mut self, environment: &mut dyn Environment, highest_version: Option<(u32, Version)>) {
-        if !self.has_context {
+        if !self.has_context() {
             return;
         }
         // After a restore of the log, this gateway may be the only node that still knows of a lost version.

@@ -116,9 +116,9 @@ impl Upstream {
     }
 
     /// Lets the link carry requests, after the gateway has accepted its context.
-    pub fn accept_context(&mut self, link_id: LinkId, now: Instant) {
+    pub fn accept_context(&mut self, link_id: LinkId, version: Version, now: Instant) {
         if let Some(&key) = self.links_by_id.get(&link_id) {
-            self.links[key].has_context = true;
+            self.links[key].context_version = Some(version);
             self.links[key].heard_at = now;
         }
     }
@@ -147,7 +147,7 @@ impl Upstream {
 
     /// Closes the links whose frontiers belong to a log that has been replaced.
     pub fn close_links_with_context(&mut self, environment: &mut dyn Environment) {
-        let keys: Vec<LinkKey> = self.links.iter().filter(|(_, link)| link.has_context).map(|(key, _)| key).collect();
+        let keys: Vec<LinkKey> = self.links.iter().filter(|(_, link)| link.has_context()).map(|(key, _)| key).collect();
         keys.into_iter().for_each(|key| environment.close_link(self.remove_link(key).id));
         self.router.recent_frontiers.clear();
     }
@@ -158,7 +158,8 @@ impl Upstream {
         views.into_iter().for_each(|view| self.reopen_view(view, None));
         let link = self.links.remove(key).expect("the link exists");
         self.links_by_id.remove(&link.id);
-        if let (Some((_, highest_version)), Some(version)) = (&mut self.highest_version, link.get_complete_version()) {
+        let version = link.get_complete_version().max(link.context_version);
+        if let (Some((_, highest_version)), Some(version)) = (&mut self.highest_version, version) {
             *highest_version = version.max(*highest_version);
         }
         self.woken_connections.extend(link.list_waiting_connections());
@@ -210,7 +211,7 @@ impl Upstream {
             let is_lagging = now >= link.heard_at + LAG_TIMEOUT
                 || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT)
                 || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
-            if now >= link.heard_at + if link.has_context { SILENCE_TIMEOUT } else { LAG_TIMEOUT } {
+            if now >= link.heard_at + if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT } {
                 self.abandon_link(environment, link_id);
             } else if is_lagging {
                 self.set_health(&address, Health::Lagging, now);

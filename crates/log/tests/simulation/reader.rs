@@ -147,6 +147,7 @@ impl Reader {
                     }
                 }
             }
+            ReaderResponse::ForkAwaited => {}
             ReaderResponse::Followed { request_id }
             | ReaderResponse::LoadEnded { request_id, .. }
             | ReaderResponse::HeadConfirmed { request_id, .. } => {
