@@ -1,0 +1,56 @@
+# The whole-cluster simulation
+
+## Problem
+
+Each role had tests against a scripted or modeled neighbor, and the acceptance scenarios passed on real processes. Nothing
+ran the real state machines together under overlapping faults, where a failure can be replayed.
+
+## Decisions
+
+The alternatives in this section were rejected by reasoning; only the chosen designs were built.
+
+**The model takes the order of commits from the network.** Acknowledgements alone do not give the history: a commit whose
+answer was lost may be shown to tabs and then discarded by a rewind. Reading the log afterwards misses discarded timelines.
+So each transaction inserts its id into a `receipts` table, and the model watches `StoreParts` and `Append` for the
+position of that id, and the servers' answers for what is committed. It applies the transaction's operations itself. Every
+check can then run at the moment a tab gets a message, and a lost record is reported when a server first contradicts it.
+
+**Events, not fixed steps.** A node runs when input arrives, a disk job ends or its own deadline passes. A missing wake-up
+therefore shows as a stall, which polling every millisecond would hide.
+
+**A lost frame closes its link.** The codec detects a gap only at the next frame. TCP never loses a last segment silently,
+so the simulated link closes after 3 s if no later frame has exposed the gap.
+
+**Each seed enables a subset of the faults,** and sets each limit to its default or to a tiny value. With all faults in
+every seed the log would be unavailable most of the time.
+
+**Planted bugs are patches.** A Cargo feature would be unified into workspace builds, and a `--cfg` leaves the bugs in the
+product's sources. One build per patch would recompile most crates ten times. So all patches go into one copy, and each
+tests an environment variable. The cost: a patch must be redone when the lines around it change.
+
+**Regressions are scenarios.** The first plan was to keep failing seeds. After the fixes for bugs 1, 2 and 4, which added
+messages, seed 899 passed although its bug was untouched. The seeds below identify runs only on the code of that time.
+
+## Bugs found
+
+None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4.
+
+| | Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 1 | 17, 47, 452, 1662 | No commit after a restore | A diverged feed opens only after a fork, a fork needs a writer, and a primary asked for the epoch only once loaded. One that was reloading streams waited for itself. | The log says `ForkAwaited`, which also makes a primary a candidate. |
+| 2 | 669 | A gateway never answers after a restore | Only readers made the log fork. When all had restarted, the gateway kept the lost timeline and application as the newest. | Gateways send `VerifyVersion`. The engine asks for a fork if the confirmed head is below it, and sends its context again on reaching it. |
+| 3 | 899, 3479 | With 5 servers, a shard stays unavailable for ever | Its three replicas were cut off from the leader but not from the writer. The leader trimmed the records, so all three skipped them and none could verify its parts. | Records are trimmed only once a replica of every shard has applied them; `Pong` reports that. The leader stops appending at 64 MiB of excess. |
+| 4 | 1236 | A `rewind` reset of a tab whose version survived | The gateway raises a resume point to the view's frontier, to share fetches. The result was equal at positions 105 and 109, and different at the fork, 106. | On such a reset the cursor fetches again from the tab's own version. |
+| 5 | The scenario for bug 3 | With 5 servers, no commit although a quorum was reachable | Two learners kept reporting the deposed leader, and tied the writer's vote. | Only voters' reports count. |
+
+For bug 3, refusing parts while out of contact was considered. It does not suffice: the parts acknowledged just before that
+are still named by records that get trimmed.
+
+Random seeds could not find bug 5, because they check liveness only after all faults have ended.
+
+## False alarms
+
+- 57 of the first 1,000 seeds made no progress, mostly because the simulated writer switched primaries once per failed
+  request. With an even number of pending requests it always chose the standby.
+- The first test of a withheld stream expected the tab's version to stay fixed. An empty update may move it up to the last
+  record before the missing part, so the test asserts that bound, and that no result arrives.
