@@ -73,7 +73,7 @@ impl SimulationConfig {
             primary_count: choose_value(random, &[1, 2, 2, 2]),
             engine_count: random.random_range(1..=4),
             gateway_count: random.random_range(1..=3),
-            shard_count: choose_value(random, &[1, 3, 8]),
+            shard_count: choose_value(random, &[1, 5, 8, 8]),
             partition_count: choose_value(random, &[1, 3, 6]),
             team_count: random.random_range(2..=5),
             tab_count: random.random_range(2..=6),

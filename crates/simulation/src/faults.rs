@@ -37,6 +37,8 @@ pub enum Fault {
     Restart,
     Drain,
     StallDisk,
+    /// The disks of all replicas of one shard stall for a moment, and then those servers lose power.
+    LoseUnsyncedShard,
     FillDisk,
     /// One log server gets an empty, old or corrupt disk.
     LoseDisk,
@@ -120,6 +122,7 @@ impl Injector {
             }
             Fault::Drain => cluster.drain_process(node),
             Fault::StallDisk => cluster.hosts[log_node].is_disk_stalled = true,
+            Fault::LoseUnsyncedShard => lose_unsynced_shard(simulation),
             Fault::FillDisk => cluster.hosts[log_node].disk.set_full(true),
             Fault::LoseDisk => self.lose_disk(simulation, log_node),
             Fault::RestoreBackup => self.restore_backup(simulation),
@@ -214,10 +217,22 @@ fn partition_nodes(simulation: &mut Simulation) {
     }
 }
 
+fn choose_shard_replicas(simulation: &mut Simulation) -> Vec<usize> {
+    let topology = simulation.cluster.get_topology();
+    topology.get_replicas(get_random(simulation).random_range(0..topology.shard_count)).collect()
+}
+
+fn lose_unsynced_shard(simulation: &mut Simulation) {
+    let nodes = choose_shard_replicas(simulation);
+    nodes.iter().for_each(|&node| simulation.cluster.hosts[node].is_disk_stalled = true);
+    simulation.run_for(Duration::from_millis(300));
+    nodes.iter().for_each(|&node| simulation.cluster.crash_process(node, true));
+}
+
 fn partition_writer(simulation: &mut Simulation) {
-    let cluster = &mut simulation.cluster;
-    let count = cluster.network.random.random_range(1..=2);
-    for log_node in cluster.list_nodes(Role::Log).choose_multiple(&mut cluster.network.random, count) {
+    let (replicas, cluster) = (choose_shard_replicas(simulation), &mut simulation.cluster);
+    let count = choose_value(&mut cluster.network.random, &[1, 2, 3, 3]);
+    for log_node in replicas.into_iter().choose_multiple(&mut cluster.network.random, count) {
         cluster.list_nodes(Role::Primary).for_each(|node| cluster.network.block_direction(node, log_node));
     }
 }

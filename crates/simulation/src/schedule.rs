@@ -18,18 +18,19 @@ use crate::{Simulation, SimulationConfig};
 const EPISODE_COUNT: usize = 4;
 
 /// Each fault, the probability that a seed enables it, and its weight if enabled.
-const FAULTS: [(Fault, f64, usize); 23] = [
+const FAULTS: [(Fault, f64, usize); 24] = [
     (Fault::UnreliableLinks, 0.5, 1),
     (Fault::BreakLinks, 0.5, 1),
     (Fault::PartitionOneWay, 0.5, 2),
     (Fault::Partition, 0.5, 1),
-    (Fault::PartitionWriter, 0.5, 1),
+    (Fault::PartitionWriter, 0.5, 2),
     (Fault::Pause, 0.5, 3),
     (Fault::Crash, 0.5, 2),
     (Fault::PowerLoss, 0.5, 1),
     (Fault::Restart, 0.5, 2),
     (Fault::Drain, 0.5, 1),
     (Fault::StallDisk, 0.5, 1),
+    (Fault::LoseUnsyncedShard, 0.5, 1),
     (Fault::FillDisk, 0.3, 1),
     (Fault::LoseDisk, 0.5, 1),
     (Fault::RestoreBackup, 0.2, 1),
