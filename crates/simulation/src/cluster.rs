@@ -17,7 +17,7 @@ use rand::Rng;
 use crate::SimulationConfig;
 use crate::client::{JWT_SECRET, Sockets};
 use crate::model::Variant;
-use crate::network::{Endpoint, Network, get_address};
+use livejoin_test_network::{Endpoint, Network, get_address};
 
 const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -196,14 +196,8 @@ impl Cluster {
         if !host.is_disk_stalled && host.disk_job_time.take_if(|time| *time <= now).is_some() {
             host.disk.run_job(self.network.random.random_range(0..host.disk.get_queued_job_count()));
         }
+        self.network.deliver_messages(node, state_machine);
         let mut endpoint = self.network.get_endpoint(node);
-        while let Some((link, message)) = endpoint.network.receive_message(node) {
-            tracing::trace!(link = link.0, received = ?message);
-            match message {
-                Some(message) => state_machine.handle_message(&mut endpoint, link, message),
-                None => state_machine.handle_link_closed(&mut endpoint, link),
-            }
-        }
         host.poll_time = now + state_machine.poll(&mut endpoint).saturating_duration_since(endpoint.get_time());
         host.has_been_ready |= state_machine.is_ready();
         let random = &mut self.network.random;

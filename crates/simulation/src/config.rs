@@ -6,7 +6,7 @@ use livejoin_gateway::GatewayConfig;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::network::Conditions;
+use livejoin_test_network::Conditions;
 
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {

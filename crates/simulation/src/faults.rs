@@ -202,8 +202,7 @@ fn partition_one_way(simulation: &mut Simulation, node: usize) {
     let (is_outgoing, probability) = (network.random.random(), choose_value(&mut network.random, &[0.3, 1.0]));
     for other in 0..node_count {
         if network.random.random_bool(probability) {
-            let (sender, recipient) = if is_outgoing { (node, other) } else { (other, node) };
-            network.block_direction(sender, recipient);
+            network.block_directions([if is_outgoing { (node, other) } else { (other, node) }]);
         }
     }
 }
@@ -212,8 +211,7 @@ fn partition_nodes(simulation: &mut Simulation) {
     let (node_count, network) = (simulation.cluster.hosts.len(), &mut simulation.cluster.network);
     let (left, right): (Vec<_>, Vec<_>) = (0..node_count).partition(|_| network.random.random_ratio(1, 3));
     for (&first, &second) in left.iter().flat_map(|first| right.iter().map(move |second| (first, second))) {
-        network.block_direction(first, second);
-        network.block_direction(second, first);
+        network.block_directions([(first, second), (second, first)]);
     }
 }
 
@@ -233,7 +231,8 @@ fn partition_writer(simulation: &mut Simulation) {
     let (replicas, cluster) = (choose_shard_replicas(simulation), &mut simulation.cluster);
     let count = choose_value(&mut cluster.network.random, &[1, 2, 3, 3]);
     for log_node in replicas.into_iter().choose_multiple(&mut cluster.network.random, count) {
-        cluster.list_nodes(Role::Primary).for_each(|node| cluster.network.block_direction(node, log_node));
+        let directions = cluster.list_nodes(Role::Primary).map(|node| (node, log_node));
+        cluster.network.block_directions(directions);
     }
 }
 

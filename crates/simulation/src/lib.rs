@@ -7,7 +7,6 @@ mod config;
 mod faults;
 mod membership;
 mod model;
-pub mod network;
 mod schedule;
 mod simulation;
 mod writers;

@@ -6,7 +6,7 @@ use livejoin_cluster::{Member, MemberState, Role};
 use rand::Rng;
 
 use crate::cluster::{Cluster, Host};
-use crate::network::get_address;
+use livejoin_test_network::get_address;
 
 /// The probability that a node's list is refreshed in one tick.
 const REFRESH_PROBABILITY: f64 = 0.1;

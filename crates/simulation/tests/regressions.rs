@@ -5,11 +5,11 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::network::Conditions;
 use livejoin_simulation::{
     Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
     send_late_part,
 };
+use livejoin_test_network::Conditions;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -51,8 +51,7 @@ fn repair_a_shard_whose_replicas_were_all_cut_off_from_the_leader() {
     let mut simulation = start_simulation(config);
     // Servers 1 and 2 commit records whose parts the writer stores on the others, which hold all replicas of shard 3.
     for (voter, other) in [1, 2].into_iter().flat_map(|voter| [0, 3, 4].map(|other| (voter, other))) {
-        simulation.cluster.network.block_direction(voter, other);
-        simulation.cluster.network.block_direction(other, voter);
+        simulation.cluster.network.block_directions([(voter, other), (other, voter)]);
     }
     let record_count = simulation.history.records.len();
     simulation.writers.is_generating = true;

@@ -5,16 +5,16 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::Node;
+use livejoin_cluster::{Environment, Node};
 use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
 use livejoin_protocol::reader::LoadOutcome;
 use livejoin_protocol::record::LogTopology;
 use rand::Rng;
 
 use crate::model::Model;
-use crate::network::{Endpoint, Network};
 use crate::reader::Reader;
 use crate::writer::Writer;
+use livejoin_test_network::{Conditions, Endpoint, Network, get_address};
 
 pub struct Host {
     pub config: LogConfig,
@@ -38,9 +38,16 @@ pub struct Cluster {
 impl Cluster {
     /// Uses limits so low that a few seconds cover flushes, compaction and trimming.
     pub fn start(seed: u64, server_count: usize) -> Self {
-        let topology =
-            LogTopology { servers: (0..server_count).map(|index| index.to_string()).collect(), shard_count: 5 };
-        let mut network = Network::new(seed);
+        let topology = LogTopology { servers: (0..server_count).map(get_address).collect(), shard_count: 5 };
+        // Every message counts as large, so that pacing is exercised.
+        let conditions = Conditions {
+            delay_max: Duration::from_millis(2),
+            long_delay_probability: 0.003,
+            queued_bytes_factor: 4096,
+            ..Conditions::default()
+        };
+        let mut network = Network::new(seed, 2 * server_count + 2, conditions);
+        let deadline = network.get_endpoint(0).get_time();
         let limits = LogConfig {
             retention: Duration::from_millis(network.random.random_range(500..3000)),
             flush_bytes: network.random.random_range(2_000..20_000),
@@ -49,7 +56,7 @@ impl Cluster {
         };
         let build_host = |server_index| {
             let (config, (disk, metrics)) = (LogConfig { server_index, ..limits.clone() }, Default::default());
-            Host { config, disk, metrics, server: None, is_disk_stalled: false, deadline: network.now }
+            Host { config, disk, metrics, server: None, is_disk_stalled: false, deadline }
         };
         let hosts = (0..server_count).map(build_host).collect();
         let readers = (0..server_count).map(|server| Reader::new(server, topology.clone())).collect();
@@ -67,15 +74,14 @@ impl Cluster {
     pub fn start_server(&mut self, index: usize) -> Result<(), LogError> {
         let Host { config, disk, metrics, server, .. } = &mut self.hosts[index];
         *server = Some(LogServer::open(config.clone(), disk.clone(), metrics.clone(), &mut self.network.random)?);
-        self.network.down_nodes.remove(&index);
+        self.network.connect_node(index);
         Ok(())
     }
 
     pub fn crash_server(&mut self, index: usize) {
         self.hosts[index].server = None;
         self.hosts[index].disk.crash(&mut self.network.random);
-        self.network.disconnect_node(index);
-        self.network.down_nodes.insert(index);
+        self.network.disconnect_node(index, false);
     }
 
     pub fn is_ready(&self, index: usize) -> bool {
@@ -98,14 +104,8 @@ impl Cluster {
             disk.run_job(endpoint.network.random.random_range(0..disk.get_queued_job_count()));
             has_input = true;
         }
-        while let Some((link, message)) = endpoint.network.receive_message(node) {
-            match message {
-                Some(message) => server.handle_message(&mut endpoint, link, message),
-                None => server.handle_link_closed(&mut endpoint, link),
-            }
-            has_input = true;
-        }
-        if has_input || *deadline <= endpoint.network.now {
+        has_input |= endpoint.network.deliver_messages(node, server);
+        if has_input || *deadline <= endpoint.get_time() {
             *deadline = server.poll(&mut endpoint);
         }
     }

@@ -14,7 +14,7 @@ fn get_seeds() -> Range<u64> {
 }
 
 fn end_faults(cluster: &mut Cluster) {
-    cluster.network.blocked.clear();
+    cluster.network.heal_partitions();
     cluster.paused_nodes.clear();
     for index in 0..cluster.hosts.len() {
         cluster.hosts[index].is_disk_stalled = false;
@@ -39,8 +39,8 @@ fn inject_transient_fault(cluster: &mut Cluster) {
     match random.random_range(0..10) {
         0 | 1 => cluster.crash_server(server),
         2 => (0..server_count).for_each(|index| cluster.crash_server(index)),
-        3 => cluster.network.blocked.extend((0..server_count).flat_map(|other| [(server, other), (other, server)])),
-        4 => cluster.network.blocked.extend([(server, node), (node, random.random_range(0..server_count))]),
+        3 => cluster.network.block_directions((0..server_count).flat_map(|other| [(server, other), (other, server)])),
+        4 => cluster.network.block_directions([(server, node), (node, random.random_range(0..server_count))]),
         5 => _ = cluster.paused_nodes.insert(server),
         6 => _ = cluster.paused_nodes.insert(node_count - random.random_range(1..=2)),
         7 => cluster.hosts[server].is_disk_stalled = true,

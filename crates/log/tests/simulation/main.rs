@@ -3,7 +3,6 @@
 mod cluster;
 mod faults;
 mod model;
-mod network;
 mod reader;
 mod scenarios;
 mod writer;

@@ -11,7 +11,7 @@ use livejoin_protocol::record::{LogId, LogTopology, Part, PartId, RecordBody, Re
 use rand::Rng;
 
 use crate::model::{Model, Rows, STREAM_COUNT, get_stream};
-use crate::network::Endpoint;
+use livejoin_test_network::Endpoint;
 
 enum Request {
     Follow(StreamId),

@@ -7,7 +7,7 @@ use livejoin_log::{Disk, LogError, MemoryDisk};
 use livejoin_protocol::reader::{FeedStart, LoadOutcome};
 
 use crate::cluster::Cluster;
-use crate::network::Endpoint;
+use livejoin_test_network::Endpoint;
 
 fn start_loaded_cluster(seed: u64, server_count: usize) -> Cluster {
     let mut cluster = Cluster::start(seed, server_count);
@@ -68,19 +68,20 @@ fn commit_nothing_after_a_restart_while_another_voter_is_down() {
     let mut cluster = start_loaded_cluster(1, 3);
     let old_disk = cluster.hosts[1].disk.copy_files();
     cluster.paused_nodes.insert(2);
-    cluster.network.blocked.extend([(0, 2), (1, 2)]);
+    cluster.network.block_directions([(0, 2), (1, 2)]);
     cluster.wait_for_commits(50);
     // Only server 0 still has these 50 records.
     cluster.crash_server(0);
     restart_server(&mut cluster, 1, old_disk);
-    cluster.network.blocked.remove(&(1, 2));
+    cluster.network.heal_partitions();
+    cluster.network.block_directions([(0, 2)]);
     cluster.paused_nodes.clear();
     cluster.run_for(100);
     let head = cluster.model.get_head();
     cluster.run_for(5000);
     assert_eq!((cluster.model.get_head(), cluster.find_leader(), cluster.is_ready(1)), (head, None, false));
     assert_eq!(cluster.list_statuses()[0]["recovery"]["awaited_servers"], serde_json::json!([0]));
-    cluster.network.blocked.clear();
+    cluster.network.heal_partitions();
     cluster.start_server(0).unwrap();
     cluster.verify_convergence();
 }
@@ -91,7 +92,7 @@ fn keep_commits_when_the_leader_stops_right_after_an_erased_voter_joins() {
         let mut cluster = start_loaded_cluster(seed, 3);
         let leader = cluster.find_leader().unwrap();
         let (erased, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
-        cluster.network.blocked.extend([(leader, lagging), (lagging, leader)]);
+        cluster.network.block_directions([(leader, lagging), (lagging, leader)]);
         cluster.wait_for_commits(50);
         restart_server(&mut cluster, erased, MemoryDisk::default());
         while !cluster.list_statuses()[erased]["recovery"].is_null() {
@@ -100,10 +101,10 @@ fn keep_commits_when_the_leader_stops_right_after_an_erased_voter_joins() {
         let statuses = cluster.list_statuses();
         assert_eq!(statuses[erased]["term"], statuses[leader]["term"]);
         cluster.paused_nodes.insert(leader);
-        cluster.network.blocked.extend([(leader, erased), (erased, leader)]);
+        cluster.network.block_directions([(leader, erased), (erased, leader)]);
         cluster.wait_for_commits(20);
         cluster.paused_nodes.clear();
-        cluster.network.blocked.clear();
+        cluster.network.heal_partitions();
         cluster.verify_convergence();
     }
 }

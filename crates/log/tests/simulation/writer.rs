@@ -11,7 +11,7 @@ use livejoin_protocol::writer::{RefusalCause, WriterRequest, WriterResponse};
 use rand::Rng;
 
 use crate::model::{Model, Proposal};
-use crate::network::Endpoint;
+use livejoin_test_network::Endpoint;
 
 pub struct InFlight {
     proposal: Rc<Proposal>,

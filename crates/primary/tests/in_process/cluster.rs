@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::network::{Network, get_address};
+use livejoin_test_network::{Conditions, Network, get_address};
 
 pub const SERVER_COUNT: usize = 3;
 const PRIMARY_COUNT: usize = 2;
@@ -73,6 +73,11 @@ pub struct Cluster {
     next_request_id: u64,
 }
 
+fn run_node(network: &mut Network, node_index: usize, node: &mut dyn Node) {
+    network.deliver_messages(node_index, node);
+    node.poll(&mut network.get_endpoint(node_index));
+}
+
 impl Cluster {
     pub fn start(seed: u64) -> Self {
         Self::start_with(seed, |_| {})
@@ -83,7 +88,11 @@ impl Cluster {
         let mut config = PrimaryConfig::new(String::new(), addresses, create_application(SCHEMA_SQL, "original"), 0);
         configure(&mut config);
         let mut cluster = Self {
-            network: Network::new(SERVER_COUNT + PRIMARY_COUNT),
+            network: Network::new(
+                0,
+                SERVER_COUNT + PRIMARY_COUNT,
+                Conditions { delay_max: Duration::ZERO, ..Conditions::default() },
+            ),
             random: StdRng::seed_from_u64(seed),
             config,
             disks: (0..SERVER_COUNT).map(|_| MemoryDisk::default()).collect(),
@@ -113,14 +122,19 @@ impl Cluster {
         Primary::new(config, self.metrics[index].clone())
     }
 
+    fn close_links(&mut self, node_index: usize) {
+        self.network.disconnect_node(node_index, false);
+        self.network.connect_node(node_index);
+    }
+
     pub fn restart_server(&mut self, index: usize) {
-        self.network.close_links(index);
+        self.close_links(index);
         self.disks[index].crash(&mut self.random);
         self.servers[index] = self.create_server(index);
     }
 
     pub fn restart_primary(&mut self, index: usize) {
-        self.network.close_links(SERVER_COUNT + index);
+        self.close_links(SERVER_COUNT + index);
         self.primaries[index] = self.create_primary(index);
     }
 
@@ -135,7 +149,7 @@ impl Cluster {
 
     /// Advances the clock by `step`, and runs every node that is not paused once, in random order.
     pub fn run_step(&mut self, step: Duration) {
-        self.network.elapsed += step;
+        self.network.now += step;
         let mut node_indexes: [usize; SERVER_COUNT + PRIMARY_COUNT] = std::array::from_fn(|index| index);
         node_indexes.shuffle(&mut self.random);
         for node_index in node_indexes {
@@ -144,10 +158,10 @@ impl Cluster {
                     while self.disks[node_index].get_queued_job_count() > 0 {
                         self.disks[node_index].run_job(0);
                     }
-                    self.network.run_node(node_index, &mut self.servers[node_index]);
+                    run_node(&mut self.network, node_index, &mut self.servers[node_index]);
                 }
                 Some(index) if !self.is_primary_paused[index] => {
-                    self.network.run_node(node_index, &mut self.primaries[index]);
+                    run_node(&mut self.network, node_index, &mut self.primaries[index]);
                     self.responses.extend(std::iter::from_fn(|| self.primaries[index].poll_response()));
                 }
                 _ => {}
@@ -164,12 +178,12 @@ impl Cluster {
     /// Returns the simulated time that it took.
     #[track_caller]
     pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Duration {
-        let start = self.network.elapsed;
+        let start = self.network.now;
         while !is_done(self) {
-            assert!(self.network.elapsed < start + WAIT_TIMEOUT, "condition not met within {WAIT_TIMEOUT:?}");
+            assert!(self.network.now < start + WAIT_TIMEOUT, "condition not met within {WAIT_TIMEOUT:?}");
             self.run_step(Duration::from_millis(1));
         }
-        self.network.elapsed - start
+        self.network.now - start
     }
 
     #[track_caller]

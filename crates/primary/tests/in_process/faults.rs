@@ -58,10 +58,10 @@ fn commit_at_full_speed_while_any_one_log_server_is_paused() {
         cluster.run_for(Duration::from_secs(3));
         // 40 MB is more than the paused server's window.
         for id in 0..200 {
-            let start = cluster.network.elapsed;
+            let start = cluster.network.now;
             let update = create_update(id, json!({"title": "x".repeat(200_000)}));
             cluster.commit_operations(&[create_insert(id, id), update]).unwrap();
-            let latency = cluster.network.elapsed - start;
+            let latency = cluster.network.now - start;
             assert!(latency < Duration::from_millis(20), "commit {id} took {latency:?}");
         }
     }
@@ -140,9 +140,9 @@ impl Workload {
     }
 
     fn finish_traffic(&mut self, cluster: &mut Cluster) {
-        let deadline = cluster.network.elapsed + Duration::from_secs(30);
+        let deadline = cluster.network.now + Duration::from_secs(30);
         while self.pending.len() + self.retries.len() > 0 {
-            assert!(cluster.network.elapsed < deadline, "{} transactions have no outcome", self.pending.len());
+            assert!(cluster.network.now < deadline, "{} transactions have no outcome", self.pending.len());
             self.exchange_requests(cluster);
             cluster.run_step(Duration::from_millis(2));
         }

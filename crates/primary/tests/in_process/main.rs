@@ -3,6 +3,5 @@
 mod cluster;
 mod deploys;
 mod faults;
-mod network;
 mod rewinds;
 mod transactions;

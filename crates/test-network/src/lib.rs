@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError};
 use livejoin_protocol::{Address, Message};
 use rand::rngs::StdRng;
@@ -156,6 +156,20 @@ impl Network {
         self.ports[node].inbox.first_key_value().map(|((arrival, _), _)| *arrival)
     }
 
+    /// Applies the input that has arrived at `node` to its state machine, and returns whether there was any.
+    pub fn deliver_messages(&mut self, node: usize, state_machine: &mut dyn Node) -> bool {
+        let mut has_input = false;
+        while let Some((link, message)) = self.receive_message(node) {
+            tracing::trace!(link = link.0, received = ?message);
+            match message {
+                Some(message) => state_machine.handle_message(&mut self.get_endpoint(node), link, message),
+                None => state_machine.handle_link_closed(&mut self.get_endpoint(node), link),
+            }
+            has_input = true;
+        }
+        has_input
+    }
+
     /// Returns the next message that has arrived at `node`, or `None` as the message if its link has closed.
     pub fn receive_message(&mut self, node: usize) -> Option<(LinkId, Option<Message>)> {
         while self.get_next_arrival(node)? <= self.now {
@@ -195,8 +209,9 @@ impl Network {
         None
     }
 
-    pub fn block_direction(&mut self, sender: usize, recipient: usize) {
-        self.blocked.insert((sender, recipient));
+    /// Holds the frames between each pair of sender and recipient.
+    pub fn block_directions(&mut self, directions: impl IntoIterator<Item = (usize, usize)>) {
+        self.blocked.extend(directions);
     }
 
     pub fn heal_partitions(&mut self) {
@@ -233,7 +248,7 @@ impl Network {
     fn generate_arrival(&mut self) -> Duration {
         let is_long = self.random.random_bool(self.conditions.long_delay_probability);
         let delay_max = if is_long { LONG_DELAY_MAX } else { self.conditions.delay_max };
-        self.now + self.random.random_range(DELAY_MIN..=delay_max.max(DELAY_MIN))
+        self.now + self.random.random_range(DELAY_MIN.min(delay_max)..=delay_max)
     }
 
     fn add_packet(&mut self, recipient_link: LinkId, arrival: Duration, packet: Packet) {
