@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
-use livejoin_progress::Version;
+use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::{EndCause, Fetch, FetchKind, Handle, ResetReason, ViewEvent};
 use livejoin_reader::LogReader;
 
@@ -173,6 +173,11 @@ impl Fetches {
             let schema = replica.application.get_schema();
             let inputs = query.get_inputs(plan.partition).into_iter();
             if inputs.filter(|input| !replica.supply.require_input(reader, schema, *input, now)).count() > 0 {
+                return Progress::Blocked;
+            }
+            // A view that hydrates at an earlier version could fail there, and the gateway would ask again at once.
+            let is_behind = |input| !reader.get_frontier(input).is_version_complete(fetch.request.minimum_version);
+            if query.get_inputs(plan.partition).into_iter().any(is_behind) {
                 return Progress::Blocked;
             }
             let view = match replica.dataflow.create_view(plan, parameters) {

@@ -90,6 +90,16 @@ impl Connection {
         if let Some(version) = group.minimum_version.filter(|&version| services.timelines.is_discarded(version)) {
             return Err(ClientError::new(error_code::REWOUND, format!("a rewind discarded version {version}")).into());
         }
+        if let Some(version) = group.minimum_version {
+            let upstream = &mut services.upstream;
+            // Fetches are shared, so a version from a client enters one only after some engine has reached it.
+            if upstream.get_highest_frontier() < Some(version) {
+                self.waits.extend(upstream.wait_for_any_link(self.id, version));
+                return Ok(false);
+            }
+            let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
+            cursors.for_each(|cursor| upstream.retry_failed_cursor(cursor, version));
+        }
         let Some(range) = find_readable_range(&mut services.upstream, &group.subscriptions, &mut self.waits)? else {
             return Ok(false);
         };

@@ -152,8 +152,8 @@ impl Connection {
             self.schedule_empty_update(services.now);
             self.is_empty_update_due = !self.active_subscriptions.is_empty();
         }
-        // A `sync` without subscriptions waits for one link, which may no longer be the best one.
-        Ok(self.is_empty_update_due || !self.sync_versions.is_empty())
+        // A one-shot query, and a `sync` without subscriptions, wait for one link, which may no longer be the best one.
+        Ok(self.is_empty_update_due || !self.sync_versions.is_empty() || self.kind == ConnectionKind::Query)
     }
 
     pub fn is_keepalive_due(&self, now: Instant) -> bool {

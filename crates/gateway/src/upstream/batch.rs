@@ -169,5 +169,8 @@ impl Upstream {
             self.woken_connections.push(cursor.connection);
         }
         self.close_view(key);
+        for id in self.views[key].cursors.clone() {
+            self.retry_failed_cursor(id, self.cursors[id].start.minimum_version);
+        }
     }
 }

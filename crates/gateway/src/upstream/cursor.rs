@@ -174,6 +174,16 @@ impl Upstream {
         }
     }
 
+    /// Fetches again if the view failed below `minimum_version`, which says nothing about the versions from there on.
+    pub fn retry_failed_cursor(&mut self, id: CursorId, minimum_version: Version) {
+        if self.get_failure(id).is_some_and(|failure| failure.version < minimum_version) {
+            let cursor = &mut self.cursors[id];
+            cursor.start.minimum_version = minimum_version;
+            cursor.state = CursorState::Suspended { since: Version::INITIAL };
+            self.resume_cursor(id);
+        }
+    }
+
     /// Returns the unconsumed changes through `through`, and the kind of the first one if it is a fetch answer.
     pub fn read_changes(
         &self,
