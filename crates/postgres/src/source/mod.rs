@@ -122,7 +122,7 @@ impl Source {
 
     fn poll_standby(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
-        let is_candidate = self.replica.is_loaded()
+        let is_candidate = self.replica.is_eligible_for_epoch()
             && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
             && !self.is_draining;
         self.writer.set_candidate(is_candidate);
