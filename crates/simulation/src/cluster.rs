@@ -53,6 +53,7 @@ pub struct Host {
     pub drain_deadline: Option<Duration>,
     pub disk: MemoryDisk,
     pub is_disk_stalled: bool,
+    pub log_metrics: LogMetrics,
     disk_job_time: Option<Duration>,
     poll_time: Duration,
     busy_until: Duration,
@@ -126,7 +127,7 @@ impl Cluster {
                 let default = LogConfig::new(self.get_topology(), node);
                 let config = LogConfig { retention, flush_bytes, record_bytes_max, ..default };
                 let random = &mut self.network.random;
-                Process::Log(LogServer::open(config, host.disk.clone(), LogMetrics::default(), random)?.into())
+                Process::Log(LogServer::open(config, host.disk.clone(), host.log_metrics.clone(), random)?.into())
             }
             Role::Primary => {
                 let source = Variant::default().create_source(config.partition_count);
@@ -245,6 +246,7 @@ impl Host {
             drain_deadline: None,
             disk: MemoryDisk::default(),
             is_disk_stalled: false,
+            log_metrics: LogMetrics::default(),
             disk_job_time: None,
             poll_time: Duration::ZERO,
             busy_until: Duration::ZERO,

@@ -24,9 +24,11 @@ struct Options {
 fn main() -> ExitCode {
     let Options { seed, count, log } = Options::parse();
     match log {
-        Some(filter) => {
-            tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter)).with_ansi(false).without_time().init()
-        }
+        Some(filter) => tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(format!("sqlparser=off,{filter}")))
+            .with_ansi(false)
+            .without_time()
+            .init(),
         None => std::panic::set_hook(Box::new(|_| {})),
     }
     let reports = run_seeds(seed..seed.saturating_add(count));

@@ -142,6 +142,8 @@ impl Simulation {
         while let Some((time, node)) = self.cluster.find_next_run().filter(|(time, _)| *time < self.next_tick_time) {
             self.cluster.network.now = time.max(self.get_time());
             self.cluster.run_host(node);
+            let head_index = self.cluster.hosts[node].log_metrics.head_index.get() as usize;
+            self.history.observe_applied_index(head_index, self.cluster.network.now);
             self.observe_messages();
         }
         self.cluster.network.now = self.next_tick_time;

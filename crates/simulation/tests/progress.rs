@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use livejoin_cluster::Role;
-use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, Traffic, View};
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Traffic, View};
 
 fn create_view(query: Query, team_id: i64) -> View {
     View { query, team_id, user_id: 0 }
@@ -12,7 +12,7 @@ fn create_view(query: Query, team_id: i64) -> View {
 /// Returns the records and the traffic from the log to engines and from engines to gateways, in 20 s of load.
 fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
     let partition_count = stream_count / Table::PARTITIONED.len() as u32;
-    let config = SimulationConfig { partition_count, team_count: 12, tab_count: 12, ..SimulationConfig::default() };
+    let config = SimulationConfig { partition_count, engine_count: 1, tab_count: 12, ..SimulationConfig::default() };
     let mut simulation = Simulation::new(config, 1);
     simulation.wait_until_ready();
     for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
@@ -27,8 +27,11 @@ fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
         )
     };
     let (start_index, start_traffic) = read_counters(&simulation);
-    simulation.writers.is_generating = true;
-    simulation.run_for(Duration::from_secs(20));
+    for id in 0..400 {
+        let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, id % 12), (Column::Priority, id)]);
+        simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
+        simulation.run_for(Duration::from_millis(50));
+    }
     let (end_index, end_traffic) = read_counters(&simulation);
     simulation.verify_convergence();
     let subtract_start = |hop: usize| Traffic {
@@ -42,8 +45,8 @@ fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
 fn send_no_more_progress_messages_for_more_streams() {
     let [(few_records, few), (many_records, many)] = [300, 30_000].map(measure_traffic);
     println!("300 streams: {few_records} records, {few:?}\n30,000 streams: {many_records} records, {many:?}");
-    assert!(few_records > 300 && many_records > 300);
-    // The two runs draw different transactions at the same rate, which accounts for a few percent.
+    assert_eq!((few_records, many_records), (400, 400));
+    // One engine follows every stream. The runs differ in timing, and a higher partition number takes one more byte.
     for (few, many) in few.into_iter().zip(many) {
         assert!(many.message_count * 100 <= few.message_count * 105, "{few:?} grew to {many:?}");
         assert!(many.byte_count * 100 <= few.byte_count * 110, "{few:?} grew to {many:?}");

@@ -124,3 +124,27 @@ fn reset_exactly_the_readers_of_a_stream_with_a_late_message() {
     assert_eq!(reset_counts.collect::<Vec<_>>(), [Some(1), None, Some(1)]);
     simulation.verify_convergence();
 }
+
+#[test]
+fn ignore_a_failure_of_a_view_below_the_version_of_the_connection() {
+    let mut simulation = start_simulation(SimulationConfig::default());
+    let (team_id, partition_count) = (100, simulation.cluster.config.partition_count);
+    let engines = simulation.cluster.list_nodes(Role::Engine);
+    let values = [(Column::TeamId, team_id), (Column::IssueId, 0), (Column::Score, 0)];
+    simulation
+        .writers
+        .add_transaction(&mut simulation.history, vec![Operation::create_insert(Table::Comments, -1, &values)]);
+    simulation.run_for(SECOND);
+    // The engines stay at the division by zero, while tab 1 moves past its removal.
+    let streams = [Table::Comments.get_stream(team_id, partition_count)];
+    engines.clone().for_each(|node| simulation.set_withheld_streams(node, &streams));
+    simulation.writers.add_transaction(&mut simulation.history, vec![Operation::create_delete(Table::Comments, -1)]);
+    simulation.run_for(SECOND);
+    simulation.tabs[1].request_sync(simulation.history.get_head().point.version);
+    simulation.run_for(SECOND);
+    simulation.tabs[1].subscribe([View { query: Query::Ratios, team_id, user_id: 0 }]);
+    simulation.run_for(SECOND);
+    engines.for_each(|node| simulation.set_withheld_streams(node, &[]));
+    simulation.run_for(SECOND);
+    assert_eq!((simulation.find_staleness(1), simulation.tabs[1].statistics.error_counts.len()), (None, 0));
+}

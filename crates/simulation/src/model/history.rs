@@ -56,6 +56,8 @@ pub struct History {
     /// By hash, with their id once they are committed.
     proposed_records: BTreeMap<u64, (Record, Option<RecordId>)>,
     record_ids: BTreeMap<Version, Vec<RecordId>>,
+    /// By record index: when a server had first applied it. It may be cut off before it can tell anyone.
+    applied_times: Vec<Duration>,
 }
 
 impl Default for History {
@@ -78,6 +80,7 @@ impl Default for History {
             receipts: BTreeMap::new(),
             proposed_records: BTreeMap::new(),
             record_ids: BTreeMap::new(),
+            applied_times: Vec::new(),
         }
     }
 }
@@ -119,6 +122,10 @@ impl History {
     pub fn find_commit_at(&self, id: CommitId, position: u64) -> CommitId {
         let commit = self.list_commit_ancestors(id).find(|(_, commit)| commit.version.position <= position);
         commit.expect("the first commit is at position 0").0
+    }
+
+    pub fn observe_applied_index(&mut self, record_index: usize, now: Duration) {
+        self.applied_times.resize(self.applied_times.len().max(record_index + 1), now);
     }
 
     pub fn observe_message(&mut self, message: &Message, now: Duration) {
@@ -186,7 +193,8 @@ impl History {
         let (point, is_fork, id) = (record.compute_point(), record.body == RecordBody::Fork, self.records.len());
         tracing::debug!(?now, index = point.index, version = %point.version, ?deployment, "committed");
         let previous = Some(self.get_head_id());
-        self.records.push(CommittedRecord { point, is_fork, commit, deployment, committed_at: now, previous });
+        let committed_at = self.applied_times.get(point.index as usize).copied().unwrap_or(now);
+        self.records.push(CommittedRecord { point, is_fork, commit, deployment, committed_at, previous });
         self.record_ids.entry(point.version).or_default().push(id);
         id
     }
