@@ -35,12 +35,12 @@ fn inject_transient_fault(cluster: &mut Cluster) {
     let leader = cluster.find_leader().filter(|_| cluster.network.random.random());
     let random = &mut cluster.network.random;
     let server = leader.unwrap_or(random.random_range(0..server_count));
-    let node = random.random_range(0..node_count);
+    let (node, other_server) = (random.random_range(0..node_count), random.random_range(0..server_count));
     match random.random_range(0..10) {
         0 | 1 => cluster.crash_server(server),
         2 => (0..server_count).for_each(|index| cluster.crash_server(index)),
         3 => cluster.network.block_directions((0..server_count).flat_map(|other| [(server, other), (other, server)])),
-        4 => cluster.network.block_directions([(server, node), (node, random.random_range(0..server_count))]),
+        4 => cluster.network.block_directions([(server, node), (node, other_server)]),
         5 => _ = cluster.paused_nodes.insert(server),
         6 => _ = cluster.paused_nodes.insert(node_count - random.random_range(1..=2)),
         7 => cluster.hosts[server].is_disk_stalled = true,
