@@ -11,7 +11,7 @@ use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::Part;
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::cluster::Process;
 use crate::config::choose_value;
@@ -42,6 +42,8 @@ pub enum Fault {
     FillDisk,
     /// One log server gets an empty, old or corrupt disk.
     LoseDisk,
+    /// Two voters commit without the third. Then one of them loses its disk, and the other pauses.
+    LoseDiskOfQuorum,
     /// All disks go back to a backup, and the log does not announce it.
     RestoreBackup,
     JumpClock,
@@ -125,6 +127,7 @@ impl Injector {
             Fault::LoseUnsyncedShard => lose_unsynced_shard(simulation),
             Fault::FillDisk => cluster.hosts[log_node].disk.set_full(true),
             Fault::LoseDisk => self.lose_disk(simulation, log_node),
+            Fault::LoseDiskOfQuorum => self.lose_disk_of_quorum(simulation),
             Fault::RestoreBackup => self.restore_backup(simulation),
             Fault::JumpClock => jump_clock(simulation, node),
             Fault::FalsifyMembers => {
@@ -155,6 +158,18 @@ impl Injector {
             _ => *disk = MemoryDisk::default(),
         }
         restart_process(simulation, node);
+    }
+
+    fn lose_disk_of_quorum(&mut self, simulation: &mut Simulation) {
+        let mut voters = [0, 1, 2];
+        voters.shuffle(get_random(simulation));
+        let [lagging, erased, paused] = voters;
+        simulation.cluster.network.block_directions([(erased, lagging), (paused, lagging)]);
+        simulation.run_for(Duration::from_millis(150));
+        self.lose_disk(simulation, erased);
+        simulation.cluster.hosts[paused].is_paused = simulation.cluster.hosts[paused].process.is_some();
+        simulation.cluster.network.heal_partitions();
+        simulation.cluster.network.block_directions([(paused, lagging), (paused, erased)]);
     }
 
     fn restore_backup(&mut self, simulation: &mut Simulation) {

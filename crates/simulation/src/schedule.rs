@@ -18,7 +18,7 @@ use crate::{Simulation, SimulationConfig};
 const EPISODE_COUNT: usize = 4;
 
 /// Each fault, the probability that a seed enables it, and its weight if enabled.
-const FAULTS: [(Fault, f64, usize); 24] = [
+const FAULTS: [(Fault, f64, usize); 25] = [
     (Fault::UnreliableLinks, 0.5, 1),
     (Fault::BreakLinks, 0.5, 1),
     (Fault::PartitionOneWay, 0.5, 2),
@@ -33,6 +33,7 @@ const FAULTS: [(Fault, f64, usize); 24] = [
     (Fault::LoseUnsyncedShard, 0.5, 1),
     (Fault::FillDisk, 0.3, 1),
     (Fault::LoseDisk, 0.5, 1),
+    (Fault::LoseDiskOfQuorum, 0.3, 1),
     (Fault::RestoreBackup, 0.2, 1),
     (Fault::JumpClock, 0.5, 1),
     (Fault::FalsifyMembers, 0.5, 1),
