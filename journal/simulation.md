@@ -33,7 +33,7 @@ messages, seed 899 passed although its bug was untouched. The seeds below identi
 
 ## Bugs found
 
-None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4.
+None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4, and the first run of 10,000 found bug 6.
 
 | | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- | --- |
@@ -42,14 +42,29 @@ None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4.
 | 3 | 899, 3479 | With 5 servers, a shard stays unavailable for ever | Its three replicas were cut off from the leader but not from the writer. The leader trimmed the records, so all three skipped them and none could verify its parts. | Records are trimmed only once a replica of every shard has applied them; `Pong` reports that. The leader stops appending at 64 MiB of excess. |
 | 4 | 1236 | A `rewind` reset of a tab whose version survived | The gateway raises a resume point to the view's frontier, to share fetches. The result was equal at positions 105 and 109, and different at the fork, 106. | On such a reset the cursor fetches again from the tab's own version. |
 | 5 | The scenario for bug 3 | With 5 servers, no commit although a quorum was reachable | Two learners kept reporting the deposed leader, and tied the writer's vote. | Only voters' reports count. |
+| 6 | 6316 | `query_failed` for a query that did not fail at the tab's version | With a lagging input, the view hydrated at position 136 and failed there. That ended a subscription of a connection at 220. | A failure below a cursor's minimum version causes another fetch, and an engine creates a view only once its inputs have reached that version. |
 
 For bug 3, refusing parts while out of contact was considered. It does not suffice: the parts acknowledged just before that
 are still named by records that get trimmed.
 
 Random seeds could not find bug 5, because they check liveness only after all faults have ended.
 
+## What the planted bugs showed
+
+With faults that chose their servers independently, 300 seeds found seven of the ten planted bugs, but none of these three:
+
+| Planted bug | Why it was masked (reasoning) | Fault added |
+| --- | --- | --- |
+| Acknowledgement before fsync | Parts and records share one journal. With 3 servers, a durable record implies a durable copy of its parts. | The disks of one shard's replicas stall, and those servers lose power. With 5 servers the record commits elsewhere. |
+| Commit on only some shards | The writer was cut off from at most two servers, so one copy remained. | It is cut off from up to all replicas of one shard. |
+| Vote with a lost disk | A disk is lost only while all servers are ready, when the third voter rarely lags. | The third voter is cut off for 150 ms, and the second one pauses. |
+
 ## False alarms
 
+- Seed 287 got an `expired` reset 0.2 s after its successor record was first reported. A server that was cut off had applied
+  that record 4.5 s earlier. The model now dates a record from when any server applied it.
+- The progress test first drew random transactions for three engines, and its counts differed by up to 7% with placement and
+  load. It now sends the same 400 transactions to one engine, and keeps its tolerance of 5%.
 - 57 of the first 1,000 seeds made no progress, mostly because the simulated writer switched primaries once per failed
   request. With an even number of pending requests it always chose the standby.
 - The first test of a withheld stream expected the tab's version to stay fixed. An empty update may move it up to the last
