@@ -1,0 +1,95 @@
+# Checking the guarantees from outside
+
+## Problem
+
+Each role has its own fault tests, and the benchmark checks results with a model of its own. All of them were written
+together with the code, and ran on one machine, where nothing is partitioned and no unsynced write is lost. The guarantees in
+[docs/guarantees.md](../docs/guarantees.md) needed a check that shares none of their assumptions.
+
+## Design
+
+These choices are reasoning; no alternative was built.
+
+- **Record first, judge later.** The recorder keeps no rows. A failed run can be examined, and checked again after a fix
+  of the checker, without repeating the faults. A 255 s run has 93,000 commits; a 20 s run is 30 MB and is checked in 2 s.
+- **SQLite runs the application's own query text** for every subscribed view after each commit to its inputs. Every check
+  is then a lookup in that view's list of results: exactness, the delivery deadline, and whether a reset was due.
+- **Every transaction inserts a receipt.** Updates are blind writes, so that writers need not follow rewinds, but a later
+  write would hide a lost one. The receipts that are read at the end do not.
+- **Every fork must match a request.** Otherwise a log that lost commits could pass by calling the loss a rewind.
+- **Half the tabs are passive.** A `sync` or a resubscription could deliver a change that would not have come.
+- **A rewind is not a fault.** Its resets are held to 2 s, although the target for a rewind at peak is 10 s.
+
+## Runs
+
+Eleven virtual machines: 3 log servers, 2 primaries, 3 engines and 2 gateways with 2 cores each, and one for the clients.
+Development builds with debug assertions, and about 2 ms per round trip. The recorder ran 16 writers (about 400 commits/s)
+and 100 tabs. Beside it, `livejoin bench --scale 0.02 --history-scale 0.1` added 1,200 commits/s and 40,000 subscriptions.
+That is under 3% of the peak; larger loads have not been run with these faults.
+
+The **fixed schedule** (255 s) has, in order: each log server isolated in turn, and so the leader; a one-way partition from
+two log servers to two engines and a primary; power loss on one log server, and then on all ten machines; a disk 87 s old;
+a full disk; an engine and both primaries paused; clocks moved 20 minutes apart in both directions and back; a partition
+with one node of each role in the minority; a log server destroyed and replaced. The **random schedule** (230 s, 70 s of
+retention) draws 42 faults with 2 s between them, and adds a paused leader, crashed gateways and a lossy network. Rewinds
+and failovers run throughout both.
+
+| Run | Results verified | Forks | Outcome |
+| --- | --- | --- | --- |
+| No faults, 20 s | 206,226 | 5 | Passed |
+| Fixed | 2,158,738 | 21 | **Failed**: 22 deliveries and a `sync` took more than 2 s (1). The benchmark reported 8 missing resets (2) |
+| Fixed, after fixes 1 and 2 | 2,242,890 | 21 | Passed. Slowest healthy delivery 0.53 s; after a fault, results were current in 2.0 s and commits in 6.7 s |
+| Random | 770,134 | 16 | **Failed**: no commit after 110 s (3), and false reports of wrong results (4) |
+| Random, after fixes 3 and 4 | 1,728,909 | 31 | Passed. Slowest delivery 0.54 s while healthy, and 1.96 s during faults |
+
+No run had a wrong result or a lost commit. Each repeat used the same schedule, seeds, workload and limits, on the
+newest code. The fixed schedule has not been repeated since fix 3.
+
+## Failures
+
+### 1. Rewinds became slower as the log grew
+
+| Time in the run | 14 s | 62 s | 153 s | 196 s | 231 s |
+| --- | --- | --- | --- | --- | --- |
+| Slowest reset, reloading from the log | 0.42 s | 0.84 s | 2.06 s | 3.81 s | 2.84 s |
+| Slowest reset, undoing in memory | 0.13 s | 0.35 s | 0.54 s | 0.50 s | 0.51 s |
+
+An engine dropped each input that a rewind touched, and loaded it again. That also dropped the input's history, so resumes
+then read the same streams from the log once more. A load merges all retained parts of its stream, and the busiest streams,
+which every rewind touches, have the most. Short benchmarks never built up enough parts to show it.
+
+The history already holds the old row of each update, so the engine now undoes the discarded updates in place and keeps the
+older ones. It still reloads an input that has outstanding parts, or whose history does not reach the fork. The views end
+and are fetched again as before. Each row above is one run. The remaining 0.3 to 0.5 s were not profiled.
+
+Rejected: counting a rewind as a fault with the 10 s limit. The run would have passed, and the cost would have remained.
+
+### 2. The benchmark demanded a reset that was not due
+
+Two rewinds came 2 s apart. A subscription's last verified result preceded the first; its next result was at an
+unverifiable version between them. The benchmark compared that result with the first fork, which it had already passed.
+It now considers only forks above the result's version. `compare_an_unverifiable_result_only_with_later_forks` reproduces
+the message without the fix, and `require_a_reset_after_a_discarded_change` still passes.
+
+### 3. A restored backup was used without being synced
+
+A log server was restarted on a copy of its old directory, caught up, and 2 s later all three lost power. The server synced
+only the files that it wrote, so its checkpoint and three restored data files came back empty. It refused to start, and by the
+restart rule the other two waited for it. Commits would have resumed only after an operator emptied the directory.
+
+A server now syncs every file when it opens its directory. Syncing after the copy in the test would have hidden the
+failure, and an operator's `cp` does not sync either. No local test covers this: it needs a real loss of the page cache.
+
+Two documented properties made one bad file a total outage, and both remain: a corrupt checkpoint needs an operator
+even when peers hold everything, and a restarted voter waits for both others.
+
+### 4. The checker missed the last fork of a failed run
+
+It took the forks from the newest status. In the failed run no status followed the last rewind, so it reported 8,522 wrong
+results. It now also takes a fork from the answer to its request. The same history then showed only the outage.
+
+## Open observations
+
+- The benchmark counted about 60 and 11 disconnects in the fixed runs while no gateway had failed; the recorder's tabs,
+  which send pings, had none. The guess is the benchmark's 30 s silence timeout after a stall. It was not confirmed.
+- The random schedule has almost no healthy time, so it checks safety and the final recovery, not the 2 s limit.
