@@ -1,5 +1,6 @@
 //! The `livejoin` binary: the four roles, the local supervisor and the developer tools.
 
+mod allocator;
 mod commands;
 mod local;
 mod logging;
@@ -9,9 +10,6 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Keeps joined SQL results live in browser tabs.
 #[derive(Debug, Parser)]
@@ -26,6 +24,9 @@ struct Arguments {
 fn main() -> ExitCode {
     let matches = Arguments::command().get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    if matches!(arguments.command, commands::Command::Log(_) | commands::Command::Primary(_)) {
+        allocator::retain_freed_memory();
+    }
     // Only roles have `NodeOptions::name`.
     let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);
     let result = arguments.logging.install_subscriber(node_name.map(String::as_str)).and_then(|()| {
