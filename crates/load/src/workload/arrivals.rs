@@ -70,7 +70,10 @@ impl CommitArrivals {
         }
         let total_rate = if options.no_commits { 0.0 } else { rates.iter().fold(0.0, |sum, rate| sum + rate) };
         Self {
-            process: PoissonProcess::new(total_rate, options.create_random("commit times", shard.index)),
+            process: PoissonProcess::new(
+                total_rate * options.commit_rate_factor,
+                options.create_random("commit times", shard.index),
+            ),
             random: options.create_random("commit targets", shard.index),
             automated_targets,
             source_distribution: WeightedIndex::new(rates).ok(),

@@ -51,6 +51,9 @@ pub struct WorkloadOptions {
     /// Open only this share of the tabs, with the same data and commits
     #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.0001, 1.0))]
     pub tab_share: f64,
+    /// Multiplies only the commit rate, with the same data and tabs
+    #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.001, 1000.0))]
+    pub commit_rate_factor: f64,
     /// Determines the data, the viewers and the arrivals
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -79,6 +82,7 @@ impl WorkloadOptions {
             scale,
             history_scale: 1.0,
             tab_share: 1.0,
+            commit_rate_factor: 1.0,
             seed,
             partition_count: None,
             no_commits: false,
