@@ -1,5 +1,7 @@
 //! The metrics that every role exports.
 
+use std::time::SystemTime;
+
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -19,6 +21,7 @@ pub fn create_latency_histogram() -> Histogram {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RuntimeMetrics {
     pub links: Gauge,
+    pub is_ready: Gauge,
     pub sent_messages: Counter,
     pub sent_bytes: Counter,
     pub received_messages: Counter,
@@ -34,6 +37,9 @@ impl RuntimeMetrics {
     pub fn register(registry: &mut Registry) -> Self {
         let metrics = Self::default();
         registry.register("livejoin_links", "Links that are open or connecting", metrics.links.clone());
+        registry.register("livejoin_node_is_ready", "1 while the node is caught up", metrics.is_ready.clone());
+        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        registry.register("process_start_time_seconds", "Unix time at which the node started", ConstGauge::new(start_time));
         for (name, help, counter) in [
             ("livejoin_link_sent_messages", "Messages queued on links", &metrics.sent_messages),
             ("livejoin_link_sent_bytes", "Bytes written to links", &metrics.sent_bytes),

@@ -79,6 +79,7 @@ impl<N: Node + 'static> Driver<N> {
         }
         table.metrics.polls.inc();
         let deadline = node.poll(table);
+        table.metrics.is_ready.set(node.is_ready().into());
         // The links are flushed first, so that their peers work while the hook does.
         let mut needs_poll = table.flush_links();
         hook(node, table);

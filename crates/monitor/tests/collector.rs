@@ -1,0 +1,106 @@
+//! Feeds scripted reports to the collector.
+
+use std::time::{Duration, Instant};
+
+use livejoin_monitor::{Answer, Collector, NodeState, Percentiles, Round, Snapshot};
+use serde_json::{Value, json};
+
+struct Driver {
+    collector: Collector,
+    now: Instant,
+}
+
+impl Driver {
+    fn new() -> Self {
+        Self { collector: Collector::new(vec!["log:7000".to_owned()]), now: Instant::now() }
+    }
+
+    /// Adds a round one second after the previous one. A report of `null` is a failed request.
+    fn add_round(&mut self, reports: impl IntoIterator<Item = (impl Into<String>, Value)>) -> Option<Snapshot> {
+        let create_answer = |name: String, report: Value| Answer {
+            role: name.split('-').next().unwrap().to_owned(),
+            machine: "machine".to_owned(),
+            address: "address".to_owned(),
+            report: if report.is_null() { Err("timed out".to_owned()) } else { Ok(serde_json::from_value(report).unwrap()) },
+            name,
+        };
+        self.now += Duration::from_secs(1);
+        let answers = reports.into_iter().map(|(name, report)| create_answer(name.into(), report)).collect();
+        self.collector.add_round(Round { started_at: self.now, finished_at: self.now, unix_time_ms: 0, answers })
+    }
+}
+
+fn create_report(status: Value, metrics: &str) -> Value {
+    json!({"is_ready": true, "status": status, "metrics": metrics})
+}
+
+#[test]
+fn keep_rates_steady_when_nodes_join_restart_miss_a_round_and_leave() {
+    let report = |count: u64| create_report(json!({}), &format!("livejoin_gateway_deliveries_total {count}"));
+    let mut driver = Driver::new();
+    assert!(driver.add_round([("gateway-0", report(1000))]).is_none());
+    for (reports, expected_rate) in [
+        (vec![("gateway-0", report(1010)), ("gateway-1", report(5000))], 10.0),
+        (vec![("gateway-0", report(7)), ("gateway-1", Value::Null)], 7.0),
+        (vec![("gateway-1", report(5040))], 20.0),
+    ] {
+        assert_eq!(driver.add_round(reports).unwrap().history.last().unwrap().deliveries_per_s, expected_rate);
+    }
+}
+
+#[test]
+fn merge_the_histograms_of_all_nodes_since_the_previous_round() {
+    let report = |counts: [u64; 3]| {
+        let buckets = ["0.01", "0.1", "+Inf"].into_iter().zip(counts);
+        let lines = buckets.map(|(bound, count)| format!("livejoin_gateway_delivery_latency_seconds_bucket{{le=\"{bound}\"}} {count}\n"));
+        create_report(json!({}), &lines.collect::<String>())
+    };
+    let mut driver = Driver::new();
+    let mut add_counts = |first, second| {
+        driver.add_round([("gateway-0", report(first)), ("gateway-1", report(second))])?.history.pop()?.delivery_latency
+    };
+    add_counts([0, 0, 900], [0, 0, 0]);
+    assert_eq!(add_counts([50, 50, 950], [0, 45, 50]), Some(Percentiles { p50_ms: 10.0, p99_ms: 100.0 }));
+    assert_eq!(add_counts([50, 50, 950], [0, 45, 50]), None);
+}
+
+#[test]
+fn measure_lag_from_the_time_at_which_the_log_passed_a_node() {
+    let report = |position: u64| create_report(json!({"version": [1, position]}), "");
+    let mut driver = Driver::new();
+    let mut get_engine_lag_ms = |head, position| driver.add_round([("log-0", report(head)), ("engine-0", report(position))])?.nodes[1].lag_ms;
+    get_engine_lag_ms(10, 10);
+    let lags = [(10, 10), (20, 15), (30, 15), (30, 15), (30, 25), (30, 30)].map(|(head, position)| get_engine_lag_ms(head, position));
+    assert_eq!(lags, [0, 0, 1000, 2000, 2000, 0].map(Some));
+}
+
+#[test]
+fn rank_queries_by_recent_work_instead_of_output() {
+    let report = |round: u64| {
+        let queries = json!([
+            {"name": "formerly_busy", "processed_row_count": 1_000_000},
+            {"name": "large_output", "processed_row_count": 10 * round, "encoded_bytes": 1_000_000 * round},
+            {"name": "large_join", "processed_row_count": 500 * round, "encoded_bytes": round},
+        ]);
+        create_report(json!({"queries": queries}), "")
+    };
+    let mut driver = Driver::new();
+    driver.add_round([("engine-0", report(1)), ("engine-1", report(1))]);
+    let queries = driver.add_round([("engine-0", report(2)), ("engine-1", report(2))]).unwrap().queries;
+    let costs: Vec<_> = queries.iter().map(|query| (&*query.name, query.rows_per_s)).collect();
+    assert_eq!(costs, [("large_join", 1000.0), ("large_output", 20.0), ("formerly_busy", 0.0)]);
+}
+
+#[test]
+fn summarize_the_failure_of_hundreds_of_nodes_and_then_forget_them() {
+    let list_reports = || (0..300).map(|index| (format!("engine-{index}"), Value::Null));
+    let mut driver = Driver::new();
+    driver.add_round(list_reports());
+    let problems = driver.add_round(list_reports()).unwrap().problems;
+    let expected_message = "Unreachable: engine-0, engine-1, engine-2, engine-3, engine-4 and 295 more";
+    assert_eq!((problems.len(), &*problems[5].message), (6, expected_message));
+
+    let snapshots: Vec<_> = (0..60).flat_map(|_| driver.add_round(list_reports().take(0))).collect();
+    assert_eq!(snapshots[0].nodes[299].state, NodeState::Stopped);
+    assert!(snapshots[59].nodes.is_empty());
+}
