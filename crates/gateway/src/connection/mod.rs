@@ -149,8 +149,12 @@ impl Connection {
         }
         self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
         if services.now >= self.empty_update_at {
-            self.schedule_empty_update(services.now);
             self.is_empty_update_due = !self.active_subscriptions.is_empty();
+            // A connection whose views are moving cannot advance now, and a whole interval later its client has given
+            // it up as dead. So it stays due until it is sent an update, unless the log is silent.
+            if !self.is_empty_update_due || services.upstream.get_highest_frontier() <= self.version {
+                self.schedule_empty_update(services.now);
+            }
         }
         // A one-shot query, and a `sync` without subscriptions, wait for one link, which may no longer be the best one.
         Ok(self.is_empty_update_due || !self.sync_versions.is_empty() || self.kind == ConnectionKind::Query)

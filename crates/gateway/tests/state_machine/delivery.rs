@@ -122,6 +122,21 @@ fn send_an_idle_connection_only_periodic_updates_and_keepalives() {
 }
 
 #[test]
+fn retry_a_periodic_update_that_was_due_during_a_short_stall() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.take_transcript(client);
+    cluster.run_for_ms(17_000);
+    cluster.stall_list(0);
+    cluster.commit_change(1);
+    cluster.run_for_ms(6000);
+    assert_eq!(cluster.take_transcript(client), "");
+    cluster.clear_stalls();
+    cluster.run_for_ms(2000);
+    assert_eq!(cluster.take_transcript(client).lines().count(), 1);
+}
+
+#[test]
 fn answer_each_sync_when_its_version_is_reached() {
     for views in [&[("items", 0)][..], &[]] {
         let mut cluster = Cluster::start();
