@@ -30,7 +30,9 @@ groups:
           summary: "The log has no leader, so nothing commits."
 
       - alert: LivejoinNoActivePrimary
-        expr: max by (job) (livejoin_log_is_leader) unless on (job) livejoin_primary_is_active == 1
+        expr: |
+          max by (job) (livejoin_log_is_leader)
+          unless on (job) (livejoin_primary_is_active == 1 or livejoin_postgres_is_streaming == 1)
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -39,7 +39,11 @@ impl RuntimeMetrics {
         registry.register("livejoin_links", "Links that are open or connecting", metrics.links.clone());
         registry.register("livejoin_node_is_ready", "1 while the node is caught up", metrics.is_ready.clone());
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        registry.register("process_start_time_seconds", "Unix time at which the node started", ConstGauge::new(start_time));
+        registry.register(
+            "process_start_time_seconds",
+            "Unix time at which the node started",
+            ConstGauge::new(start_time),
+        );
         for (name, help, counter) in [
             ("livejoin_link_sent_messages", "Messages queued on links", &metrics.sent_messages),
             ("livejoin_link_sent_bytes", "Bytes written to links", &metrics.sent_bytes),

@@ -25,13 +25,14 @@ impl Problems {
     }
 
     fn check_roles(&mut self, nodes: &[NodeSummary]) {
-        for (role, mode, message) in [
-            ("log", Some("leader"), "The log has no leader, so nothing commits"),
-            ("primary", Some("active"), "No primary is active, so nothing commits"),
-            ("engine", None, "No engine is ready, so no result is delivered"),
-            ("gateway", None, "No gateway is ready, so no client can connect"),
+        for (role, modes, message) in [
+            ("log", &[Some("leader")][..], "The log has no leader, so nothing commits"),
+            ("primary", &[Some("active"), Some("streaming")], "No primary is active, so nothing commits"),
+            ("engine", &[None], "No engine is ready, so no result is delivered"),
+            ("gateway", &[None], "No gateway is ready, so no client can connect"),
         ] {
-            let is_serving = |node: &NodeSummary| node.state == NodeState::Ready && node.mode.as_deref() == mode;
+            let is_serving =
+                |node: &NodeSummary| node.state == NodeState::Ready && modes.contains(&node.mode.as_deref());
             if !nodes.iter().any(|node| node.role == role && is_serving(node)) {
                 self.add_problem(Severity::Critical, message);
             }
@@ -45,8 +46,9 @@ impl Problems {
         let lagging_nodes = nodes.iter().filter(|node| node.lag_ms >= Some(LAG_WARNING_MS));
         self.add_list(&format!("Frontier lag of {LAG_WARNING_MS} ms or more"), lagging_nodes.map(|node| &node.name));
         for sample in reports.list_samples("primary") {
-            if let Some(error) = &sample.report.status.directory_error {
-                self.add_problem(Severity::Warning, format!("{} cannot deploy its --app: {error}", sample.name));
+            let status = &sample.report.status;
+            if let Some(error) = status.directory_error.as_ref().or(status.error.as_ref()) {
+                self.add_problem(Severity::Warning, format!("{}: {error}", sample.name));
             }
         }
     }

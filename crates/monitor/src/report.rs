@@ -40,6 +40,8 @@ pub(crate) struct RoleStatus {
     pub frontier: Option<Version>,
     pub state: Option<String>,
     pub directory_error: Option<String>,
+    /// Why a PostgreSQL source's latest session ended.
+    pub error: Option<String>,
     pub is_leader: bool,
     pub server_index: Option<usize>,
     pub shard_count: Option<u32>,

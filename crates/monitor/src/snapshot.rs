@@ -83,7 +83,7 @@ pub struct NodeSummary {
     pub machine: String,
     pub address: String,
     pub state: NodeState,
-    /// `leader` for a log server; `active`, `catching_up` or `standby` for a primary.
+    /// `leader` for a log server; `active`, `standby` and so on for a writer.
     pub mode: Option<String>,
     pub error: Option<String>,
     pub release: Option<String>,

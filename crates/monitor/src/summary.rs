@@ -8,6 +8,7 @@ use crate::report::QueryStatus;
 use crate::{DelayedStream, Figures, NodeReport, NodeSummary, Percentiles, QueryCost};
 
 const DELAYED_STREAM_COUNT_MAX: usize = 200;
+const COMMIT_METRICS: [&str; 2] = ["livejoin_primary_transactions_total", "livejoin_postgres_transactions_total"];
 const RESETS_METRIC: &str = "livejoin_gateway_resets_total";
 const VIOLATION_METRICS: [&str; 2] =
     ["livejoin_reader_frontier_violations_total", "livejoin_gateway_frontier_violations_total"];
@@ -72,7 +73,7 @@ impl Reports<'_> {
         let engine_lags = nodes.iter().filter(|node| node.role == "engine").filter_map(|node| node.lag_ms);
         Figures {
             unix_time_ms,
-            commits_per_s: self.sum_rates("livejoin_primary_transactions_total"),
+            commits_per_s: COMMIT_METRICS.iter().map(|metric| self.sum_rates(metric)).sum(),
             deliveries_per_s: self.sum_rates("livejoin_gateway_deliveries_total"),
             resets_per_s: reset_rates.fold(0.0, |sum, (_, rate)| sum + rate),
             frontier_violations_per_s: VIOLATION_METRICS.iter().map(|metric| self.sum_rates(metric)).sum(),

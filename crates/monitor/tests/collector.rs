@@ -21,7 +21,11 @@ impl Driver {
             role: name.split('-').next().unwrap().to_owned(),
             machine: "machine".to_owned(),
             address: "address".to_owned(),
-            report: if report.is_null() { Err("timed out".to_owned()) } else { Ok(serde_json::from_value(report).unwrap()) },
+            report: if report.is_null() {
+                Err("timed out".to_owned())
+            } else {
+                Ok(serde_json::from_value(report).unwrap())
+            },
             name,
         };
         self.now += Duration::from_secs(1);
@@ -52,7 +56,9 @@ fn keep_rates_steady_when_nodes_join_restart_miss_a_round_and_leave() {
 fn merge_the_histograms_of_all_nodes_since_the_previous_round() {
     let report = |counts: [u64; 3]| {
         let buckets = ["0.01", "0.1", "+Inf"].into_iter().zip(counts);
-        let lines = buckets.map(|(bound, count)| format!("livejoin_gateway_delivery_latency_seconds_bucket{{le=\"{bound}\"}} {count}\n"));
+        let lines = buckets.map(|(bound, count)| {
+            format!("livejoin_gateway_delivery_latency_seconds_bucket{{le=\"{bound}\"}} {count}\n")
+        });
         create_report(json!({}), &lines.collect::<String>())
     };
     let mut driver = Driver::new();
@@ -68,9 +74,11 @@ fn merge_the_histograms_of_all_nodes_since_the_previous_round() {
 fn measure_lag_from_the_time_at_which_the_log_passed_a_node() {
     let report = |position: u64| create_report(json!({"version": [1, position]}), "");
     let mut driver = Driver::new();
-    let mut get_engine_lag_ms = |head, position| driver.add_round([("log-0", report(head)), ("engine-0", report(position))])?.nodes[1].lag_ms;
+    let mut get_engine_lag_ms =
+        |head, position| driver.add_round([("log-0", report(head)), ("engine-0", report(position))])?.nodes[1].lag_ms;
     get_engine_lag_ms(10, 10);
-    let lags = [(10, 10), (20, 15), (30, 15), (30, 15), (30, 25), (30, 30)].map(|(head, position)| get_engine_lag_ms(head, position));
+    let lags = [(10, 10), (20, 15), (30, 15), (30, 15), (30, 25), (30, 30)]
+        .map(|(head, position)| get_engine_lag_ms(head, position));
     assert_eq!(lags, [0, 0, 1000, 2000, 2000, 0].map(Some));
 }
 
