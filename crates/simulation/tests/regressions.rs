@@ -98,9 +98,8 @@ fn replace_an_application_that_a_restored_log_has_lost() {
     run_load(&mut simulation, 5 * SECOND);
 }
 
-#[test]
-fn keep_a_result_whose_version_survives_a_rewind_inside_a_record_without_net_change() {
-    let mut simulation = start_simulation(SimulationConfig::default());
+/// Commits one record that inserts and deletes an issue, and rewinds between the two.
+fn rewind_inside_record_without_net_change(simulation: &mut Simulation) {
     let (record_count, version) = (simulation.history.records.len(), simulation.tabs[0].get_version());
     let insert = Operation::create_insert(Table::Issues, -1, &[(Column::TeamId, 0), (Column::Priority, 9)]);
     for operation in [insert, Operation::create_delete(Table::Issues, -1)] {
@@ -108,10 +107,35 @@ fn keep_a_result_whose_version_survives_a_rewind_inside_a_record_without_net_cha
     }
     simulation.run_for(SECOND);
     assert_eq!((simulation.history.records.len(), simulation.tabs[0].get_version()), (record_count + 1, version));
-    rewind_log(&mut simulation, 1);
+    rewind_log(simulation, 1);
+    simulation.run_for(SECOND);
+    heal_faults(simulation);
     simulation.verify_convergence();
     assert_eq!(simulation.history.get_head().point.version.timeline, 2);
     assert!(simulation.tabs.iter().all(|tab| tab.statistics.reset_counts.is_empty()));
+}
+
+#[test]
+fn keep_a_result_whose_version_survives_a_rewind() {
+    rewind_inside_record_without_net_change(&mut start_simulation(SimulationConfig::default()));
+}
+
+#[test]
+fn resume_a_pending_subscription_whose_version_survives_a_rewind() {
+    let mut simulation = start_simulation(SimulationConfig::default());
+    simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
+    simulation.verify_convergence();
+    // The board stalls, so the `subscribe` of the next connection stays unanswered.
+    let streams = [Table::Comments.get_stream(0, simulation.cluster.config.partition_count)];
+    simulation.cluster.list_nodes(Role::Engine).for_each(|node| simulation.set_withheld_streams(node, &streams));
+    let values = [(Column::TeamId, 0), (Column::IssueId, 0), (Column::Score, 1)];
+    let insert = Operation::create_insert(Table::Comments, -1, &values);
+    simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
+    simulation.run_for(SECOND);
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.tabs[0].get_version(), None);
+    rewind_inside_record_without_net_change(&mut simulation);
 }
 
 #[test]

@@ -242,7 +242,9 @@ impl Upstream {
             }
             (CursorState::Attached { .. }, CursorStatus::Readable { lower, upper, next_change }) => {
                 let cursor = &mut self.cursors[id];
-                if let (Some((_, version)), None) = (&mut cursor.start.resume, next_change) {
+                if let (Some((_, version)), None) = (&mut cursor.start.resume, next_change)
+                    && cursor.start.is_active
+                {
                     // The client's result is still right at the view's frontier. All current cursors of the view
                     // then have the same resume point, and share one fetch.
                     *version = upper;
