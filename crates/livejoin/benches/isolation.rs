@@ -77,15 +77,11 @@ async fn run_action(cluster: &Cluster, action: Action, tenant_id: usize, start: 
     }
 }
 
-fn create_runtime() -> tokio::runtime::Runtime {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
-}
-
 /// Returns the duration of the action, and the small tenant's longest times from sending a commit to its
 /// acknowledgement and from there to its delivery.
 async fn measure_action(cluster: &Cluster, client: &mut Client, has_finished: impl Fn() -> bool) -> [Duration; 3] {
     let (started_at, mut commit_time_max, mut delivery_time_max) = (Instant::now(), Duration::ZERO, Duration::ZERO);
-    // The rest of the work, such as dropping the large view, follows the action.
+    // The measurement continues after the action, while the engine drops the large view.
     let mut action_duration = None;
     for value in 0.. {
         let sent_at = Instant::now();
@@ -103,12 +99,12 @@ async fn measure_action(cluster: &Cluster, client: &mut Client, has_finished: im
 }
 
 fn main() {
-    let (runtime, large_runtime) = (create_runtime(), tokio::runtime::Runtime::new().unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let config_toml = Some("[partitioning]\ncolumn = \"tenant_id\"\ncount = 64".to_owned());
     let source = ApplicationSource { schema_sql: SCHEMA.to_owned(), queries_sql: QUERIES.to_owned(), config_toml };
-    let cluster = &large_runtime.block_on(Cluster::start(tempfile::TempDir::new().unwrap(), &source, &[]));
+    let cluster = &runtime.block_on(Cluster::start(tempfile::TempDir::new().unwrap(), &source, &[]));
     let insert = build_insert("items", json!({"id": 0, "tenant_id": 0, "value": 0}));
-    let version = large_runtime.block_on(cluster.commit_operations([insert]));
+    let version = runtime.block_on(cluster.commit_operations([insert]));
     let mut client = runtime.block_on(subscribe_tenant(cluster, "all_items", 0, version));
     println!("| The other tenant | Its duration | Longest commit | Longest delivery |\n| --- | ---: | ---: | ---: |");
     for (case_index, (name, action)) in CASES.into_iter().enumerate() {
@@ -116,7 +112,7 @@ fn main() {
             let (tenant_id, (sender, receiver)) =
                 (1 + case_index * REPETITION_COUNT + repetition, std::sync::mpsc::channel());
             let large_action =
-                || large_runtime.block_on(run_action(cluster, action, tenant_id, move || sender.send(()).unwrap()));
+                || runtime.block_on(run_action(cluster, action, tenant_id, move || sender.send(()).unwrap()));
             std::thread::scope(|scope| {
                 let thread = scope.spawn(large_action);
                 receiver.recv().unwrap();
