@@ -133,7 +133,8 @@ impl Dataflow {
     }
 
     /// Applies all changes of the record at `version` to `input`, in order. `previous` is the end of the record
-    /// before it in the log. The cost does not depend on the number of views.
+    /// before it in the log. The cost does not depend on the number of views. Statistics and byte counts can
+    /// omit the last few changes until the next step.
     pub fn apply_changes<'a>(
         &mut self,
         input: InputId,
@@ -187,6 +188,7 @@ impl Dataflow {
         mut fuel: usize,
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> bool {
+        self.inputs.apply_staged_changes(&mut self.resources);
         self.scheduler.poll_blocked(frontiers);
         while fuel > 0
             && let Some(instance) = self.scheduler.pop_ready()
@@ -227,6 +229,7 @@ impl Dataflow {
     /// Computes a whole result at a `position` that the frontiers of the plan's inputs have passed. Costs one
     /// hydration plus the later updates of the keys that it reads, and does not yield.
     pub fn evaluate_at(&mut self, plan: PlanId, parameters: &[u8], position: u64) -> Result<Delta, DataflowError> {
+        self.inputs.apply_staged_changes(&mut self.resources);
         let circuit = self.create_circuit(plan, None)?;
         let cursors = circuit.inputs.iter().zip(&circuit.program.inputs).map(|(input, definition)| {
             let cursor = self.resources.arrangements[input.arrangement].history.find_position(position);

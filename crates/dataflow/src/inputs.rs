@@ -8,7 +8,7 @@ use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
 use crate::DataflowError;
-use crate::arrangement::{Arrangement, History, Layout, RecordId};
+use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId};
 use crate::circuit::Resources;
 use crate::collections::Slot;
 use crate::program::{InputKind, Program};
@@ -23,6 +23,8 @@ pub(crate) struct Inputs {
     /// Every retained record of every input, in arrival order.
     compaction_queue: VecDeque<(Version, InputId)>,
     history_bytes: usize,
+    /// Must be applied before an arrangement is read, compacted or removed.
+    staged_changes: ChangeBatch,
 }
 
 impl Inputs {
@@ -70,8 +72,8 @@ impl Inputs {
 
     pub fn load_rows<'a>(&mut self, input: InputId, rows: impl Iterator<Item = Change<'a>>, resources: &mut Resources) {
         let arrangement = self.ensure_loading(input, resources);
-        let Resources { arrangements, buffers, hasher, .. } = resources;
-        arrangements[arrangement].apply_changes(rows, hasher, &mut buffers.bytes, |_, _| {});
+        rows.for_each(|row| self.stage_change(arrangement, None, row, resources));
+        self.apply_staged_changes(resources);
     }
 
     pub fn finish_load(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
@@ -81,6 +83,7 @@ impl Inputs {
     }
 
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
+        self.apply_staged_changes(resources);
         if let Some(arrangement) = self.arrangements.remove(&input) {
             self.history_bytes -= resources.arrangements.remove(arrangement).history.get_retained_bytes();
         }
@@ -92,6 +95,7 @@ impl Inputs {
         fork: Version,
         resources: &mut Resources,
     ) -> Result<(), DataflowError> {
+        self.apply_staged_changes(resources);
         let (arrangement, _) = self.find_loaded(input, resources)?;
         let Resources { arrangements, buffers, hasher, .. } = resources;
         let freed_bytes = arrangements[arrangement].rewind(fork, hasher, &mut buffers.bytes);
@@ -99,7 +103,7 @@ impl Inputs {
         Ok(())
     }
 
-    /// Applies one record's changes, and visits the instances that they may affect.
+    /// Stages one record's changes, and visits the instances that they may affect.
     #[inline]
     pub fn apply_changes<'a>(
         &mut self,
@@ -107,26 +111,51 @@ impl Inputs {
         record: RecordId,
         changes: impl Iterator<Item = Change<'a>>,
         resources: &mut Resources,
-        visit_instance: impl FnMut(Slot),
+        mut visit_instance: impl FnMut(Slot),
     ) -> Result<(), DataflowError> {
         let (arrangement, newest_version) = self.find_loaded(input, resources)?;
         if record.version <= newest_version {
             return Err(DataflowError::UpdateBelowFrontier { input, version: record.version, newest_version });
         }
-        let arrangement = &mut resources.arrangements[arrangement];
-        arrangement.newest_version = Some(record.version);
-        let start = arrangement.history.get_end();
-        arrangement.apply_changes(changes, &resources.hasher, &mut resources.buffers.bytes, |history, update| {
-            self.history_bytes += history.append_update(record, update);
-        });
-        if arrangement.history.get_end() > start {
-            self.compaction_queue.push_back((record.version, input));
-            arrangement.visit_affected_instances(start, &resources.hasher, visit_instance);
+        resources.arrangements[arrangement].newest_version = Some(record.version);
+        let mut changes = changes.peekable();
+        if changes.peek().is_none() {
+            return Ok(());
+        }
+        self.compaction_queue.push_back((record.version, input));
+        changes.for_each(|change| self.stage_change(arrangement, Some(record), change, resources));
+        resources.arrangements[arrangement].readers.iter().copied().for_each(&mut visit_instance);
+        // Watchers are found by the keys of the old rows too.
+        if resources.arrangements[arrangement].has_watchers() {
+            self.apply_staged_changes(resources);
+            let arrangement = &resources.arrangements[arrangement];
+            let start = arrangement.history.find_updates(record.version).start;
+            arrangement.visit_watchers(start, &resources.hasher, visit_instance);
         }
         Ok(())
     }
 
+    pub fn apply_staged_changes(&mut self, resources: &mut Resources) {
+        self.history_bytes += self.staged_changes.apply_staged(&mut resources.arrangements, &resources.hasher);
+    }
+
+    #[inline]
+    fn stage_change(
+        &mut self,
+        arrangement: usize,
+        record: Option<RecordId>,
+        change: Change<'_>,
+        resources: &mut Resources,
+    ) {
+        let target = (arrangement, &resources.arrangements[arrangement]);
+        self.staged_changes.stage_change(target, record, change, &resources.hasher);
+        if self.staged_changes.is_full() {
+            self.apply_staged_changes(resources);
+        }
+    }
+
     pub fn compact(&mut self, through: Version, history_bytes_max: usize, resources: &mut Resources) {
+        self.apply_staged_changes(resources);
         while let Some((version, input)) =
             self.compaction_queue.pop_front_if(|oldest| oldest.0 <= through || self.history_bytes > history_bytes_max)
         {

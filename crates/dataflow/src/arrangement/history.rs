@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use livejoin_progress::Version;
 
+use crate::collections::prefetch_value;
 use crate::stored_row::StoredRow;
 
 /// The number of updates that an input received before some point. It identifies the input's state at that point.
@@ -90,6 +91,13 @@ impl History {
         &self.updates[(cursor - self.start) as usize]
     }
 
+    /// Starts loading what `append_update` reads and writes.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        self.records.back().into_iter().for_each(prefetch_value);
+        self.updates.back().into_iter().for_each(prefetch_value);
+    }
+
     /// Returns the increase of the retained bytes.
     #[inline]
     pub fn append_update(&mut self, id: RecordId, update: Update) -> usize {
@@ -138,7 +146,11 @@ impl History {
             self.oldest_version = self.oldest_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
-        for update in self.updates.drain(..(start - self.start) as usize) {
+        let update_count = (start - self.start) as usize;
+        for update in self.updates.range(..update_count) {
+            update.old.iter().chain(&update.new).for_each(StoredRow::prefetch);
+        }
+        for update in self.updates.drain(..update_count) {
             self.oldest_position = update.position;
         }
         self.start = start;

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::history::{Cursor, History};
-use crate::collections::MultiIndex;
+use crate::collections::{MultiIndex, Slot};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -98,6 +98,27 @@ impl Index {
     pub fn new(key: IndexKey) -> Self {
         let has_columns = matches!(&key, IndexKey::Columns(columns) if !columns.0.is_empty());
         Self { key, slots: has_columns.then(MultiIndex::default), updates: None }
+    }
+
+    #[inline]
+    pub fn replace_row(
+        &mut self,
+        slot: Slot,
+        old: Option<&StoredRow>,
+        new: Option<&StoredRow>,
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) {
+        let Some(slots) = &mut self.slots else { return };
+        if old.zip(new).is_some_and(|(old, new)| self.key.is_unchanged(old, new)) {
+            return;
+        }
+        if let Some(hash) = old.and_then(|row| self.key.hash_row(row, hasher, buffer)) {
+            slots.remove(hash, slot);
+        }
+        if let Some(hash) = new.and_then(|row| self.key.hash_row(row, hasher, buffer)) {
+            slots.insert(hash, slot);
+        }
     }
 
     /// Turns `rows`, which holds the newest rows for `hash`, into the rows at `cursor`. It may add rows of other keys.

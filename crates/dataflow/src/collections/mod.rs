@@ -76,6 +76,9 @@ pub(crate) fn add_count<Key: Ord>(counts: &mut BTreeMap<Key, i64>, key: Key, wei
     }
 }
 
+/// The number of independent lookups whose cache misses overlap.
+pub(crate) const BATCH_LENGTH: usize = if cfg!(test) { 2 } else { 16 };
+
 /// Starts loading the cache line at `address`. Most of the cost of a change is cache misses, and those of independent
 /// lookups overlap only if they start early.
 #[inline]

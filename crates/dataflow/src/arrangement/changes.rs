@@ -1,0 +1,156 @@
+//! Applies changes to arrangements in batches, so that their cache misses overlap.
+//!
+//! Finding an old row takes three dependent loads: its index entry, its slot and the row. A record has few changes per
+//! input, so one batch spans several inputs, and each pass over it prefetches what the next pass reads.
+
+use livejoin_data::{Change, EncodedValue, Row};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::{Arrangement, RecordId, Update};
+use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_value};
+use crate::hash::KeyedHasher;
+use crate::stored_row::StoredRow;
+
+struct StagedChange {
+    arrangement: usize,
+    /// `None` during a load, which keeps no history.
+    record: Option<RecordId>,
+    position: u64,
+    hash: u32,
+    new: Option<StoredRow>,
+    /// Empty if `new` holds the key.
+    deleted_key: SmallVec<[u8; 16]>,
+    /// A hint for prefetching. An earlier change of the batch can invalidate it.
+    likely_slot: Option<Slot>,
+}
+
+/// Changes that are not applied yet, in order.
+#[derive(Default)]
+pub(crate) struct ChangeBatch {
+    changes: Vec<StagedChange>,
+    buffer: Vec<u8>,
+}
+
+impl ChangeBatch {
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.changes.len() >= 2 * BATCH_LENGTH
+    }
+
+    /// Builds the new row, and prefetches the index entries of its keys.
+    #[inline]
+    pub fn stage_change(
+        &mut self,
+        (arrangement, target): (usize, &Arrangement),
+        record: Option<RecordId>,
+        Change { position, key, row }: Change<'_>,
+        hasher: &KeyedHasher,
+    ) {
+        let hash = hasher.hash_bytes(key) as u32;
+        target.primary_index.prefetch(hash);
+        let new = row.map(|row| StoredRow::new(target.select_columns(Row::new(row), &mut self.buffer), key));
+        let deleted_key = if new.is_none() { SmallVec::from_slice(key) } else { SmallVec::new() };
+        self.changes.push(StagedChange { arrangement, record, position, hash, new, deleted_key, likely_slot: None });
+    }
+
+    /// Applies all staged changes, and returns the bytes that they add to the histories.
+    pub fn apply_staged(&mut self, arrangements: &mut Slab<Arrangement>, hasher: &KeyedHasher) -> usize {
+        self.prefetch_old_rows(arrangements, hasher);
+        let mut history_bytes = 0;
+        for StagedChange { arrangement, record, position, hash, new, deleted_key, .. } in self.changes.drain(..) {
+            let arrangement = &mut arrangements[arrangement];
+            let slot = arrangement.find_slot(hash, new.as_ref().map_or(&deleted_key, StoredRow::get_key));
+            if new.as_ref().map(StoredRow::get_values) != slot.map(|slot| arrangement.get_row(slot).get_values()) {
+                let old = arrangement.replace_row(slot, hash, new.as_ref(), hasher, &mut self.buffer);
+                let update = Update { position, old, new };
+                history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update));
+            }
+        }
+        history_bytes
+    }
+
+    /// Also prefetches the secondary index entries of inserts and deletes. Most updates keep theirs.
+    fn prefetch_old_rows(&mut self, arrangements: &Slab<Arrangement>, hasher: &KeyedHasher) {
+        for change in &mut self.changes {
+            let arrangement = &arrangements[change.arrangement];
+            arrangement.history.prefetch_end();
+            change.likely_slot = arrangement.primary_index.find(change.hash, |_| true);
+            match (change.likely_slot, &change.new) {
+                (Some(slot), Some(_)) => prefetch_value(&arrangement.rows[slot as usize]),
+                (Some(slot), None) => {
+                    prefetch_value(&arrangement.rows[slot as usize]);
+                    arrangement.iter_secondary_indexes().for_each(|(_, slots)| slots.prefetch_slot(slot));
+                }
+                (None, Some(row)) => arrangement.prefetch_lists(row, hasher, &mut self.buffer),
+                (None, None) => {}
+            }
+        }
+        let old_slots = self.changes.iter().filter_map(|it| Some((&arrangements[it.arrangement], it.likely_slot?, it)));
+        old_slots.clone().for_each(|(arrangement, slot, _)| arrangement.get_row(slot).prefetch());
+        for (arrangement, slot, _) in old_slots.filter(|(.., change)| change.new.is_none()) {
+            arrangement.prefetch_lists(arrangement.get_row(slot), hasher, &mut self.buffer);
+        }
+    }
+}
+
+impl Arrangement {
+    #[inline]
+    pub(super) fn find_slot(&self, hash: u32, key: &[u8]) -> Option<Slot> {
+        self.primary_index.find(hash, |slot| self.get_row(slot).get_key() == key)
+    }
+
+    /// Inserts, updates or deletes the row whose primary key has `hash`, and returns the old row.
+    #[inline]
+    pub(super) fn replace_row(
+        &mut self,
+        existing_slot: Option<Slot>,
+        hash: u32,
+        new: Option<&StoredRow>,
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) -> Option<StoredRow> {
+        let slot = existing_slot.unwrap_or_else(|| self.slots.allocate_slot());
+        let old = std::mem::replace(get_or_grow(&mut self.rows, slot), new.cloned());
+        if old.is_none() {
+            self.primary_index.insert(hash, slot);
+        } else if new.is_none() {
+            self.primary_index.remove(hash, slot);
+            self.slots.free_slot(slot);
+        }
+        self.indexes.iter_mut().flatten().for_each(|index| index.replace_row(slot, old.as_ref(), new, hasher, buffer));
+        self.row_bytes += new.map_or(0, StoredRow::get_allocated_bytes);
+        self.row_bytes -= old.as_ref().map_or(0, StoredRow::get_allocated_bytes);
+        old
+    }
+
+    #[inline]
+    fn prefetch_lists(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
+        for (key, slots) in self.iter_secondary_indexes() {
+            if let Some(hash) = key.hash_row(row, hasher, buffer) {
+                slots.prefetch_list(hash);
+            }
+        }
+    }
+
+    /// Returns `row` with NULL for each unused column, and without those at its end.
+    #[inline]
+    fn select_columns<'a>(&self, row: Row<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.clear();
+        let (mut run_start, mut offset) = (0, 0);
+        for (value, &is_used) in row.iter_encoded().zip(&self.layout.is_column_used) {
+            let end = offset + value.as_bytes().len();
+            if !is_used {
+                buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
+                buffer.extend_from_slice(EncodedValue::NULL.as_bytes());
+                run_start = end;
+            }
+            offset = end;
+        }
+        if run_start == 0 {
+            return &row.as_bytes()[..offset];
+        }
+        buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
+        buffer
+    }
+}
