@@ -17,7 +17,7 @@ pub(crate) use self::changes::ChangeBatch;
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
 pub(crate) use self::index::{ColumnSet, IndexKey};
-use crate::collections::{HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow};
+use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -154,7 +154,7 @@ impl Arrangement {
     fn visit_newest_rows(&self, index_number: usize, hash: u32, mut visit: impl FnMut(&StoredRow)) {
         let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
         match (&index.slots, &index.key) {
-            (Some(slots), _) => slots.iter(hash).for_each(|slot| visit(self.get_row(slot))),
+            (Some(slots), _) => self.visit_slots(slots.iter(hash), visit),
             (None, IndexKey::Primary) => {
                 self.primary_index.find(hash, |slot| {
                     visit(self.get_row(slot));
@@ -162,6 +162,32 @@ impl Arrangement {
                 });
             }
             (None, IndexKey::Columns(_)) => self.rows.iter().flatten().for_each(visit),
+        }
+    }
+
+    /// Prefetches the rows of each batch of `slots` before it visits them.
+    #[inline]
+    fn visit_slots(&self, mut slots: impl Iterator<Item = Slot>, mut visit: impl FnMut(&StoredRow)) {
+        loop {
+            let (mut batch, mut length) = ([None; BATCH_LENGTH], 0);
+            for (element, slot) in batch.iter_mut().zip(&mut slots) {
+                let row = self.get_row(slot);
+                row.prefetch();
+                (*element, length) = (Some(row), length + 1);
+            }
+            batch[..length].iter().flatten().for_each(|row| visit(row));
+            if length < BATCH_LENGTH {
+                return;
+            }
+        }
+    }
+
+    /// Starts loading the index entry that `visit_rows` reads first.
+    #[inline]
+    pub fn prefetch_key(&self, index_number: usize, hash: u32) {
+        match self.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref()) {
+            Some(slots) => slots.prefetch_list(hash),
+            None => self.primary_index.prefetch(hash),
         }
     }
 

@@ -13,11 +13,11 @@ use std::rc::Rc;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::arrangement::{Arrangement, IndexKey};
+use crate::arrangement::{Arrangement, Cursor, IndexKey};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
-use crate::collections::{NO_SLOT, Slot};
+use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
-use crate::operator::delta_join::{DeltaJoin, LookupIndex};
+use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LookupIndex};
 use crate::operator::join::Join;
 use crate::operator::scan::Scan;
 use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
@@ -195,34 +195,30 @@ impl Circuit {
     fn feed_updates(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> usize {
         let mut work = 0;
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
-            let (arrangement, start) = (&mut arrangements[input.arrangement], input.pending.start);
-            while work < CHUNK_LENGTH
-                && let Some(cursor) = input.pending.next()
-            {
-                let update = arrangement.history.get_update(cursor);
+            let arrangement = &mut arrangements[input.arrangement];
+            while work < CHUNK_LENGTH && !input.pending.is_empty() {
+                let batch = input.pending.start..input.pending.end.min(input.pending.start + BATCH_LENGTH as Cursor);
+                input.pending.start = batch.end;
                 for &(step, lookup_index) in &definition.readers {
                     let step = &self.program.steps[step];
                     let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
                     let previous_length = output.len();
                     let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
+                    let updates = batch.clone().map(|cursor| arrangement.history.get_update(cursor));
                     match step.kind {
-                        StepKind::Scan(scan) => self.scans[scan].apply_update(update, context),
+                        StepKind::Scan(scan) => {
+                            updates.for_each(|update| self.scans[scan].apply_update(update, context));
+                            work += self.scans[scan].enforce_limit(arrangement, batch.end, context);
+                        }
                         StepKind::DeltaJoin(join) => {
                             let definition = &self.program.delta_joins[join];
-                            self.delta_joins[join].apply_update(definition, lookup_index, update, context);
+                            self.delta_joins[join].apply_updates(definition, lookup_index, updates, context);
                         }
                         _ => unreachable!("only scans and delta joins read inputs"),
                     }
                     self.has_queued_work |= output.len() > previous_length;
-                    work += 1 + output.len() - previous_length;
+                    work += (batch.end - batch.start) as usize + output.len() - previous_length;
                 }
-            }
-            for &(step, _) in definition.readers.iter().filter(|_| input.pending.start > start) {
-                let step = &self.program.steps[step];
-                let StepKind::Scan(scan) = step.kind else { continue };
-                let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
-                let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
-                work += self.scans[scan].enforce_limit(arrangement, input.pending.start, context);
             }
         }
         work
@@ -267,9 +263,7 @@ impl Circuit {
             }
             StepKind::DeltaJoin(join) => {
                 let (join, definition) = (&mut self.delta_joins[join], &self.program.delta_joins[join]);
-                while let Some(change) = chunk.take_item(&mut queue.changes) {
-                    chunk.work += join.apply_left_change(definition, change, inputs, &mut chunk.context);
-                }
+                chunk.run_delta_join(join, definition, &mut queue.changes, inputs);
             }
             StepKind::JoinDemand(join) => {
                 while let Some(change) = chunk.take_item(&mut queue.changes) {
@@ -356,6 +350,24 @@ impl Chunk<'_> {
         }
         self.work += 1;
         items.pop_front()
+    }
+
+    fn run_delta_join(
+        &mut self,
+        join: &mut DeltaJoin,
+        definition: &DeltaJoinDefinition,
+        changes: &mut VecDeque<RowChange>,
+        inputs: &mut InputReader<'_>,
+    ) {
+        while !changes.is_empty() && !self.is_full() {
+            for change in changes.iter().take(BATCH_LENGTH) {
+                join.prefetch_left_change(definition, change, inputs, &mut self.context);
+            }
+            for _ in 0..BATCH_LENGTH {
+                let Some(change) = self.take_item(changes) else { return };
+                self.work += join.apply_left_change(definition, change, inputs, &mut self.context);
+            }
+        }
     }
 
     fn run_operator(&mut self, operator: &mut dyn Operator, queue: &mut Queue, is_input_complete: bool) {

@@ -148,8 +148,13 @@ impl MultiIndex {
     }
 
     #[inline]
+    pub fn get_first(&self, hash: u32) -> Option<Slot> {
+        self.heads.find(hash, |_| true)
+    }
+
+    #[inline]
     pub fn iter(&self, hash: u32) -> impl Iterator<Item = Slot> {
-        self.links.iter_from(self.heads.find(hash, |_| true).unwrap_or(NO_SLOT))
+        self.links.iter_from(self.get_first(hash).unwrap_or(NO_SLOT))
     }
 
     pub fn get_allocated_bytes(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Tuples of one width by binding and row id, in flat arrays.
 
-use crate::collections::{HashIndex, Lists, NO_SLOT, Slot, SlotAllocator, grow_to};
+use crate::collections::{HashIndex, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_value};
 use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, take_tuple};
 
 #[derive(Clone, Copy)]
@@ -82,6 +82,20 @@ impl RowTable {
         std::iter::successors(self.get_first_slot(binding), |&slot| {
             self.directory.as_ref()?.slots_by_binding.get_next(slot)
         })
+    }
+
+    /// Starts loading the index entry of a row.
+    #[inline]
+    pub fn prefetch_id(&self, binding: Slot, id: RowId) {
+        if let Some(directory) = &self.directory {
+            directory.index.prefetch(hash_row_id(binding, id));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, slot: Slot) {
+        prefetch_value(&self.headers[slot as usize]);
+        prefetch_value(self.get_sources(slot));
     }
 
     /// Returns the slot of a row that is present.

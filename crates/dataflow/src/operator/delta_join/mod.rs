@@ -17,7 +17,7 @@ use super::join::Shape;
 use super::row_table::{RowHeader, RowTable};
 use super::{Buffers, Context, InputReader};
 use crate::arrangement::Update;
-use crate::collections::{NO_SLOT, Slot};
+use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Location, RowChange, RowId, Tuple};
 
@@ -79,31 +79,67 @@ impl DeltaJoin {
         read_count
     }
 
-    /// Applies an update of the input of the lookup with `lookup_index`.
+    /// Starts loading the index entries that a later `apply_left_change` reads first.
     #[inline]
-    pub fn apply_update(
+    pub fn prefetch_left_change(
+        &self,
+        definition: &DeltaJoinDefinition,
+        change: &RowChange,
+        inputs: &mut InputReader<'_>,
+        context: &mut Context<'_>,
+    ) {
+        self.rows.prefetch_id(change.binding, change.id);
+        let Some(new) = &change.new else { return };
+        let left = context.bindings.get_environment(context.scope, change.binding, new);
+        let Buffers { bytes, arena, .. } = &mut *context.buffers;
+        for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
+            if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
+                && let Some(key) = lookup.encode_key(left, bytes, arena)
+            {
+                let hash = context.hasher.hash_bytes(key) as u32;
+                index.slots.prefetch_list(hash);
+                inputs.get_input(lookup.input).0.prefetch_key(index.index_number, hash);
+            }
+        }
+    }
+
+    /// Applies a batch of updates of the input of one lookup. Each pass over it prefetches what the next one reads.
+    #[inline]
+    pub fn apply_updates<'a>(
         &mut self,
         definition: &DeltaJoinDefinition,
         lookup_index: usize,
-        update: &Update,
+        updates: impl Iterator<Item = &'a Update>,
         context: &mut Context<'_>,
     ) {
-        let lookup = &definition.lookups[lookup_index];
-        context.buffers.arena.reset();
-        update.visit_changes(
-            |old, new| lookup.index_key.is_unchanged(old, new),
-            |row, old, new| {
-                if old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new)) {
-                    return;
+        let (lookup, slots) = (&definition.lookups[lookup_index], &self.indexes[lookup_index].slots);
+        let mut changes = SmallVec::<[RightChange<'a>; 2 * BATCH_LENGTH]>::new();
+        for update in updates {
+            let is_same_key = |old: &_, new: &_| lookup.index_key.is_unchanged(old, new);
+            update.visit_changes(is_same_key, |row, old, new| {
+                if !old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new))
+                    && let Some(hash) = lookup.index_key.hash_row(row, context.hasher, &mut context.buffers.bytes)
+                {
+                    slots.prefetch_list(hash);
+                    changes.push(RightChange { lookup_index, hash, row, old, new });
                 }
-                let change = RightChange { lookup_index, row, old, new };
-                match &lookup.kind {
-                    LookupKind::Row { filter } => self.replace_right_row(definition, filter, change, context),
-                    LookupKind::Count { filter } => self.count_right_row(definition, filter, change, context),
-                    LookupKind::Rows => self.expand_right_change(definition, change, context),
-                }
-            },
-        );
+            });
+        }
+        let mut first_slots = SmallVec::<[Slot; 2 * BATCH_LENGTH]>::new();
+        changes.retain(|change| slots.get_first(change.hash).map(|slot| first_slots.push(slot)).is_some());
+        for &slot in &first_slots {
+            slots.prefetch_slot(slot);
+            self.rows.prefetch_slot(slot);
+        }
+        first_slots.iter().flat_map(|&slot| self.rows.get_sources(slot)).flatten().for_each(StoredRow::prefetch);
+        for &change in &changes {
+            context.buffers.arena.reset();
+            match &lookup.kind {
+                LookupKind::Row { filter } => self.replace_right_row(definition, filter, change, context),
+                LookupKind::Count { filter } => self.count_right_row(definition, filter, change, context),
+                LookupKind::Rows => self.expand_right_change(definition, change, context),
+            }
+        }
     }
 
     pub fn remove_binding(&mut self, definition: &DeltaJoinDefinition, binding: Slot, inputs: &mut InputReader<'_>) {
@@ -133,7 +169,7 @@ impl DeltaJoin {
         let lookup = &definition.lookups[change.lookup_index];
         let mut buffer = std::mem::take(&mut context.buffers.key);
         if let Some(key) = lookup.index_key.extract_key(change.row, &mut buffer) {
-            for slot in self.indexes[change.lookup_index].slots.iter(context.hasher.hash_bytes(key) as u32) {
+            for slot in self.indexes[change.lookup_index].slots.iter(change.hash) {
                 let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
                 let left = context.bindings.get_environment(context.scope, binding, tuple);
                 let Buffers { bytes, arena, .. } = &mut *context.buffers;
@@ -161,6 +197,8 @@ struct LeftChange {
 #[derive(Clone, Copy)]
 struct RightChange<'a> {
     lookup_index: usize,
+    /// Of the key.
+    hash: u32,
     /// `old` or `new`.
     row: &'a StoredRow,
     old: Option<&'a StoredRow>,
