@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use livejoin_data::EncodedValue;
+use livejoin_data::{EncodedValue, Table};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -26,10 +26,6 @@ impl FromIterator<usize> for ColumnSet {
 }
 
 impl ColumnSet {
-    pub fn iter_columns(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().copied()
-    }
-
     /// Returns the values of `row` in these columns, in one pass over it.
     #[inline]
     fn iter_values<'a>(&self, row: &'a StoredRow) -> impl Iterator<Item = EncodedValue<'a>> {
@@ -38,6 +34,14 @@ impl ColumnSet {
             let skipped_count = column - std::mem::replace(&mut next_column, column + 1);
             values.nth(skipped_count as usize).unwrap_or(EncodedValue::NULL)
         })
+    }
+
+    fn encode_key<'a>(&self, row: &StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        buffer.clear();
+        for value in self.iter_values(row) {
+            Some(value).filter(|value| !value.is_null())?.append_key(buffer);
+        }
+        Some(buffer)
     }
 
     /// Returns whether these columns have the same representation in two versions of a row.
@@ -53,31 +57,66 @@ pub(crate) enum IndexKey {
     Primary,
     /// Empty for a full scan.
     Columns(ColumnSet),
+    /// Adjacent columns whose row encoding is their key encoding, so that a key is a slice of its row.
+    Slice(Range<u32>),
 }
 
 impl IndexKey {
+    /// Returns the secondary key on `columns` of `table`.
+    pub fn from_columns(columns: ColumnSet, table: &Table) -> Self {
+        let is_verbatim = columns.0.iter().all(|&column| table.columns[column as usize].data_type.is_key_lossless());
+        match columns.0[..] {
+            [first, ..] if is_verbatim && columns.0.is_sorted_by(|left, right| left + 1 == *right) => {
+                Self::Slice(first..first + columns.0.len() as u32)
+            }
+            _ => Self::Columns(columns),
+        }
+    }
+
+    /// Returns the columns that a row must store for this key.
+    pub fn list_columns(&self) -> Vec<u32> {
+        match self {
+            Self::Primary => Vec::new(),
+            Self::Slice(columns) => columns.clone().collect(),
+            Self::Columns(columns) => columns.0.to_vec(),
+        }
+    }
+
     /// Returns the key of `row`, encoded in `buffer` if necessary, or `None` if it contains NULL.
     #[inline]
     pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-        let Self::Columns(columns) = self else { return Some(row.get_key()) };
-        buffer.clear();
-        for value in columns.iter_values(row) {
-            Some(value).filter(|value| !value.is_null())?.append_key(buffer);
+        match self {
+            Self::Primary => Some(row.get_key()),
+            Self::Slice(columns) => slice_key(row, columns),
+            Self::Columns(columns) => columns.encode_key(row, buffer),
         }
-        Some(buffer)
     }
 
     /// Returns whether two versions of a row have the same key. It may return false for equal keys.
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
-        let Self::Columns(columns) = self else { return true };
-        columns.is_unchanged(old, new)
+        match self {
+            Self::Primary => true,
+            Self::Slice(columns) => slice_key(old, columns) == slice_key(new, columns),
+            Self::Columns(columns) => columns.is_unchanged(old, new),
+        }
     }
 
     #[inline]
     pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<u32> {
         self.extract_key(row, buffer).map(|key| hasher.hash_bytes(key) as u32)
     }
+}
+
+/// Returns the bytes of `columns`, unless one is NULL.
+#[inline]
+fn slice_key<'a>(row: &'a StoredRow, columns: &Range<u32>) -> Option<&'a [u8]> {
+    let remainder = row.get_values().split_at(columns.start as usize).1;
+    let (mut values, mut length) = (remainder.iter_encoded(), 0);
+    for _ in columns.clone() {
+        length += values.next().filter(|value| !value.is_null())?.as_bytes().len();
+    }
+    Some(&remainder.as_bytes()[..length])
 }
 
 pub(super) struct Index {
@@ -96,7 +135,7 @@ struct UpdateIndex {
 
 impl Index {
     pub fn new(key: IndexKey) -> Self {
-        let has_columns = matches!(&key, IndexKey::Columns(columns) if !columns.0.is_empty());
+        let has_columns = !key.list_columns().is_empty();
         Self { key, slots: has_columns.then(MultiIndex::default), updates: None }
     }
 

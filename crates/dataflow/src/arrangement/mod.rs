@@ -32,9 +32,7 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn add_scan(&mut self, columns: impl Iterator<Item = usize>, key: &IndexKey) {
         columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
-        if let IndexKey::Columns(columns) = key {
-            columns.iter_columns().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
-        }
+        key.list_columns().into_iter().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
         if !self.index_keys.contains(key) {
             self.index_keys.push(key.clone());
         }
@@ -161,7 +159,7 @@ impl Arrangement {
                     false
                 });
             }
-            (None, IndexKey::Columns(_)) => self.rows.iter().flatten().for_each(visit),
+            (None, _) => self.rows.iter().flatten().for_each(visit),
         }
     }
 

@@ -187,7 +187,7 @@ impl<'a> Compiler<'a> {
             key.sort_by_key(|(column, _)| self.get_table(scan).primary_key.iter().position(|it| it == column));
             IndexKey::Primary
         } else {
-            IndexKey::Columns(key.iter().map(|(column, _)| *column).collect())
+            IndexKey::from_columns(key.iter().map(|(column, _)| *column).collect(), self.get_table(scan))
         };
         let input = self.ensure_input(InputKind { table: scan.table, is_confined: scan.is_confined });
         self.program.inputs[input].layout.add_scan(scan.columns.iter().map(|(column, _)| *column), &index_key);
