@@ -14,6 +14,7 @@
 
 mod arrangement;
 mod bindings;
+mod bytes;
 mod circuit;
 mod collections;
 mod dataflow;

@@ -9,7 +9,9 @@ use livejoin_data::Row;
 
 use crate::collections::prefetch_address;
 
-/// Precedes the encoded values and the primary key in one allocation.
+const PREFETCHED_BYTES: usize = 32;
+
+/// Precedes the primary key and the encoded values in one allocation. The key is first, since every update reads it.
 #[repr(C)]
 struct Header {
     reference_count: Cell<u32>,
@@ -33,8 +35,8 @@ impl StoredRow {
             let pointer = pointer.unwrap_or_else(|| alloc::handle_alloc_error(layout));
             pointer.write(header);
             let payload = pointer.add(1).cast::<u8>().as_ptr();
-            ptr::copy_nonoverlapping(values.as_ptr(), payload, values.len());
-            ptr::copy_nonoverlapping(key.as_ptr(), payload.add(values.len()), key.len());
+            ptr::copy_nonoverlapping(key.as_ptr(), payload, key.len());
+            ptr::copy_nonoverlapping(values.as_ptr(), payload.add(key.len()), values.len());
             Self(pointer)
         }
     }
@@ -53,21 +55,23 @@ impl StoredRow {
 
     #[inline]
     pub fn get_values(&self) -> Row<'_> {
-        Row::new(&self.get_payload()[..self.get_header().values_length as usize])
+        Row::new(&self.get_payload()[self.get_header().key_length as usize..])
     }
 
     #[inline]
     pub fn get_key(&self) -> &[u8] {
-        &self.get_payload()[self.get_header().values_length as usize..]
+        &self.get_payload()[..self.get_header().key_length as usize]
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
         self.get_header().get_layout().size()
     }
 
+    /// Starts loading the header, the key and the first values, which often span two cache lines.
     #[inline]
     pub fn prefetch(&self) {
         prefetch_address(self.0.as_ptr());
+        prefetch_address(self.0.as_ptr().wrapping_byte_add(PREFETCHED_BYTES - 1));
     }
 
     /// Identifies the allocation while any handle to it exists.

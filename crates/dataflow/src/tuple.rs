@@ -4,6 +4,7 @@ use bumpalo::Bump;
 use livejoin_data::{Datum, EncodedValue, EvaluationError, Expr};
 use smallvec::SmallVec;
 
+use crate::bytes::are_bytes_equal;
 use crate::collections::{NO_SLOT, Slot};
 use crate::stored_row::StoredRow;
 
@@ -101,7 +102,9 @@ impl Location {
     #[inline]
     pub fn is_unchanged(self, old: &[Source], new: &[Source]) -> bool {
         let get_address = |tuple: &[Source]| tuple[self.source as usize].as_ref().map(StoredRow::get_address);
-        self.is_in_binding() || get_address(old) == get_address(new) || self.read(old) == self.read(new)
+        self.is_in_binding()
+            || get_address(old) == get_address(new)
+            || are_bytes_equal(self.read(old).as_bytes(), self.read(new).as_bytes())
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{Arrangement, RecordId, Update};
+use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -61,7 +62,11 @@ impl ChangeBatch {
         for StagedChange { arrangement, record, position, hash, new, deleted_key, .. } in self.changes.drain(..) {
             let arrangement = &mut arrangements[arrangement];
             let slot = arrangement.find_slot(hash, new.as_ref().map_or(&deleted_key, StoredRow::get_key));
-            if new.as_ref().map(StoredRow::get_values) != slot.map(|slot| arrangement.get_row(slot).get_values()) {
+            let is_unchanged = match (slot.map(|slot| arrangement.get_row(slot)), &new) {
+                (Some(old), Some(new)) => are_bytes_equal(old.get_values().as_bytes(), new.get_values().as_bytes()),
+                (old, new) => old.is_none() && new.is_none(),
+            };
+            if !is_unchanged {
                 let old = arrangement.replace_row(slot, hash, new.as_ref(), hasher, &mut self.buffer);
                 let update = Update { position, old, new };
                 history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update));
@@ -97,7 +102,7 @@ impl ChangeBatch {
 impl Arrangement {
     #[inline]
     pub(super) fn find_slot(&self, hash: u32, key: &[u8]) -> Option<Slot> {
-        self.primary_index.find(hash, |slot| self.get_row(slot).get_key() == key)
+        self.primary_index.find(hash, |slot| are_bytes_equal(self.get_row(slot).get_key(), key))
     }
 
     /// Inserts, updates or deletes the row whose primary key has `hash`, and returns the old row.

@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::history::{Cursor, History};
+use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -47,7 +48,9 @@ impl ColumnSet {
     /// Returns whether these columns have the same representation in two versions of a row.
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
-        self.iter_values(old).zip(self.iter_values(new)).all(|(old, new)| old == new)
+        self.iter_values(old)
+            .zip(self.iter_values(new))
+            .all(|(old, new)| are_bytes_equal(old.as_bytes(), new.as_bytes()))
     }
 }
 
@@ -92,12 +95,20 @@ impl IndexKey {
         }
     }
 
+    #[inline]
+    pub fn has_key(&self, row: &StoredRow, key: &[u8], buffer: &mut Vec<u8>) -> bool {
+        self.extract_key(row, buffer).is_some_and(|row_key| are_bytes_equal(row_key, key))
+    }
+
     /// Returns whether two versions of a row have the same key. It may return false for equal keys.
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
         match self {
             Self::Primary => true,
-            Self::Slice(columns) => slice_key(old, columns) == slice_key(new, columns),
+            Self::Slice(columns) => are_bytes_equal(
+                slice_key(old, columns).unwrap_or_default(),
+                slice_key(new, columns).unwrap_or_default(),
+            ),
             Self::Columns(columns) => columns.is_unchanged(old, new),
         }
     }

@@ -18,6 +18,7 @@ use super::window::{LazyWindow, ScanLimit};
 use super::{Context, INSERT, RETRACT};
 use crate::ViewError;
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey, Update};
+use crate::bytes::are_bytes_equal;
 use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -183,7 +184,10 @@ impl Scan {
         if let Some(key) = definition.index_key.extract_key(row, &mut buffer) {
             let hash = context.hasher.hash_bytes(key) as u32;
             let emit_change = |binding: Slot| {
-                let Some(state) = self.bindings[binding as usize].as_mut().filter(|it| *it.key == *key) else { return };
+                let Some(state) = self.bindings[binding as usize].as_mut().filter(|it| are_bytes_equal(&it.key, key))
+                else {
+                    return;
+                };
                 let old = old.and_then(|row| definition.filter_row(binding, row, RETRACT, context));
                 let new = new.and_then(|row| definition.filter_row(binding, row, INSERT, context));
                 if old.is_none() && new.is_none() {
@@ -222,7 +226,7 @@ impl Scan {
             let buffer = &mut context.buffers.bytes;
             if context.output.len() <= length_max
                 && interval.is_none_or(|interval| interval.contains(&definition.compute_point(row, buffer)))
-                && definition.index_key.extract_key(row, buffer) == Some(key)
+                && definition.index_key.has_key(row, key, buffer)
                 && let Some(tuple) = definition.filter_row(binding, row, INSERT, context)
             {
                 context.emit(binding, hasher.hash_bytes(row.get_key()), None, Some(tuple));

@@ -6,6 +6,7 @@ use bumpalo::Bump;
 use livejoin_data::{append_key, encode_row};
 
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey};
+use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot, get_or_grow};
 use crate::operator::{INSERT, RETRACT};
 use crate::stored_row::StoredRow;
@@ -56,6 +57,11 @@ impl Lookup {
             }
         }
         Some(buffer)
+    }
+
+    #[inline]
+    pub fn has_key(&self, left: Environment<'_>, key: &[u8], buffer: &mut Vec<u8>, arena: &Bump) -> bool {
+        self.encode_key(left, buffer, arena).is_some_and(|left_key| are_bytes_equal(left_key, key))
     }
 
     #[inline]

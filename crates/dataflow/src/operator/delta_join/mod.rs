@@ -173,7 +173,7 @@ impl DeltaJoin {
                 let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
                 let left = context.bindings.get_environment(context.scope, binding, tuple);
                 let Buffers { bytes, arena, .. } = &mut *context.buffers;
-                if lookup.encode_key(left, bytes, arena) == Some(key) {
+                if lookup.has_key(left, key, bytes, arena) {
                     visit(&mut self.rows, slot, context);
                 }
             }

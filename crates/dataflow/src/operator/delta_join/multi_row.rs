@@ -38,7 +38,7 @@ impl DeltaJoin {
                 let hash = hasher.hash_bytes(key) as u32;
                 arrangement.visit_rows(index.index_number, hash, cursor, hasher, |row| {
                     read_count += 1;
-                    if lookup.index_key.extract_key(row, &mut context.buffers.bytes) == Some(key) {
+                    if lookup.index_key.has_key(row, key, &mut context.buffers.bytes) {
                         match_count += 1;
                         emit_match(hasher.hash_bytes(row.get_key()), Some(row), context);
                     }

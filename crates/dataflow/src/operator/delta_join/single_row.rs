@@ -2,6 +2,7 @@
 
 use super::lookup::{decode_count, test_filter, test_right_filter};
 use super::{DeltaJoin, DeltaJoinDefinition, LeftChange, LookupKind, RightChange};
+use crate::bytes::are_bytes_equal;
 use crate::collections::Slot;
 use crate::operator::row_table::{RowHeader, RowTable};
 use crate::operator::{Buffers, Context, InputReader};
@@ -112,7 +113,7 @@ impl DeltaJoin {
             LookupKind::Row { filter } => {
                 tuple.push(None);
                 arrangement.visit_rows(index.index_number, hash, cursor, hasher, |row| {
-                    if row.get_key() == key {
+                    if are_bytes_equal(row.get_key(), key) {
                         tuple[source_index] = Some(row.clone());
                     }
                 });
@@ -124,13 +125,13 @@ impl DeltaJoin {
                 let shared_count = index.slots.iter(hash).find_map(|other_slot| {
                     let (header, sources) = (self.rows.get_header(other_slot), self.rows.get_sources(other_slot));
                     let other = bindings.get_environment(*scope, header.binding, sources);
-                    let has_key = lookup.encode_key(other, other_bytes, arena) == Some(key);
+                    let has_key = lookup.has_key(other, key, other_bytes, arena);
                     has_key.then(|| decode_count(&sources[source_index]))
                 });
                 let count = shared_count.or_else(|| index.find_released_count(key, cursor)).unwrap_or_else(|| {
                     let mut count = 0;
                     arrangement.visit_rows(index.index_number, hash, cursor, hasher, |row| {
-                        let has_key = lookup.index_key.extract_key(row, other_bytes) == Some(key);
+                        let has_key = lookup.index_key.has_key(row, key, other_bytes);
                         count += i64::from(has_key && test_right_filter(filter, row, arena));
                         read_count += 1;
                     });
