@@ -34,13 +34,14 @@ messages, seed 899 passed although its bug was untouched. The seeds below identi
 ## Bugs found
 
 None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4, and the first run of 10,000 found bug 6.
+A later run of 9,000 found a second case of bug 4. Each scenario was confirmed to fail with its fix disabled.
 
 | | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- | --- |
 | 1 | 17, 47, 452, 1662 | No commit after a restore | A diverged feed opens only after a fork, a fork needs a writer, and a primary asked for the epoch only once loaded. One that was reloading streams waited for itself. | The log says `ForkAwaited`, which also makes a primary a candidate. |
 | 2 | 669 | A gateway never answers after a restore | Only readers made the log fork. When all had restarted, the gateway kept the lost timeline and application as the newest. | Gateways send `VerifyVersion`. The engine asks for a fork if the confirmed head is below it, and sends its context again on reaching it. |
 | 3 | 899, 3479 | With 5 servers, a shard stays unavailable for ever | Its three replicas were cut off from the leader but not from the writer. The leader trimmed the records, so all three skipped them and none could verify its parts. | Records are trimmed only once a replica of every shard has applied them; `Pong` reports that. The leader stops appending at 64 MiB of excess. |
-| 4 | 1236 | A `rewind` reset of a tab whose version survived | The gateway raises a resume point to the view's frontier, to share fetches. The result was equal at positions 105 and 109, and different at the fork, 106. | On such a reset the cursor fetches again from the tab's own version. |
+| 4 | 1236, 1754 | A `rewind` reset of a tab whose version survived | The gateway raises a resume point to the view's frontier, to share fetches. The result was equal at positions 105 and 109, and different at the fork, 106. | On such a reset the cursor fetches again from the tab's own version. That first fix missed unanswered subscriptions; their resume point is no longer raised. |
 | 5 | The scenario for bug 3 | With 5 servers, no commit although a quorum was reachable | Two learners kept reporting the deposed leader, and tied the writer's vote. | Only voters' reports count. |
 | 6 | 6316 | `query_failed` for a query that did not fail at the tab's version | With a lagging input, the view hydrated at position 136 and failed there. That ended a subscription of a connection at 220. | A failure below a cursor's minimum version causes another fetch, and an engine creates a view only once its inputs have reached that version. |
 
