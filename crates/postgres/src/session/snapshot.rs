@@ -17,7 +17,7 @@ use crate::setup::publish_tables;
 use crate::source::{ServerIdentity, SnapshotRow};
 
 const FETCH_BYTES_TARGET: usize = 2 << 20;
-const FETCH_ROW_COUNT_MIN: usize = 16;
+const FETCH_ROW_COUNT_INITIAL: usize = 16;
 const FETCH_ROW_COUNT_MAX: usize = 20_000;
 
 /// Each fetch is staged at a position of its own, below the snapshot's LSN. This much WAL before the snapshot
@@ -87,7 +87,7 @@ impl Session<'_> {
         self.replication
             .execute(&format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}"))
             .await?;
-        let mut fetch_row_count = FETCH_ROW_COUNT_MIN;
+        let mut fetch_row_count = FETCH_ROW_COUNT_INITIAL;
         loop {
             let result = self.replication.execute(&format!("FETCH {fetch_row_count} FROM snapshot")).await?;
             let rows = encode_rows(schema, mapping, &result)?;

@@ -125,7 +125,7 @@ impl Session<'_> {
         let options = [("proto_version", &*protocol_version), ("publication_names", name), ("messages", "true")];
         replication.client.start_replication_async(name, start_lsn, &options).await?;
         tracing::info!(slot = name, "following the replication stream");
-        // A silent database would otherwise neither answer the proof nor provide a first anchor.
+        // A session adds nothing to the log before its first commit, which a silent database would not provide.
         control.execute(MARKER_SQL).await?;
 
         let cancellation = CancellationToken::new();

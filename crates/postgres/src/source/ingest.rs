@@ -204,7 +204,9 @@ impl Ingest<'_> {
             Ok(())
         });
         let progress_position = progress_lsn + self.active.get_snapshot_mut().lsn_offset;
-        if progress_position > self.writer.get_version().position {
+        // Until the first commit, the log's queries may read columns that this session has not checked.
+        let is_adopted = self.active.get_stream_mut().pending_server.is_none();
+        if is_adopted && progress_position > self.writer.get_version().position {
             self.writer.add_commit(progress_position);
         }
         let version = self.writer.get_version();
