@@ -1,17 +1,16 @@
 /** The page of `livejoin demo` in headless Chromium. One tab runs the embedded bundle, and one a bundle with React. */
 
-import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type IncomingMessage, createServer, get } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { type Browser, type Page, chromium } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 
 import type { ClusterStatus } from "../demo/api.js";
 import { BUNDLE_PATH, bundlePage } from "../demo/build.js";
-import { PACKAGE_DIRECTORY, startLivejoin } from "./support/processes.js";
+import { PACKAGE_DIRECTORY, launchChromium, startLivejoin } from "./support/processes.js";
 
 interface FrameRecord {
   frameCount: number;
@@ -26,8 +25,7 @@ const pageErrors: Error[] = [];
 beforeAll(async () => {
   const { match, stopProcess } = await startLivejoin(["demo"], /Open (\S+) in a browser/);
   pageUrl = match[1] as string;
-  const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  browser = await launchChromium();
   tabs = await Promise.all([openTab(), openTab(bundlePage("react"))]);
   return () => Promise.all([browser.close(), stopProcess()]);
 });

@@ -43,6 +43,9 @@ impl Problems {
         for (state, description) in [(NodeState::Unreachable, "Unreachable"), (NodeState::CatchingUp, "Catching up")] {
             self.add_list(description, nodes.iter().filter(|node| node.state == state).map(|node| &node.name));
         }
+        // A node that shuts down leaves the member list at once, and one that fails first misses some rounds.
+        let failed_nodes = nodes.iter().filter(|node| node.state == NodeState::Stopped && node.error.is_some());
+        self.add_list("Failed within the last minute", failed_nodes.map(|node| &node.name));
         let lagging_nodes = nodes.iter().filter(|node| node.lag_ms >= Some(LAG_WARNING_MS));
         self.add_list(&format!("Frontier lag of {LAG_WARNING_MS} ms or more"), lagging_nodes.map(|node| &node.name));
         for sample in reports.list_samples("primary") {

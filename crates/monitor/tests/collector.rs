@@ -110,5 +110,6 @@ fn summarize_the_failure_of_hundreds_of_nodes_and_then_forget_them() {
 
     let snapshots: Vec<_> = (0..60).flat_map(|_| driver.add_round(list_reports().take(0))).collect();
     assert_eq!(snapshots[0].nodes[299].state, NodeState::Stopped);
+    assert!(snapshots[0].problems[5].message.starts_with("Failed within the last minute: engine-0"));
     assert!(snapshots[59].nodes.is_empty());
 }

@@ -1,9 +1,10 @@
 /** Runs the real `livejoin` binary, from `LIVEJOIN_BINARY` or else from Cargo's debug directory. */
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { resolve } from "node:path";
+import { type Browser, chromium } from "playwright-core";
 
 export const PACKAGE_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const BINARY_PATH = process.env.LIVEJOIN_BINARY ?? resolve(PACKAGE_DIRECTORY, "../../target/debug/livejoin");
@@ -27,4 +28,10 @@ export async function startLivejoin(args: string[], readyPattern: RegExp, env: N
     await exit;
   }
   return { match, stopProcess };
+}
+
+/** Launches the browser at `CHROMIUM_PATH`, or else the `chromium` on the path. */
+export function launchChromium(): Promise<Browser> {
+  const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }

@@ -75,8 +75,12 @@ impl Cluster {
         self.ports.keys().map(String::as_str).filter(move |name| name.starts_with(role))
     }
 
+    pub fn list_log_servers(&self) -> Vec<String> {
+        LOG_NAMES.map(|name| self.ports[name].link.get_address().to_string()).into()
+    }
+
     pub fn create_command(&self, command_line: &str) -> Command {
-        let log_servers = LOG_NAMES.map(|name| self.ports[name].link.get_address().to_string()).join(",");
+        let log_servers = self.list_log_servers().join(",");
         let primary_urls: Vec<_> = self.list_names("primary").map(|name| self.get_http_url(name)).collect();
         let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
         command.args(command_line.split(' ')).current_dir(self.directory.path()).kill_on_drop(true).env_clear();
