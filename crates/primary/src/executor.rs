@@ -2,7 +2,11 @@
 //!
 //! A transaction changes the row store when it gets its position, before it is committed, so that the next one need
 //! not wait for the log. The undo log takes the store back if the epoch ends first.
+//!
+//! A large transaction is executed in slices. No other one runs in between, but heartbeats and the acknowledgements of
+//! earlier commits are handled, so its size cannot cost the writer its lease.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,8 +18,27 @@ use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotencyKey, appen
 use crate::transaction::{NetChange, Operations, WriteSet};
 use crate::{ApiError, Transaction};
 
+/// The operations that one call validates, and the keys that it changes: about 5 ms of work.
+const SLICE_ROW_COUNT: usize = 128 * RowStore::PREFETCH_ROW_COUNT;
+
+#[derive(Clone, Copy)]
+enum Progress {
+    Validating {
+        operation_index: usize,
+    },
+    /// The transaction has its position, and some of its changes are in the store.
+    Applying {
+        key_index: usize,
+    },
+}
+
 pub(crate) enum Execution {
-    Applied { version: Version, operation_count: usize },
+    /// The same transaction must be executed again, before any other change to the store or the writer.
+    Suspended,
+    Applied {
+        version: Version,
+        operation_count: usize,
+    },
     Replayed(Version),
     Rejected(ApiError),
 }
@@ -25,6 +48,7 @@ pub(crate) struct Executor {
     write_set: WriteSet,
     buckets: Buckets,
     version_row: Vec<u8>,
+    suspended: Option<Progress>,
 }
 
 /// What a transaction reads and writes.
@@ -39,7 +63,11 @@ impl Executor {
     /// Creates the executor of a store that is at `position`.
     pub fn new(position: u64, seed: u64, now: Instant) -> Self {
         let (undo_log, write_set) = (UndoLog::new(position), WriteSet::new(seed));
-        Self { undo_log, write_set, buckets: Buckets::new(now), version_row: Vec::new() }
+        Self { undo_log, write_set, buckets: Buckets::new(now), version_row: Vec::new(), suspended: None }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended.is_some()
     }
 
     pub fn execute_transaction(
@@ -68,15 +96,41 @@ impl Executor {
         operations: &Operations,
         idempotency_key: Option<IdempotencyKey>,
     ) -> Execution {
-        if let Err(error) = self.write_set.execute_operations(context.schema, context.store, operations) {
-            return Execution::Rejected(error);
+        let get_slice = |start: usize, count: usize| start..count.min(start + SLICE_ROW_COUNT);
+        let key_index = match self.suspended.take().unwrap_or(Progress::Validating { operation_index: 0 }) {
+            Progress::Applying { key_index } => key_index,
+            Progress::Validating { operation_index } => {
+                let slice = get_slice(operation_index, operations.get_count());
+                if let Err(error) =
+                    self.write_set.execute_operations(context.schema, context.store, operations, slice.clone())
+                {
+                    return Execution::Rejected(error);
+                }
+                if slice.end < operations.get_count() {
+                    self.suspended = Some(Progress::Validating { operation_index: slice.end });
+                    return Execution::Suspended;
+                }
+                context.writer.add_commit(context.writer.get_version().position + 1);
+                0
+            }
+        };
+        let keys = get_slice(key_index, self.write_set.get_key_count());
+        self.suspended =
+            (keys.end < self.write_set.get_key_count()).then_some(Progress::Applying { key_index: keys.end });
+        self.apply_write_set(context, operations, keys);
+        context.writer.set_commit_incomplete(self.is_suspended());
+        if self.is_suspended() {
+            return Execution::Suspended;
         }
-        let version = context.writer.add_commit(context.writer.get_version().position + 1);
-        self.apply_write_set(context, operations);
+        self.update_idempotency_keys(context, idempotency_key);
+        Execution::Applied { version: context.writer.get_version(), operation_count: operations.get_count() }
+    }
+
+    fn update_idempotency_keys(&mut self, context: &mut Context<'_>, idempotency_key: Option<IdempotencyKey>) {
         if let Some(key) = idempotency_key {
             let stream = self.buckets.choose_stream(context.store, context.now);
             self.version_row.clear();
-            append_version(&mut self.version_row, version);
+            append_version(&mut self.version_row, context.writer.get_version());
             let change = NetChange { stream, key: &key.0, row: Some(&self.version_row), compressed_row: None };
             apply_change(context, &mut self.undo_log, change);
         }
@@ -86,15 +140,13 @@ impl Executor {
                 apply_change(context, &mut self.undo_log, change);
             }
         }
-        Execution::Applied { version, operation_count: operations.get_count() }
     }
 
-    fn apply_write_set(&mut self, context: &mut Context<'_>, operations: &Operations) {
-        let key_count = self.write_set.get_key_count();
-        for start in (0..key_count).step_by(RowStore::PREFETCH_ROW_COUNT) {
-            let keys = start..key_count.min(start + RowStore::PREFETCH_ROW_COUNT);
+    fn apply_write_set(&mut self, context: &mut Context<'_>, operations: &Operations, slice: Range<usize>) {
+        for start in slice.clone().step_by(RowStore::PREFETCH_ROW_COUNT) {
+            let keys = start..slice.end.min(start + RowStore::PREFETCH_ROW_COUNT);
             // The memory of a large transaction's first rows has left the cache again.
-            if key_count > RowStore::PREFETCH_ROW_COUNT {
+            if self.write_set.get_key_count() > RowStore::PREFETCH_ROW_COUNT {
                 let mut accesses = Vec::with_capacity(keys.len());
                 self.write_set.visit_changes(operations, keys.clone(), |change| {
                     change.row.into_iter().chain(change.compressed_row).for_each(prefetch_memory);

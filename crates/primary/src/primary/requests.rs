@@ -20,17 +20,19 @@ struct Budget {
 impl<Caller> Primary<Caller> {
     /// Executes queued requests. Returns whether more could be executed at once.
     pub(super) fn poll_active(&mut self, environment: &mut dyn Environment) -> bool {
-        self.update_stall(environment);
         let mut budget = Budget { operation_count: OPERATIONS_PER_POLL, prefetched_count: 0 };
-        while self.get_active_mut().barrier.is_none() && self.writer.has_capacity() {
-            if budget.operation_count == 0 {
-                return true;
-            }
-            if !self.execute_next_step(environment, &mut budget) {
-                break;
+        if self.get_active_mut().executor.is_suspended() {
+            self.execute_transactions(environment, &mut budget);
+            return true;
+        }
+        self.update_stall(environment);
+        while budget.operation_count > 0 {
+            let can_execute = self.get_active_mut().barrier.is_none() && self.writer.has_capacity();
+            if !can_execute || !self.execute_next_step(environment, &mut budget) {
+                return false;
             }
         }
-        false
+        true
     }
 
     fn update_stall(&mut self, environment: &dyn Environment) {
@@ -96,15 +98,20 @@ impl<Caller> Primary<Caller> {
         let mut context = Context { schema, store, writer: &mut self.writer, now: environment.get_time() };
         outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {
-            if budget.operation_count == 0 || budget.prefetched_count == 0 || !context.writer.has_capacity() {
+            let has_capacity = context.writer.has_capacity() || executor.is_suspended();
+            if budget.operation_count == 0 || budget.prefetched_count == 0 || !has_capacity {
                 return;
             }
             (budget.operation_count, budget.prefetched_count) =
                 (budget.operation_count - 1, budget.prefetched_count - 1);
             let transaction = &mut transactions[outcomes.len()];
             let execution = executor.execute_transaction(&mut context, transaction, precondition.timeline);
-            *has_read |= !matches!(execution, Execution::Applied { .. });
+            *has_read |= matches!(execution, Execution::Replayed(_) | Execution::Rejected(_));
             outcomes.push(match execution {
+                Execution::Suspended => {
+                    budget.operation_count = 0;
+                    return;
+                }
                 Execution::Applied { version, operation_count } => {
                     budget.operation_count = budget.operation_count.saturating_sub(operation_count);
                     self.metrics.transactions.inc();

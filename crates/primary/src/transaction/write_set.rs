@@ -106,16 +106,21 @@ impl WriteSet {
         Self { seed, ..Self::default() }
     }
 
-    /// Replaces the contents by the effects of `operations`, which were prepared for `schema`.
+    /// Executes the operations with the indexes `slice`, which were prepared for `schema`. A slice that starts at 0
+    /// replaces the contents, and any other continues the previous one.
     pub fn execute_operations(
         &mut self,
         schema: &Schema,
         store: &RowStore,
         operations: &Operations,
+        slice: Range<usize>,
     ) -> Result<(), ApiError> {
-        self.reset_buffers(operations);
-        self.is_codec_current = operations.codec.as_ref().is_some_and(|codec| Arc::ptr_eq(codec, store.get_codec()));
-        for (index, operation) in operations.list.iter().enumerate() {
+        if slice.start == 0 {
+            self.reset_buffers(operations);
+            self.is_codec_current =
+                operations.codec.as_ref().is_some_and(|codec| Arc::ptr_eq(codec, store.get_codec()));
+        }
+        for (index, operation) in slice.clone().zip(&operations.list[slice.clone()]) {
             // The caller prefetches the first operations of several transactions together.
             if index > 0 && index % RowStore::PREFETCH_ROW_COUNT == 0 {
                 operations.prefetch_operands(index + RowStore::PREFETCH_ROW_COUNT);
@@ -125,6 +130,9 @@ impl WriteSet {
                 .map_err(|error| error.add_operation_index(index))?;
             let touched_bytes = self.stored_bytes + self.bytes.len() + operations.bytes.len();
             check_limit("the size of the touched rows in bytes", touched_bytes, TOUCHED_BYTES_MAX)?;
+        }
+        if slice.end < operations.get_count() {
+            return Ok(());
         }
         let count_bytes = |entry: &Entry| match entry.state {
             State::Written(NewRow { row, .. }) => 2 * entry.key.get_length() + row.get_length(),

@@ -211,3 +211,31 @@ fn commit_exactly_the_acknowledged_transactions_under_random_faults() {
         assert!(workload.commits.len() > 20, "only {} commits", workload.commits.len());
     }
 }
+
+#[test]
+fn apply_a_large_transaction_in_slices_and_atomically() {
+    const ROW_COUNT: usize = 40_000;
+    let operations: Vec<Value> = (0..ROW_COUNT as u64).map(|id| create_insert(id, id % 7)).collect();
+    for is_interrupted in [false, true] {
+        let mut cluster = Cluster::start(5);
+        let active_index = cluster.wait_for_active();
+        let table = cluster.primaries[active_index].get_schema().unwrap().find_table("issues").unwrap().id;
+        let count_rows =
+            |cluster: &Cluster, index: usize| cluster.primaries[index].get_replica().get_store().get_row_count(table);
+        let request_ids = [&[], &operations[..], &[create_delete(0)]]
+            .map(|it| cluster.submit_request(active_index, create_request(it)));
+        cluster.wait_until(|cluster| count_rows(cluster, active_index) > 2 * ROW_COUNT / 3);
+        assert!(count_rows(&cluster, active_index) < ROW_COUNT - 1, "one poll applied the whole transaction");
+        assert!(cluster.responses.contains_key(&request_ids[0]), "an earlier commit waits for the transaction");
+        cluster.is_primary_paused[active_index] = is_interrupted;
+        cluster.run_for(Duration::from_secs(2));
+        cluster.is_primary_paused[active_index] = false;
+        let outcomes = request_ids.map(|id| get_outcome(cluster.wait_for_response(id)).map(|it| it.position).ok());
+        assert_eq!(outcomes, if is_interrupted { [Some(1), None, None] } else { [Some(1), Some(2), Some(3)] });
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(
+            [0, 1].map(|index| count_rows(&cluster, index)),
+            [if is_interrupted { 0 } else { ROW_COUNT - 1 }; 2]
+        );
+    }
+}

@@ -235,9 +235,15 @@ impl LogWriter {
         self.get_session().waiting_since
     }
 
-    /// Starts a commit at `position`, which must be above the newest. All its changes must follow before `poll`.
+    /// Starts a commit at `position`, which must be above the newest. All its changes must follow before `poll`,
+    /// unless `set_commit_incomplete` is called.
     pub fn add_commit(&mut self, position: u64) -> Version {
         self.get_session_mut().add_commit(position)
+    }
+
+    /// While `is_incomplete` holds, `poll` seals no record, so a large commit can be added across several polls.
+    pub fn set_commit_incomplete(&mut self, is_incomplete: bool) {
+        self.get_session_mut().is_commit_incomplete = is_incomplete;
     }
 
     /// Adds a change to the newest commit.

@@ -38,6 +38,8 @@ pub(super) struct Session {
     /// The newest version, committed or not.
     version: Version,
     group: Group,
+    /// Whether more changes of the newest commit follow after the next poll.
+    pub is_commit_incomplete: bool,
     pub pipeline: Pipeline,
     confirmations: Confirmations,
     next_seal_at: Instant,
@@ -55,6 +57,7 @@ impl Session {
             epoch,
             version: state.head.version,
             group: Group::default(),
+            is_commit_incomplete: false,
             pipeline: Pipeline::new(state.clone()),
             confirmations: Confirmations::default(),
             next_seal_at: now,
@@ -105,6 +108,7 @@ impl Session {
     }
 
     fn seal_group(&mut self, environment: &dyn Environment) {
+        assert!(!self.is_commit_incomplete, "the commit at {} is incomplete", self.version);
         if self.has_open_group() {
             let parts = self.group.take_parts(self.pipeline.get_sealed_point().index + 1);
             let create_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
@@ -177,7 +181,9 @@ impl Session {
     }
 
     fn can_seal_group(&self) -> bool {
-        self.has_open_group() && self.pipeline.get_record_count() < PENDING_RECORD_COUNT_MAX
+        self.has_open_group()
+            && !self.is_commit_incomplete
+            && self.pipeline.get_record_count() < PENDING_RECORD_COUNT_MAX
     }
 
     fn send_to_leader(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
