@@ -13,7 +13,7 @@ use livejoin_protocol::record::{PART_BYTES_TARGET, Part, PartId};
 use livejoin_protocol::replication::{CopyOutcome, Gap, ReplicationMessage};
 
 use crate::replica::Replica;
-use crate::storage::{BlockContent, DataFileBuilder, JobError, StreamHistory, find_part};
+use crate::storage::{BlockContent, DataFileBuilder, JobError, ScanSummary, StreamHistory, find_part};
 use crate::{FileSystem, Lane};
 
 const MESSAGE_BYTES_TARGET: usize = 1 << 20;
@@ -151,7 +151,7 @@ fn read_chunks(
     let mut chunks = Vec::new();
     for history in histories {
         let (mut full_buffers, mut buffer) = (Vec::new(), Vec::new());
-        let last_change_position = history.visit_rows(file_system, timelines, as_of, |row| {
+        let ScanSummary { last_change_position, .. } = history.visit_rows(file_system, timelines, as_of, |row| {
             if buffer.len() >= PART_BYTES_TARGET {
                 full_buffers.push(std::mem::take(&mut buffer));
             }

@@ -15,6 +15,8 @@ use super::data_file::{Block, BlockContent, DataFile};
 pub struct StreamBlocks {
     pub snapshot: Option<Block>,
     pub part_blocks: Vec<Block>,
+    /// The stored size of the expired `part_blocks` in which a merge has found too little garbage. Lost at a restart.
+    pub dense_bytes: u64,
 }
 
 impl StreamBlocks {
@@ -78,13 +80,14 @@ impl BlockIndex {
             blocks.part_blocks.push(block);
         } else {
             self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
-            self.streams.entry(stream).or_default().snapshot = Some(block);
+            let blocks = self.streams.entry(stream).or_default();
+            (blocks.snapshot, blocks.dense_bytes) = (Some(block), 0);
         }
     }
 
     /// Removes the blocks of `stream` that match `predicate`, and returns whether there were any.
     pub fn remove_blocks(&mut self, stream: StreamId, predicate: impl Fn(&Block) -> bool) -> bool {
-        let Some(StreamBlocks { snapshot, part_blocks }) = self.streams.get_mut(&stream) else { return false };
+        let Some(StreamBlocks { snapshot, part_blocks, .. }) = self.streams.get_mut(&stream) else { return false };
         let snapshot = snapshot.take_if(|block| predicate(block));
         let removed = snapshot.into_iter().chain(part_blocks.extract_if(.., |block| predicate(block)));
         removed.inspect(|block| release_block(&mut self.files, block)).count() > 0

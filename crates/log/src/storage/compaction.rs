@@ -1,8 +1,9 @@
 //! Chooses and runs the rewrites that bound disk use.
 //!
 //! A merge replaces a stream's snapshot and its parts below the horizon by a new snapshot. It waits until those parts
-//! amount to half of what the stream must keep (its snapshot and its newer parts), so it writes at most three times what
-//! it absorbs, rewrites a busy stream about twice per retention period, and never touches an idle stream.
+//! amount to half of what the stream must keep (its snapshot and its newer parts), or delete a third of its rows. It so
+//! rewrites a busy stream about twice per retention period, and never touches an idle one. A merge that finds little
+//! garbage in few blocks, as after a bulk load, writes nothing.
 //! A relocation copies the live blocks of the emptiest files once a fifth of all bytes is dead.
 
 use std::collections::BTreeSet;
@@ -13,8 +14,8 @@ use livejoin_protocol::record::RecordPoint;
 
 use super::Storage;
 use super::block_index::{FileUsage, StreamBlocks};
-use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
-use super::history::StreamHistory;
+use super::data_file::{Block, BlockContent, ChangeCounts, DataFile, DataFileBuilder, JobError};
+use super::history::{ScanSummary, StreamHistory};
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
 
@@ -33,20 +34,30 @@ pub struct CompactedFile {
     pub file: DataFile,
     /// The files whose live blocks it holds.
     pub replaced_numbers: Vec<u64>,
+    /// The streams that were not worth merging, with their new `StreamBlocks::dense_bytes`.
+    pub dense_streams: Vec<(StreamId, u64)>,
 }
 
 impl Compaction {
     pub fn run(self, file_system: &dyn FileSystem, file_number: u64) -> Result<CompactedFile, JobError> {
         let mut builder = DataFileBuilder::default();
-        let mut replaced_numbers = Vec::new();
+        let (mut replaced_numbers, mut dense_streams) = (Vec::new(), Vec::new());
         match self {
             Self::Merge { histories, horizon: RecordPoint { index: record_index, version, .. }, timelines } => {
                 for history in histories {
-                    let mut rows = Vec::new();
-                    let last_change_position =
-                        history.visit_rows(file_system, &timelines, version, |row| append_change(&mut rows, row))?;
+                    let (mut rows, mut counts) = (Vec::new(), ChangeCounts::default());
+                    let ScanSummary { last_change_position, input_bytes } =
+                        history.visit_rows(file_system, &timelines, version, |row| {
+                            append_change(&mut rows, row);
+                            counts.add_change(row);
+                        })?;
+                    let usage = StreamUsage::measure(history.snapshot.as_ref(), &history.part_blocks, record_index);
+                    if rows.len() > input_bytes / 8 * 7 && usage.is_compact() {
+                        dense_streams.push((history.stream, usage.expired_bytes));
+                        continue;
+                    }
                     let content = BlockContent::Snapshot { record_index, version, last_change_position };
-                    builder.add_block(history.stream, content, &rows);
+                    builder.add_block(history.stream, content, counts, &rows);
                 }
             }
             Self::Relocate { blocks, file_numbers } => {
@@ -54,7 +65,7 @@ impl Compaction {
                 replaced_numbers = file_numbers;
             }
         }
-        Ok(CompactedFile { file: builder.write_file(file_system, file_number)?, replaced_numbers })
+        Ok(CompactedFile { file: builder.write_file(file_system, file_number)?, replaced_numbers, dense_streams })
     }
 }
 
@@ -122,14 +133,44 @@ impl Storage {
     }
 }
 
-fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
-    let (mut expired_bytes, mut kept_bytes) = (0, blocks.snapshot.as_ref().map_or(0, |it| it.header.stored_bytes));
-    for Block { header, .. } in &blocks.part_blocks {
-        if header.get_record_range().1 <= horizon_index {
-            expired_bytes += header.stored_bytes + BLOCK_COST_BYTES;
-        } else {
-            kept_bytes += header.stored_bytes;
+/// Sums over the blocks of one stream. A block of parts is expired if it ends at or below the horizon.
+#[derive(Default)]
+struct StreamUsage {
+    total_bytes: u64,
+    put_count: u64,
+    expired_bytes: u64,
+    expired_block_count: u64,
+    expired_delete_count: u64,
+}
+
+impl StreamUsage {
+    fn measure(snapshot: Option<&Block>, part_blocks: &[Block], horizon_index: u64) -> Self {
+        let mut usage = Self::default();
+        for Block { header, .. } in snapshot.into_iter().chain(part_blocks) {
+            usage.total_bytes += header.stored_bytes;
+            usage.put_count += u64::from(header.counts.put_count);
+            if matches!(header.content, BlockContent::Parts { last_index, .. } if last_index <= horizon_index) {
+                usage.expired_bytes += header.stored_bytes;
+                usage.expired_block_count += 1;
+                usage.expired_delete_count += u64::from(header.counts.delete_count);
+            }
         }
+        usage
     }
-    expired_bytes > kept_bytes / 2
+
+    /// A delete is small, but frees a whole row.
+    fn has_many_deletes(&self) -> bool {
+        self.expired_delete_count > self.put_count / 3
+    }
+
+    fn is_compact(&self) -> bool {
+        self.expired_block_count * BLOCK_COST_BYTES < self.total_bytes / 8 && !self.has_many_deletes()
+    }
+}
+
+fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
+    let usage = StreamUsage::measure(blocks.snapshot.as_ref(), &blocks.part_blocks, horizon_index);
+    let unexamined_bytes = usage.expired_bytes.saturating_sub(blocks.dense_bytes);
+    let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
+    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2 || usage.has_many_deletes()
 }

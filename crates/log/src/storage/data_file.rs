@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livejoin_data::StreamId;
+use livejoin_data::{Change, ChangeReader, StreamId};
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -38,11 +38,25 @@ pub enum BlockContent {
     Snapshot { record_index: u64, version: Version, last_change_position: u64 },
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ChangeCounts {
+    pub put_count: u32,
+    pub delete_count: u32,
+}
+
+impl ChangeCounts {
+    pub fn add_change(&mut self, change: Change<'_>) {
+        let count = if change.row.is_some() { &mut self.put_count } else { &mut self.delete_count };
+        *count = count.saturating_add(1);
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BlockHeader {
     pub stream: StreamId,
     pub content: BlockContent,
     pub stored_bytes: u64,
+    pub counts: ChangeCounts,
     checksum: u64,
 }
 
@@ -166,11 +180,12 @@ pub struct DataFileBuilder {
 }
 
 impl DataFileBuilder {
-    pub fn add_block(&mut self, stream: StreamId, content: BlockContent, bytes: &[u8]) {
+    pub fn add_block(&mut self, stream: StreamId, content: BlockContent, counts: ChangeCounts, bytes: &[u8]) {
         let stored = lz4_flex::block::compress_prepend_size(bytes);
         self.headers.push(BlockHeader {
             stream,
             content,
+            counts,
             stored_bytes: stored.len() as u64,
             checksum: xxh3_64(&stored),
         });
@@ -181,7 +196,9 @@ impl DataFileBuilder {
     pub fn add_parts(&mut self, stream: StreamId, parts: &[StoredPart]) {
         if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
             let content = BlockContent::Parts { first_index: first.record_index, last_index: last.record_index };
-            self.add_block(stream, content, &encode_value(&parts));
+            let (bytes, mut counts) = (encode_value(&parts), ChangeCounts::default());
+            parts.iter().flat_map(|part| ChangeReader::new(&part.changes)).for_each(|change| counts.add_change(change));
+            self.add_block(stream, content, counts, &bytes);
         }
     }
 

@@ -16,6 +16,13 @@ pub struct StreamHistory {
     pub memory_parts: Vec<StoredPart>,
 }
 
+pub struct ScanSummary {
+    /// The position of the newest visible change.
+    pub last_change_position: u64,
+    /// The uncompressed size of the snapshot and of the parts up to the version, visible or not.
+    pub input_bytes: usize,
+}
+
 impl StreamHistory {
     pub fn is_empty(&self) -> bool {
         self.snapshot.is_none() && self.part_blocks.is_empty() && self.memory_parts.is_empty()
@@ -39,15 +46,14 @@ impl StreamHistory {
         Ok(parts)
     }
 
-    /// Calls `visit_row` with a put for each row at `as_of`, and returns the position of the newest visible change.
-    /// The snapshot's version must be visible at `as_of`.
+    /// Calls `visit_row` with a put for each row at `as_of`. The snapshot's version must be visible at `as_of`.
     pub fn visit_rows(
         &self,
         file_system: &dyn FileSystem,
         timelines: &TimelineHistory,
         as_of: Version,
         mut visit_row: impl FnMut(Change<'_>),
-    ) -> Result<u64, JobError> {
+    ) -> Result<ScanSummary, JobError> {
         let (snapshot_index, mut last_position) = match self.snapshot.as_ref().map(|block| block.header.content) {
             Some(BlockContent::Snapshot { record_index, last_change_position, .. }) => {
                 (record_index, last_change_position)
@@ -55,7 +61,10 @@ impl StreamHistory {
             _ => (0, 0),
         };
         let parts = self.read_parts(file_system)?;
-        let mut changes = Vec::new();
+        let is_due = |part: &&StoredPart| {
+            ChangeReader::new(&part.changes).next().is_some_and(|it| Version::new(part.timeline, it.position) <= as_of)
+        };
+        let (mut changes, mut input_bytes) = (Vec::new(), parts.iter().filter(is_due).map(|it| it.changes.len()).sum());
         for part in parts.iter().filter(|part| part.record_index > snapshot_index && part.timeline <= as_of.timeline) {
             // A fork or `as_of` may fall inside the part.
             let bound = timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline);
@@ -68,10 +77,11 @@ impl StreamHistory {
         changes.retain(|change| changed_keys.insert(change.key) && change.row.is_some());
         if let Some(block) = &self.snapshot {
             let rows = block.read_content(file_system)?;
+            input_bytes += rows.len();
             ChangeReader::new(&rows).filter(|row| !changed_keys.contains(row.key)).for_each(&mut visit_row);
         }
         changes.into_iter().rev().for_each(|change| visit_row(Change { position: 0, ..change }));
-        Ok(last_position)
+        Ok(ScanSummary { last_change_position: last_position, input_bytes })
     }
 
     pub fn copy_blocks(&self, file_system: &dyn FileSystem, builder: &mut DataFileBuilder) -> Result<(), JobError> {

@@ -22,7 +22,7 @@ use compaction::{CompactedFile, MergeCandidates};
 use data_file::format_data_file_name;
 pub use data_file::{BlockContent, DataFile, DataFileBuilder, JobError, is_image_intact};
 pub use frame::encode_value;
-pub use history::StreamHistory;
+pub use history::{ScanSummary, StreamHistory};
 use journal::Journal;
 pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
@@ -214,7 +214,10 @@ impl Storage {
             self.update_file_list(None);
         }
         match JobHandle::take_result(&mut self.compaction) {
-            Some(Ok(CompactedFile { file, replaced_numbers })) => {
+            Some(Ok(CompactedFile { file, replaced_numbers, dense_streams })) => {
+                for (stream, dense_bytes) in dense_streams {
+                    self.blocks.streams.entry(stream).and_modify(|blocks| blocks.dense_bytes = dense_bytes);
+                }
                 self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
                 replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
                 self.add_data_file(&file);

@@ -11,6 +11,7 @@ use driver::Driver;
 use livejoin_data::{Change, PartitionId, StreamId, TableId, append_change};
 use livejoin_log::{DirectoryDisk, LogConfig, LogError, LogMetrics};
 use livejoin_protocol::record::LogTopology;
+use rand::prelude::*;
 
 const STREAM: StreamId = StreamId { table: TableId(1), partition: PartitionId(0) };
 
@@ -58,6 +59,32 @@ fn keep_rows_through_compaction_and_restarts() {
         }
         assert!(load_rows(&mut driver) == expected);
     }
+}
+
+#[test]
+fn rewrite_inserted_rows_only_once_they_are_deleted() {
+    let (directory, metrics) = (tempfile::tempdir().unwrap(), LogMetrics::default());
+    let mut driver = start_driver(directory.path(), metrics.clone()).unwrap();
+    let mut commit_change = |stream, key: u64, row: Option<&[u8]>| {
+        let (position, mut changes) = (driver.head.version.position + 1, Vec::new());
+        append_change(&mut changes, Change { position, key: &key.to_le_bytes(), row });
+        driver.commit_changes([(stream, changes)]);
+    };
+    let (mut random, mut row, mut row_count) = (StdRng::seed_from_u64(1), vec![0; 100_000], 0);
+    while row_count < 60 || metrics.compacted_bytes.get() == 0 {
+        random.fill(&mut row[..]);
+        commit_change(STREAM, row_count, Some(&row));
+        row_count += 1;
+    }
+    assert!(metrics.compacted_bytes.get() < 1000, "rewrote {} bytes", metrics.compacted_bytes.get());
+    (0..row_count).for_each(|key| commit_change(STREAM, key, None));
+    // Writes to another stream flush the deletes and move the horizon past them.
+    let other_stream = StreamId { partition: PartitionId(1), ..STREAM };
+    let is_reclaimed = (0..5000).any(|_| {
+        commit_change(other_stream, 0, Some(&[0; 100_000]));
+        metrics.live_bytes.get() < 1 << 20
+    });
+    assert!(is_reclaimed, "{} bytes are live", metrics.live_bytes.get());
 }
 
 #[test]
