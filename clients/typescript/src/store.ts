@@ -21,7 +21,7 @@ interface Subscription {
   readonly key: string;
   readonly query: string;
   readonly params: object;
-  readonly listeners: Listeners<QueryResult>;
+  readonly listeners: Listeners<undefined>;
   result: QueryResult;
   rowSet?: RowSet;
   handle?: string;
@@ -62,7 +62,8 @@ export class ResultStore {
     const key = formatKey(query, paramsJson);
     const subscription = this.#subscriptionsByKey.get(key) ?? this.#createSubscription(key, query, paramsJson);
     clearTimeout(subscription.removalTimer);
-    const removeListener = subscription.listeners.add(listener);
+    // The result is read at the call, since an earlier listener may have replaced it through `retry` or `close`.
+    const removeListener = subscription.listeners.add(() => listener(subscription.result));
     return () => {
       removeListener();
       if (subscription.listeners.size > 0 || this.#subscriptionsByKey.get(key) !== subscription) return;
@@ -146,13 +147,13 @@ export class ResultStore {
   notifyListeners(): void {
     for (const subscription of this.#changedSubscriptions) {
       this.#changedSubscriptions.delete(subscription);
-      subscription.listeners.notify(subscription.result);
+      subscription.listeners.notify(undefined);
     }
     for (const reset of this.#resets.splice(0)) this.resetListeners.notify(reset);
   }
 
   #createSubscription(key: string, query: string, paramsJson: string): Subscription {
-    const [params, listeners] = [JSON.parse(paramsJson) as object, new Listeners<QueryResult>()];
+    const [params, listeners] = [JSON.parse(paramsJson) as object, new Listeners<undefined>()];
     const subscription = { key, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
     this.#subscriptionsByKey.set(key, subscription);
     this.#scheduleRequests();

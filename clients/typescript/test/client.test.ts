@@ -66,6 +66,14 @@ describe("results", () => {
     ]);
   });
 
+  test("a retry from one listener leaves the next one with the current result", async () => {
+    const { client, socket, recordResults } = await createLiveClient();
+    client.subscribe("first", {}, (result) => result.status === "error" && result.retry());
+    const { results } = recordResults("first");
+    socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "no access" });
+    expect(results.at(-1)?.status).toBe("loading");
+  });
+
   test("a listener that throws does not affect the others", async () => {
     const { client, socket, second } = await createLiveClient();
     client.subscribe("first", {}, ({ rows }) => {
