@@ -10,10 +10,16 @@ export interface Session {
   project_id: number;
 }
 
+export interface Frontier {
+  /** Null while the engine waits to load the stream. */
+  version: Version | null;
+  is_stalled: boolean;
+}
+
 export interface ClusterStatus {
   version: Version;
   /** `frontiers` is null while an engine is down. */
-  engines: { name: string; frontiers: Record<Table, Version> | null }[];
+  engines: { name: string; frontiers: Record<Table, Frontier> | null }[];
   withheld_tables: Table[];
   is_traffic_paused: boolean;
 }

@@ -58,8 +58,8 @@ function useClientEventLog(): void {
   const client = useLiveClient();
   useEffect(
     () =>
-      client.addResetListener(({ query, reason, version }) => {
-        logEvent("warning", `Reset of ${query} (${reason}) at ${formatVersion(version)}`);
+      client.addResetListener(({ query, reason }) => {
+        logEvent("warning", `Reset of ${query} (${reason})`);
       }),
     [client],
   );

@@ -55,11 +55,11 @@ export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler
   );
 }
 
-/** The counts are a query of their own, and still agree with the cards in every frame. */
-function IssueCount({ projectId, status }: { projectId: number; status: string }) {
+/** The counts are a query of their own that renders independently, and still agree with the cards in every frame. */
+const IssueCount = memo(function IssueCount({ projectId, status }: { projectId: number; status: string }) {
   const { rows } = useLiveQuery(queries.status_counts, { project_id: projectId });
   return rows && <span className="count">{rows.find((row) => row.status === status)?.issue_count ?? 0}</span>;
-}
+});
 
 /** An unchanged row keeps its identity, so only the cards that changed render and highlight. */
 const Card = memo(function Card({ issue, onOpen }: { issue: BoardRow } & OpenHandler) {

@@ -4,8 +4,9 @@ import type { LiveClient, Version } from "livejoin";
 import { useLiveClient } from "livejoin/react";
 import { useEffect, useState } from "react";
 
+import { compareVersions } from "../src/protocol.js";
 import { logError, logEvent, useEvents } from "./activity.js";
-import { type ClusterStatus, type Table, callApi, formatVersion } from "./api.js";
+import { type ClusterStatus, type Frontier, type Table, callApi, formatVersion } from "./api.js";
 
 const TABLES = ["issues", "comments", "users"] as const;
 const POLL_INTERVAL_MS = 200;
@@ -95,21 +96,14 @@ function ProgressChart({ samples, status }: { samples: Sample[]; status: Sample 
 }
 
 /** Returns the stream's frontier on the engine that is furthest ahead. */
-function findFrontier({ engines }: ClusterStatus, table: Table): Version | undefined {
+function findFrontier({ engines }: ClusterStatus, table: Table): Frontier {
   const frontiers = engines.flatMap(({ frontiers }) => (frontiers ? [frontiers[table]] : []));
-  return frontiers.sort((left, right) => right[0] - left[0] || right[1] - left[1])[0];
-}
-
-/** Returns by how many positions a withheld stream trails the log. */
-function computeLag(status: ClusterStatus, table: Table): number {
-  const frontier = status.withheld_tables.includes(table) ? findFrontier(status, table) : undefined;
-  const lag = frontier ? status.version[1] - frontier[1] : 0;
-  // The log is sampled after the engines, so it may be a few positions ahead of a stream that is not stalled.
-  return lag > 3 ? lag : 0;
+  frontiers.sort((left, right) => compareVersions(right.version ?? [0, 0], left.version ?? [0, 0]));
+  return frontiers[0] ?? { version: null, is_stalled: true };
 }
 
 function explainStatus(status: ClusterStatus): string {
-  const stalledTables = TABLES.filter((table) => computeLag(status, table) > 0);
+  const stalledTables = TABLES.filter((table) => findFrontier(status, table).is_stalled);
   if (stalledTables.length > 0)
     return `The board waits for ${stalledTables.join(" and ")}, so it never shows half a transaction.`;
   if (status.withheld_tables.length > 0)
@@ -118,7 +112,7 @@ function explainStatus(status: ClusterStatus): string {
 }
 
 function StreamRow({ table, status }: { table: Table; status: ClusterStatus }) {
-  const [frontier, lag] = [findFrontier(status, table), computeLag(status, table)];
+  const { version, is_stalled } = findFrontier(status, table);
   const isWithheld = status.withheld_tables.includes(table);
   const tables = isWithheld
     ? status.withheld_tables.filter((other) => other !== table)
@@ -132,10 +126,10 @@ function StreamRow({ table, status }: { table: Table; status: ClusterStatus }) {
       () => `${isWithheld ? "Released" : "Holding"} the ${table} stream`,
     );
   return (
-    <div className="stream" data-table={table} data-stalled={lag > 0}>
+    <div className="stream" data-table={table} data-stalled={is_stalled}>
       <span className="name">{table}</span>
-      {lag > 0 && <span className="lag">{lag} behind</span>}
-      <code>{frontier ? formatVersion(frontier) : "–"}</code>
+      {is_stalled && version && <span className="lag">{status.version[1] - version[1]} behind</span>}
+      <code>{version ? formatVersion(version) : "not loaded"}</code>
       <button aria-label={`${action} ${table}`} data-active={isWithheld} onClick={toggleStream}>
         {action}
       </button>

@@ -25,9 +25,13 @@ const pageErrors: Error[] = [];
 beforeAll(async () => {
   const { match, stopProcess } = await startLivejoin(["demo"], /Open (\S+) in a browser/);
   pageUrl = match[1] as string;
+  return stopProcess;
+});
+
+beforeAll(async () => {
   browser = await launchChromium();
   tabs = await Promise.all([openTab(), openTab(bundlePage("react"))]);
-  return () => Promise.all([browser.close(), stopProcess()]);
+  return () => browser.close();
 });
 
 async function openTab(script?: string): Promise<Page> {
@@ -76,6 +80,13 @@ function callApi(method: string, path: string, body: object, origin = pageUrl): 
 
 async function fetchStatus(): Promise<ClusterStatus> {
   return (await (await fetch(`${pageUrl}/api/status`)).json()) as ClusterStatus;
+}
+
+/** Returns the new timeline. */
+async function rewindLog(): Promise<number> {
+  const response = tabs[0].waitForResponse("**/api/rewind");
+  await clickButton("Rewind the log");
+  return ((await (await response).json()) as ClusterStatus).version[0];
 }
 
 async function submitText(page: Page, placeholder: string, text: string): Promise<void> {
@@ -157,18 +168,45 @@ describe("two tabs", () => {
 
   test("get resets after a rewind, and lose the discarded edit", async () => {
     await createIssue("Discarded by the rewind");
-    // Each click discards a fixed number of positions, and a slow machine may need several to reach the edit.
+    // Each click discards a fixed number of positions, so the traffic must not add more in between.
+    await clickButton("Pause traffic");
     const isCardGone = async () => {
-      const timeline = (await fetchStatus()).version[0];
-      await clickButton("Rewind the log");
-      await tabs[0].locator(".connection code", { hasText: new RegExp(`^${timeline + 1}:`) }).waitFor();
+      const timeline = await rewindLog();
+      await tabs[0].locator(".connection code", { hasText: new RegExp(`^${timeline}:`) }).waitFor();
       return (await findCard(tabs[0], "Discarded by the rewind").count()) === 0;
     };
     await expect.poll(isCardGone).toBe(true);
     await waitInBothTabs((page) => waitForEvent(page, "Reset of board (rewind)"));
     await waitInBothTabs((page) => findCard(page, "Discarded by the rewind").waitFor({ state: "detached" }));
+    await clickButton("Resume traffic");
     await createIssue("Created after the rewind");
     await saveScreenshot("rewind");
+  });
+
+  test("show a stream that is held through a rewind as stalled, and recover after its release", async () => {
+    await clickButton("Hold issues");
+    const stalledStream = tabs[0].locator("[data-table=issues][data-stalled=true]");
+    await stalledStream.waitFor();
+    const timeline = await rewindLog();
+    await tabs[0].locator(".chart .log code", { hasText: new RegExp(`^${timeline}:`) }).waitFor();
+    await stalledStream.waitFor();
+    await clickButton("Release issues");
+    await stalledStream.waitFor({ state: "detached" });
+    await createIssue("Created after the release");
+  });
+
+  test("are joined by a tab that was frozen during a gateway kill", async () => {
+    const page = await openTab();
+    onTestFinished(() => page.close());
+    await page.evaluate(() => document.addEventListener("freeze", () => (document.title = "was frozen")));
+    const session = await page.context().newCDPSession(page);
+    await session.send("Page.setWebLifecycleState", { state: "frozen" });
+    await clickButton("Kill the gateway");
+    await createIssue("Created while a tab was frozen");
+    await session.send("Page.setWebLifecycleState", { state: "active" });
+    await expect.poll(() => findCard(page, "Created while a tab was frozen").count()).toBe(1);
+    expect(await page.title()).toBe("was frozen");
+    expect((await readRecord(page)).disagreements).toEqual([]);
   });
 
   test("show markup in a title as text", async () => {

@@ -42,7 +42,8 @@ pub async fn get_status(State(demo): State<Arc<Demo>>) -> ApiResult {
     let mut engines = Vec::new();
     for node in list_nodes(&demo, Role::Engine)? {
         let status = fetch_engine_status(&demo, &node).await;
-        engines.push(json!({"name": node.name, "frontiers": status.as_ref().map(describe_frontiers)}));
+        let frontiers = status.map(|status| describe_frontiers(&status, &demo.lock_state().withheld_tables));
+        engines.push(json!({"name": node.name, "frontiers": frontiers}));
     }
     let version = find_active_primary(&demo.primaries).await?.version;
     let state = demo.lock_state();
@@ -132,13 +133,20 @@ async fn fetch_engine_status(demo: &Demo, node: &ManifestNode) -> Option<Value> 
     status.get("version").is_some().then_some(status)
 }
 
-/// A stream that the engine does not report as stalled is complete through the engine's version.
-fn describe_frontiers(status: &Value) -> Value {
-    let get_frontier = |table: Table| {
+/// Returns each stream's frontier. Its `version` is null while the engine waits to load the stream.
+fn describe_frontiers(status: &Value, withheld_tables: &[Table]) -> Value {
+    let describe_frontier = |table: Table| {
         let mut stalled_streams = status["stalled_streams"].as_array().into_iter().flatten();
-        let stalled_stream = stalled_streams
-            .find(|stream| stream["table"] == json!(table) && stream["partition"] == json!(get_featured_partition()));
-        stalled_stream.map_or(&status["version"], |stream| &stream["complete_version"])
+        let is_match =
+            |stream: &&Value| stream["table"] == json!(table) && stream["partition"] == json!(get_featured_partition());
+        match stalled_streams.find(is_match) {
+            Some(stream) => json!({"version": stream["complete_version"], "is_stalled": true}),
+            // The engine lists a load only if a view waits for it.
+            None if status["loading_input_count"] != 0 && withheld_tables.contains(&table) => {
+                json!({"version": null, "is_stalled": true})
+            }
+            None => json!({"version": status["version"], "is_stalled": false}),
+        }
     };
-    json!({"issues": get_frontier(Table::Issues), "comments": get_frontier(Table::Comments), "users": get_frontier(Table::Users)})
+    json!({"issues": describe_frontier(Table::Issues), "comments": describe_frontier(Table::Comments), "users": describe_frontier(Table::Users)})
 }
