@@ -195,17 +195,20 @@ describe("two tabs", () => {
     await createIssue("Created after the release");
   });
 
-  test("are joined by a tab that was frozen during a gateway kill", async () => {
+  test("are joined by a tab that was suspended during a gateway kill", async () => {
     const page = await openTab();
     onTestFinished(() => page.close());
-    await page.evaluate(() => document.addEventListener("freeze", () => (document.title = "was frozen")));
     const session = await page.context().newCDPSession(page);
-    await session.send("Page.setWebLifecycleState", { state: "frozen" });
+    // Playwright keeps pages visible, so Chromium does not freeze them. The debugger suspends all of a page's tasks too.
+    await session.send("Debugger.enable");
+    await Promise.all([
+      new Promise((resolve) => session.once("Debugger.paused", resolve)),
+      session.send("Debugger.pause"),
+    ]);
     await clickButton("Kill the gateway");
-    await createIssue("Created while a tab was frozen");
-    await session.send("Page.setWebLifecycleState", { state: "active" });
-    await expect.poll(() => findCard(page, "Created while a tab was frozen").count()).toBe(1);
-    expect(await page.title()).toBe("was frozen");
+    await createIssue("Created while a tab was suspended");
+    await session.send("Debugger.resume");
+    await expect.poll(() => findCard(page, "Created while a tab was suspended").count()).toBe(1);
     expect((await readRecord(page)).disagreements).toEqual([]);
   });
 
