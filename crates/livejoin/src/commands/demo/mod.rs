@@ -152,6 +152,7 @@ async fn serve_boards(
     });
     let initial_version = demo.commit_operations(data::list_initial_operations()).await?;
     demo.lock_state().initial_position = initial_version.position;
+    wait_for_board(&demo, initial_version).await.context("the gateway does not serve the initial data")?;
 
     let page_url = format!("http://{}", listener.local_addr()?);
     eprintln!("Open {page_url} in a browser.");
@@ -161,6 +162,14 @@ async fn serve_boards(
         never = controls::repeat_withheld_streams(&demo) => match never {},
         result = show_board(options, &demo, &page_url) => result,
     }
+}
+
+/// Returns once the board includes `version`. An earlier subscription could start with the empty board.
+async fn wait_for_board(demo: &Demo, version: Version) -> anyhow::Result<()> {
+    let body = json!({"query": "board", "params": {"project_id": PROJECT_ID}, "minimum_version": version});
+    let request = demo.primaries.client.post(format!("{}/v1/query", demo.gateway_urls[0])).json(&body);
+    request.bearer_auth(demo.sign_viewer_token(TOKEN_LIFETIME)?).send().await?.error_for_status()?;
+    Ok(())
 }
 
 async fn show_board(options: &DemoOptions, demo: &Demo, page_url: &str) -> anyhow::Result<()> {
