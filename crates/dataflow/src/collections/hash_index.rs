@@ -25,6 +25,11 @@ pub(crate) struct HashIndex {
 }
 
 impl HashIndex {
+    /// Returns an index that holds `slot_count` slots without growing.
+    pub fn with_capacity(slot_count: usize) -> Self {
+        Self { entries: iter::repeat_n(VACANT_ENTRY, (slot_count * 3).div_ceil(2)).collect(), occupied_count: 0 }
+    }
+
     #[inline]
     pub fn prefetch(&self, hash: u32) {
         prefetch_address(self.entries.as_ptr().wrapping_add(self.get_home_index(hash)));

@@ -4,7 +4,10 @@ use std::mem;
 
 use super::{prefetch_value, reserve_length};
 
-const NODE_LENGTH_MAX: usize = if cfg!(test) { 4 } else { 48 };
+/// Returns the most elements of type `T` that a node holds.
+const fn get_node_length_max<T>() -> usize {
+    if cfg!(test) { 4 } else { 2560 / size_of::<T>() }
+}
 
 /// Invariant: no child is empty. A short sequence is one vector, and an empty one allocates nothing.
 #[derive(Clone)]
@@ -17,6 +20,30 @@ impl<T> Default for Sequence<T> {
     fn default() -> Self {
         Self::Leaf(Vec::new())
     }
+}
+
+impl<T> From<Vec<T>> for Sequence<T> {
+    fn from(elements: Vec<T>) -> Self {
+        if elements.len() <= get_node_length_max::<T>() {
+            return Self::Leaf(elements);
+        }
+        let mut nodes = group_elements(elements, Self::Leaf);
+        while nodes.len() > 1 {
+            nodes = group_elements(nodes, Self::from_children);
+        }
+        nodes.remove(0)
+    }
+}
+
+/// Distributes `elements` evenly over as few nodes as possible.
+fn group_elements<T, Node>(elements: Vec<T>, create_node: impl Fn(Vec<T>) -> Node) -> Vec<Node> {
+    let node_count = elements.len().div_ceil(get_node_length_max::<T>());
+    let mut elements = elements.into_iter();
+    let create_next_node = |remaining_count: usize| {
+        let length = elements.len() / remaining_count;
+        create_node(elements.by_ref().take(length).collect())
+    };
+    (1..=node_count).rev().map(create_next_node).collect()
 }
 
 impl<T> Sequence<T> {
@@ -143,7 +170,7 @@ impl<T> Sequence<T> {
 
     fn merge_small_leaves(children: &mut Vec<Self>, first_index: usize) {
         if let [Self::Leaf(first), Self::Leaf(second), ..] = &mut children[first_index..]
-            && first.len() + second.len() <= NODE_LENGTH_MAX / 2
+            && first.len() + second.len() <= get_node_length_max::<T>() / 2
         {
             first.append(second);
             children.remove(first_index + 1);
@@ -152,9 +179,9 @@ impl<T> Sequence<T> {
 }
 
 fn split_if_full<T>(elements: &mut Vec<T>) -> Option<Vec<T>> {
-    (elements.len() > NODE_LENGTH_MAX).then(|| {
+    (elements.len() > get_node_length_max::<T>()).then(|| {
         let upper_half = elements.split_off(elements.len() / 2);
-        elements.shrink_to(NODE_LENGTH_MAX * 2 / 3);
+        elements.shrink_to(get_node_length_max::<T>() * 2 / 3);
         upper_half
     })
 }
@@ -168,7 +195,8 @@ mod tests {
     #[test]
     fn match_a_sorted_vector_while_growing_and_shrinking() {
         let mut rng = StdRng::seed_from_u64(1);
-        let (mut sequence, mut expected) = (Sequence::default(), Vec::new());
+        let mut expected: Vec<_> = (0..101).collect();
+        let mut sequence = Sequence::from(expected.clone());
         for step in 0..20_000 {
             let insert_probability = if step / 2_000 % 2 == 0 { 0.7 } else { 0.3 };
             if expected.is_empty() || rng.random_bool(insert_probability) {

@@ -1,6 +1,8 @@
 //! The last operator: turns all changes of one record into at most one [`Delta`] per view, and stores the results.
 //!
-//! A changed row costs O(log n). The checksum is a one-way hash of two sums: over the hashes of all (row id, column,
+//! A changed row costs O(1) if it keeps its sort key, and otherwise O(log n).
+//!
+//! The checksum is a one-way hash of two sums: over the hashes of all (row id, column,
 //! value) triples, and over the hashes of all adjacent pairs of row ids. It covers no value that is not selected.
 
 use std::collections::VecDeque;
@@ -9,7 +11,8 @@ use livejoin_data::EncodedValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Buffers;
-use super::sorted_rows::{RowOrder, SortedRow, SortedRows};
+use super::result_rows::ResultRows;
+use super::sorted_rows::RowOrder;
 use crate::collections::Slot;
 use crate::hash::{KeyedHasher, combine_hashes};
 use crate::tuple::{Location, RowChange, RowId, Tuple, copy_tuple};
@@ -69,7 +72,7 @@ impl Consolidator {
 }
 
 pub(crate) struct ViewResult {
-    rows: SortedRows,
+    rows: ResultRows,
     /// A hash of the query and the parameters. Row keys depend on it, so they cannot be linked across views.
     salt: u64,
     value_sum: u64,
@@ -81,7 +84,7 @@ pub(crate) struct ViewResult {
 impl ViewResult {
     pub fn new(salt: u64, hasher: &KeyedHasher) -> Self {
         let checksum = hasher.hash_one_way([salt, 0, 0]);
-        Self { rows: SortedRows::default(), salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
+        Self { rows: ResultRows::default(), salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
     }
 
     pub fn get_checksum(&self) -> u64 {
@@ -96,9 +99,9 @@ impl ViewResult {
 
     pub fn build_snapshot(&self, output: &OutputDefinition) -> Delta {
         let mut delta = self.build_empty_delta();
-        self.rows.for_each(&mut |row| {
-            let key = self.compute_key(row.id, output);
-            delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(&row.tuple)));
+        self.rows.visit_rows(|id, tuple| {
+            let key = self.compute_key(id, output);
+            delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
             if output.is_ordered {
                 delta.indexes.push((key, delta.indexes.len() as u32));
             }
@@ -114,13 +117,19 @@ impl ViewResult {
         buffers: &mut Buffers,
     ) -> Result<(), ViewError> {
         self.check_row_count(changes, output)?;
-        for change in changes {
-            if let Some(tuple) = change.new.take() {
-                self.add_values(change.id, &tuple, 1, output);
-                check_bytes(self.value_bytes, output)?;
-                self.insert_row(change.id, tuple, output, buffers);
-            }
+        let mut row_count = 0;
+        for (id, tuple) in changes.iter().filter_map(|change| Some((change.id, change.new.as_ref()?))) {
+            self.add_values(id, tuple, 1, output);
+            check_bytes(self.value_bytes, output)?;
+            row_count += 1;
         }
+        let rows = changes.iter_mut().filter_map(|change| Some((change.id, change.new.take()?)));
+        self.rows.load_rows(&output.order, (row_count, rows), buffers);
+        let mut previous = BOUNDARY_ID;
+        self.rows.visit_rows(|id, _| {
+            let increase = hash_insertion(std::mem::replace(&mut previous, id), id, BOUNDARY_ID, output);
+            self.order_sum = self.order_sum.wrapping_add(increase);
+        });
         self.update_checksum(output);
         Ok(())
     }
@@ -136,6 +145,7 @@ impl ViewResult {
         self.check_row_count(changes, output)?;
         delta.clear();
         let previous_order_sum = self.order_sum;
+        changes.iter().for_each(|change| self.rows.prefetch_id(change.id));
         for change in changes.iter_mut() {
             self.apply_old_row(change, output, buffers, delta);
             check_bytes(delta.get_value_bytes(), output)?;
@@ -172,10 +182,9 @@ impl ViewResult {
                 delta.deleted_keys.push(self.compute_key(*id, output));
             }
         }
-        let (index, _) = output.order.find_index(&self.rows, *id, old, buffers);
         match new.take_if(|new| output.order.is_unchanged(old, new)) {
-            Some(new) => self.rows.get_mut(index).expect("an updated row was inserted before").tuple = new,
-            None => delta.removed_indexes.push(index as u32),
+            Some(new) => self.rows.replace_tuple(*id, new),
+            None => delta.removed_indexes.push(self.rows.find_index(&output.order, *id, old, buffers) as u32),
         }
     }
 
@@ -199,7 +208,7 @@ impl ViewResult {
         // Only the index of the last insert is known to be final.
         if let (true, [earlier_rows @ .., _]) = (output.is_ordered, delta.indexes.as_mut_slice()) {
             for ((_, index), (change, tuple)) in earlier_rows.iter_mut().zip(new_rows) {
-                *index = output.order.find_index(&self.rows, change.id, tuple, buffers).0 as u32;
+                *index = self.rows.find_index(&output.order, change.id, tuple, buffers) as u32;
             }
             delta.indexes.sort_unstable_by_key(|&(_, index)| index);
         }
@@ -207,25 +216,20 @@ impl ViewResult {
     }
 
     fn insert_row(&mut self, id: RowId, tuple: Tuple, output: &OutputDefinition, buffers: &mut Buffers) -> usize {
-        let (index, sort_prefix) = output.order.find_index(&self.rows, id, &tuple, buffers);
-        self.order_sum = self.order_sum.wrapping_add(self.hash_insertion(index, id, output));
-        self.rows.insert(index, SortedRow { sort_prefix, id, tuple });
+        let index = self.rows.insert_row(&output.order, id, tuple, buffers);
+        self.order_sum = self.order_sum.wrapping_add(self.hash_position(index, output));
         index
     }
 
     fn remove_row(&mut self, index: usize, output: &OutputDefinition) {
-        let id = self.rows.remove(index).id;
-        self.order_sum = self.order_sum.wrapping_sub(self.hash_insertion(index, id, output));
+        self.order_sum = self.order_sum.wrapping_sub(self.hash_position(index, output));
+        self.rows.remove_row(index);
     }
 
-    /// Returns the amount by which inserting row `id` at `index` increases `order_sum`.
-    fn hash_insertion(&self, index: usize, id: RowId, output: &OutputDefinition) -> u64 {
-        if !output.is_ordered {
-            return combine_hashes(id, BOUNDARY_ID);
-        }
-        let get_id = |index: usize| self.rows.get(index).map_or(BOUNDARY_ID, |row| row.id);
-        let (previous, next) = (index.checked_sub(1).map_or(BOUNDARY_ID, get_id), get_id(index));
-        combine_hashes(previous, id).wrapping_add(combine_hashes(id, next)).wrapping_sub(combine_hashes(previous, next))
+    /// Returns the amount that the row at `index` adds to `order_sum`.
+    fn hash_position(&self, index: usize, output: &OutputDefinition) -> u64 {
+        let get_id = |index: usize| self.rows.get_id(index).unwrap_or(BOUNDARY_ID);
+        hash_insertion(index.checked_sub(1).map_or(BOUNDARY_ID, get_id), get_id(index), get_id(index + 1), output)
     }
 
     fn update_values(&mut self, id: RowId, old: &Tuple, new: &Tuple, output: &OutputDefinition, delta: &mut Delta) {
@@ -269,6 +273,15 @@ impl ViewResult {
         }
         Ok(())
     }
+}
+
+/// Returns the amount by which inserting row `id` between two rows increases `order_sum`.
+#[inline]
+fn hash_insertion(previous: RowId, id: RowId, next: RowId, output: &OutputDefinition) -> u64 {
+    if !output.is_ordered {
+        return combine_hashes(id, BOUNDARY_ID);
+    }
+    combine_hashes(previous, id).wrapping_add(combine_hashes(id, next)).wrapping_sub(combine_hashes(previous, next))
 }
 
 #[inline]

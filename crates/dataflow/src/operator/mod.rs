@@ -12,6 +12,7 @@ pub(crate) mod max_one_row;
 pub(crate) mod project;
 pub(crate) mod range_condition;
 pub(crate) mod reduce;
+mod result_rows;
 mod row_table;
 pub(crate) mod scan;
 pub(crate) mod sorted_rows;
