@@ -24,6 +24,9 @@ use crate::{DataflowError, Delta, Limits, PlanId, ViewEvent, ViewId};
 /// The fuel that an instance may use before the next one runs.
 const QUANTUM: usize = 2048;
 
+/// Freeing a row is this many times cheaper than processing one.
+const FREED_ROWS_PER_FUEL: usize = 8;
+
 /// An instance whose results may be behind the frontiers of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingPlan {
@@ -118,7 +121,7 @@ impl Dataflow {
         self.inputs.finish_load(input, version, last_change_position, &mut self.resources);
     }
 
-    /// Discards a loading or loaded input. Ends and returns the views that read it.
+    /// Discards a loading or loaded input. Ends and returns the views that read it. Later steps free its rows.
     pub fn drop_input(&mut self, input: InputId) -> Vec<ViewId> {
         let ended_views = self.remove_instances(self.list_reading_instances(input));
         self.inputs.remove_input(input, &mut self.resources);
@@ -189,6 +192,8 @@ impl Dataflow {
         sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
     ) -> bool {
         self.inputs.apply_staged_changes(&mut self.resources);
+        // This has its own budget, so that memory is freed even while instances use all fuel.
+        self.inputs.free_discarded_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL));
         self.scheduler.poll_blocked(frontiers);
         while fuel > 0
             && let Some(instance) = self.scheduler.pop_ready()
@@ -200,7 +205,7 @@ impl Dataflow {
         {
             fuel = fuel.saturating_sub(row_count + 1);
         }
-        self.scheduler.has_ready() || self.inputs.has_unindexed_inputs()
+        self.scheduler.has_ready() || self.inputs.has_background_work()
     }
 
     /// Returns the version at which the result of `view` is exact, or `None` until it is hydrated. A query that reads

@@ -12,6 +12,7 @@ use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId};
 use crate::circuit::Resources;
 use crate::collections::Slot;
 use crate::program::{InputKind, Program};
+use crate::tuple::Source;
 
 #[derive(Default)]
 pub(crate) struct Inputs {
@@ -23,6 +24,8 @@ pub(crate) struct Inputs {
     /// Every retained record of every input, in arrival order.
     compaction_queue: VecDeque<(Version, InputId)>,
     history_bytes: usize,
+    /// The rows of removed inputs. Later steps free them, since an input can have millions.
+    discarded_rows: Vec<Vec<Source>>,
     /// Must be applied before an arrangement is read, compacted or removed.
     staged_changes: ChangeBatch,
 }
@@ -85,7 +88,9 @@ impl Inputs {
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
         if let Some(arrangement) = self.arrangements.remove(&input) {
-            self.history_bytes -= resources.arrangements.remove(arrangement).history.get_retained_bytes();
+            let arrangement = resources.arrangements.remove(arrangement);
+            self.history_bytes -= arrangement.history.get_retained_bytes();
+            self.discarded_rows.push(arrangement.into_rows());
         }
     }
 
@@ -173,8 +178,18 @@ impl Inputs {
         Some(resources.arrangements[arrangement].get_row_count())
     }
 
-    pub fn has_unindexed_inputs(&self) -> bool {
-        !self.unindexed_inputs.is_empty()
+    /// Frees up to `row_count_max` rows of removed inputs.
+    pub fn free_discarded_rows(&mut self, mut row_count_max: usize) {
+        while let Some(rows) = self.discarded_rows.pop_if(|rows| rows.len() <= row_count_max) {
+            row_count_max -= rows.len();
+        }
+        if let Some(rows) = self.discarded_rows.last_mut() {
+            rows.truncate(rows.len() - row_count_max);
+        }
+    }
+
+    pub fn has_background_work(&self) -> bool {
+        !self.unindexed_inputs.is_empty() || !self.discarded_rows.is_empty()
     }
 
     fn get_layout(&self, input: InputId) -> Rc<Layout> {

@@ -89,6 +89,10 @@ impl Arrangement {
         &self.layout
     }
 
+    pub fn into_rows(self) -> Vec<Option<StoredRow>> {
+        self.rows
+    }
+
     pub fn get_row_count(&self) -> usize {
         self.slots.get_used_count()
     }

@@ -121,3 +121,15 @@ fn undo_discarded_changes_and_keep_the_older_history() {
     fixture.dataflow.compact(fork, usize::MAX);
     assert!(fixture.dataflow.rewind_input(input, Version::new(3, get_record_version(1).position)).is_err());
 }
+
+#[test]
+fn free_the_rows_of_a_dropped_input_over_several_steps() {
+    let mut fixture = Fixture::from_query("SELECT id FROM labels");
+    fixture.commit(&(0..100).map(|id| format!("put labels {id} name;")).collect::<String>());
+    fixture.subscribe("main", "");
+    fixture.drop_input(fixture.list_inputs("labels")[0]);
+    let frontiers = &|_| livejoin_progress::Frontier::after(get_record_version(1));
+    let step_count =
+        std::iter::repeat_with(|| fixture.dataflow.step(frontiers, 1, &mut |_, _| {})).take_while(|&it| it).count();
+    assert_eq!(step_count, 12);
+}
