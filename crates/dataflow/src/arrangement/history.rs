@@ -98,6 +98,14 @@ impl History {
         self.updates.back().into_iter().for_each(prefetch_value);
     }
 
+    /// Starts loading the old and new rows of `updates`.
+    #[inline]
+    pub fn prefetch_rows(&self, updates: Range<Cursor>) {
+        for update in updates.map(|cursor| self.get_update(cursor)) {
+            update.old.iter().chain(&update.new).for_each(StoredRow::prefetch);
+        }
+    }
+
     /// Returns the increase of the retained bytes.
     #[inline]
     pub fn append_update(&mut self, id: RecordId, update: Update) -> usize {
@@ -147,9 +155,7 @@ impl History {
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
         let update_count = (start - self.start) as usize;
-        for update in self.updates.range(..update_count) {
-            update.old.iter().chain(&update.new).for_each(StoredRow::prefetch);
-        }
+        self.prefetch_rows(self.start..start);
         for update in self.updates.drain(..update_count) {
             self.oldest_position = update.position;
         }

@@ -17,7 +17,9 @@ pub(crate) use self::changes::ChangeBatch;
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
 pub(crate) use self::index::{ColumnSet, IndexKey};
-use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow};
+use crate::collections::{
+    BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_value,
+};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -191,6 +193,16 @@ impl Arrangement {
             Some(slots) => slots.prefetch_list(hash),
             None => self.primary_index.prefetch(hash),
         }
+    }
+
+    /// Starts loading what `visit_rows` reads after that index entry.
+    #[inline]
+    pub fn prefetch_first_slot(&self, index_number: usize, hash: u32) {
+        let slot = match self.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref()) {
+            Some(slots) => slots.get_first(hash).inspect(|&slot| slots.prefetch_slot(slot)),
+            None => self.primary_index.find(hash, |_| true),
+        };
+        slot.into_iter().for_each(|slot| prefetch_value(&self.rows[slot as usize]));
     }
 
     /// Discards the records at or below `version`, and returns the bytes that they retained.

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::arrangement::{Arrangement, Cursor, IndexKey};
+use crate::arrangement::{Arrangement, IndexKey};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
 use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
@@ -194,11 +194,13 @@ impl Circuit {
     /// Passes a bounded number of pending updates to the scans and lookups of their inputs.
     fn feed_updates(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> usize {
         let mut work = 0;
+        self.inputs.iter().for_each(|it| arrangements[it.arrangement].history.prefetch_rows(it.get_next_batch()));
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
             let arrangement = &mut arrangements[input.arrangement];
             while work < CHUNK_LENGTH && !input.pending.is_empty() {
-                let batch = input.pending.start..input.pending.end.min(input.pending.start + BATCH_LENGTH as Cursor);
+                let batch = input.get_next_batch();
                 input.pending.start = batch.end;
+                arrangement.history.prefetch_rows(input.get_next_batch());
                 for &(step, lookup_index) in &definition.readers {
                     let step = &self.program.steps[step];
                     let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
@@ -360,9 +362,7 @@ impl Chunk<'_> {
         inputs: &mut InputReader<'_>,
     ) {
         while !changes.is_empty() && !self.is_full() {
-            for change in changes.iter().take(BATCH_LENGTH) {
-                join.prefetch_left_change(definition, change, inputs, &mut self.context);
-            }
+            join.prefetch_left_changes(definition, changes.iter().take(BATCH_LENGTH), inputs, &mut self.context);
             for _ in 0..BATCH_LENGTH {
                 let Some(change) = self.take_item(changes) else { return };
                 self.work += join.apply_left_change(definition, change, inputs, &mut self.context);

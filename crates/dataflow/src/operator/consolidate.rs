@@ -145,7 +145,7 @@ impl ViewResult {
         self.check_row_count(changes, output)?;
         delta.clear();
         let previous_order_sum = self.order_sum;
-        changes.iter().for_each(|change| self.rows.prefetch_id(change.id));
+        self.rows.prefetch_rows(changes.iter().map(|change| change.id));
         for change in changes.iter_mut() {
             self.apply_old_row(change, output, buffers, delta);
             check_bytes(delta.get_value_bytes(), output)?;

@@ -29,7 +29,7 @@ use slab::Slab;
 use crate::ViewError;
 use crate::arrangement::{Arrangement, Cursor};
 use crate::bindings::{Bindings, ScopeId};
-use crate::collections::Slot;
+use crate::collections::{BATCH_LENGTH, Slot};
 use crate::hash::KeyedHasher;
 use crate::tuple::{Environment, RowChange, RowId, Source, Tuple};
 
@@ -68,6 +68,14 @@ pub(crate) struct CircuitInput {
     pub arrangement: usize,
     /// The updates left to feed. Operators read the arrangement at `pending.start`.
     pub pending: Range<Cursor>,
+}
+
+impl CircuitInput {
+    /// Returns the updates to feed next.
+    #[inline]
+    pub fn get_next_batch(&self) -> Range<Cursor> {
+        self.pending.start..self.pending.end.min(self.pending.start + BATCH_LENGTH as Cursor)
+    }
 }
 
 /// The inputs of one circuit.

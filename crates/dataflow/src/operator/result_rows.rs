@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 
 use super::Buffers;
 use super::sorted_rows::RowOrder;
-use crate::collections::{HashIndex, Sequence, Slot, SlotAllocator, grow_to};
+use crate::collections::{HashIndex, Sequence, Slot, SlotAllocator, grow_to, prefetch_value};
 use crate::tuple::{RowId, Source, Tuple};
 
 /// The first 12 bytes of a row's sort key followed by its id, then its slot, as one big-endian number.
@@ -114,10 +114,14 @@ impl ResultRows {
         self.slots.free_slot(slot);
     }
 
-    /// Starts loading the index entry of row `id`.
+    /// Starts loading the rows with `ids`, and their index entries.
     #[inline]
-    pub fn prefetch_id(&self, id: RowId) {
-        self.index.prefetch(id as u32);
+    pub fn prefetch_rows(&self, ids: impl Iterator<Item = RowId> + Clone) {
+        ids.clone().for_each(|id| self.index.prefetch(id as u32));
+        for slot in ids.filter_map(|id| self.index.find(id as u32, |_| true)) {
+            prefetch_value(&self.ids[slot as usize]);
+            prefetch_value(&self.sources[slot as usize * self.width..][..self.width]);
+        }
     }
 
     /// Replaces the tuple of row `id` by one with the same sort key.

@@ -92,6 +92,12 @@ impl RowTable {
         }
     }
 
+    /// Returns a hint for prefetching, without reading any row.
+    #[inline]
+    pub fn find_likely_slot(&self, binding: Slot, id: RowId) -> Option<Slot> {
+        self.directory.as_ref()?.index.find(hash_row_id(binding, id), |_| true)
+    }
+
     #[inline]
     pub fn prefetch_slot(&self, slot: Slot) {
         prefetch_value(&self.headers[slot as usize]);

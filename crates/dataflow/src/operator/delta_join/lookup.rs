@@ -7,7 +7,7 @@ use livejoin_data::{append_key, encode_row};
 
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey};
 use crate::bytes::are_bytes_equal;
-use crate::collections::{MultiIndex, Slot, get_or_grow};
+use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_value};
 use crate::operator::{INSERT, RETRACT};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Location, Scalar, Source};
@@ -124,6 +124,12 @@ impl LookupIndex {
     pub fn new(index_number: usize, watcher: Option<Slot>) -> Self {
         let (slots, hashes, released_counts) = Default::default();
         Self { index_number, watcher, slots, hashes, released_counts, released_cursor: 0 }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_slot(&self, slot: Slot) {
+        self.slots.prefetch_slot(slot);
+        self.hashes.get(slot as usize).into_iter().for_each(prefetch_value);
     }
 
     #[inline]

@@ -79,27 +79,38 @@ impl DeltaJoin {
         read_count
     }
 
-    /// Starts loading the index entries that a later `apply_left_change` reads first.
+    /// Starts loading what `apply_left_change` reads for `changes`, one level of dependent loads per pass.
     #[inline]
-    pub fn prefetch_left_change(
+    pub fn prefetch_left_changes<'a>(
         &self,
         definition: &DeltaJoinDefinition,
-        change: &RowChange,
+        changes: impl Iterator<Item = &'a RowChange> + Clone,
         inputs: &mut InputReader<'_>,
         context: &mut Context<'_>,
     ) {
-        self.rows.prefetch_id(change.binding, change.id);
-        let Some(new) = &change.new else { return };
-        let left = context.bindings.get_environment(context.scope, change.binding, new);
-        let Buffers { bytes, arena, .. } = &mut *context.buffers;
-        for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
-            if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
-                && let Some(key) = lookup.encode_key(left, bytes, arena)
-            {
-                let hash = context.hasher.hash_bytes(key) as u32;
-                index.slots.prefetch_list(hash);
-                inputs.get_input(lookup.input).0.prefetch_key(index.index_number, hash);
+        let mut probes = SmallVec::<[(usize, usize, u32); 2 * BATCH_LENGTH]>::new();
+        for change in changes.clone() {
+            self.rows.prefetch_id(change.binding, change.id);
+            let Some(new) = &change.new else { continue };
+            let left = context.bindings.get_environment(context.scope, change.binding, new);
+            let Buffers { bytes, arena, .. } = &mut *context.buffers;
+            for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
+                if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
+                    && let Some(key) = lookup.encode_key(left, bytes, arena)
+                {
+                    let hash = context.hasher.hash_bytes(key) as u32;
+                    index.slots.prefetch_list(hash);
+                    inputs.get_input(lookup.input).0.prefetch_key(index.index_number, hash);
+                    probes.push((lookup.input, index.index_number, hash));
+                }
             }
+        }
+        for (input, index_number, hash) in probes {
+            inputs.get_input(input).0.prefetch_first_slot(index_number, hash);
+        }
+        for slot in changes.filter_map(|change| self.rows.find_likely_slot(change.binding, change.id)) {
+            self.rows.prefetch_slot(slot);
+            self.indexes.iter().for_each(|index| index.prefetch_slot(slot));
         }
     }
 
