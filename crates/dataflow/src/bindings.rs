@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use crate::ViewError;
-use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow};
+use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Source};
@@ -47,6 +47,16 @@ impl Bindings {
     pub fn new(scope_count: usize) -> Self {
         let scopes = (0..scope_count).map(|_| Scope::default()).collect();
         Self { scopes, unreferenced: Vec::new(), errors: BTreeMap::new(), total_row_count: 0 }
+    }
+
+    #[inline]
+    pub fn prefetch_scopes(&self) {
+        prefetch_front(&self.scopes);
+    }
+
+    #[inline]
+    pub fn prefetch_views(&self) {
+        prefetch_front(&self.scopes[ROOT_SCOPE].bindings);
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use slab::Slab;
 
 use crate::arrangement::RecordId;
 use crate::circuit::{Circuit, Resources};
-use crate::collections::Slot;
+use crate::collections::{Slot, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::inputs::Inputs;
 use crate::instance::{Instance, Outcome};
@@ -198,6 +198,7 @@ impl Dataflow {
         while fuel > 0
             && let Some(instance) = self.scheduler.pop_ready()
         {
+            self.prefetch_next_instances();
             fuel -= self.run_instance(instance, frontiers, fuel.min(QUANTUM), sink);
         }
         while fuel > 0
@@ -296,6 +297,15 @@ impl Dataflow {
         let location = &self.views[view.0 as usize];
         let instance = &self.instances[location.instance];
         Some((instance, instance.get_result(location.binding)?))
+    }
+
+    /// A record changes a few rows in each of many instances, whose state is three dependent loads deep.
+    #[inline]
+    fn prefetch_next_instances(&self) {
+        let peek_instance = |distance| self.instances.get(self.scheduler.peek_ready(distance)? as usize);
+        peek_instance(2).into_iter().for_each(prefetch_value);
+        peek_instance(1).into_iter().for_each(|instance| instance.prefetch_operators(&self.resources));
+        peek_instance(0).into_iter().for_each(|instance| instance.circuit.prefetch_bindings(&self.resources));
     }
 
     /// Returns the part of `quantum` that the instance used.

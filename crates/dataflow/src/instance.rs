@@ -12,7 +12,7 @@ use livejoin_progress::{Frontiers, Version};
 use crate::arrangement::{Cursor, History, RecordId};
 use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
-use crate::collections::{Slot, get_or_grow};
+use crate::collections::{Slot, get_or_grow, prefetch_front, prefetch_value};
 use crate::operator::consolidate::{Consolidator, ViewResult};
 use crate::{Delta, PlanId, ViewError, ViewEvent, ViewId};
 
@@ -144,6 +144,13 @@ impl Instance {
 
     pub fn iter_histories<'a>(&'a self, resources: &'a Resources) -> impl Iterator<Item = &'a History> {
         self.circuit.inputs.iter().map(|input| &resources.arrangements[input.arrangement].history)
+    }
+
+    #[inline]
+    pub fn prefetch_operators(&self, resources: &Resources) {
+        prefetch_front(&self.views);
+        self.iter_histories(resources).for_each(prefetch_value);
+        self.circuit.prefetch_operators();
     }
 
     /// Processes complete records and hydrates views, and subtracts the work from `fuel`.

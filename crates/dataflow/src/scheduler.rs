@@ -77,6 +77,12 @@ impl Scheduler {
         }
     }
 
+    /// Returns an instance that is likely to run after `distance` others.
+    #[inline]
+    pub fn peek_ready(&self, distance: usize) -> Option<Slot> {
+        self.ready.get(distance).copied()
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }

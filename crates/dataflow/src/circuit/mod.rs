@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::arrangement::{Arrangement, IndexKey};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
-use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
+use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LookupIndex};
 use crate::operator::join::Join;
@@ -123,6 +123,21 @@ impl Circuit {
         for (join, definition) in self.delta_joins.iter().zip(&self.program.delta_joins) {
             join.remove_watchers(definition, inputs);
         }
+    }
+
+    #[inline]
+    pub fn prefetch_operators(&self) {
+        prefetch_front(&self.scans);
+        prefetch_front(&self.delta_joins);
+        self.bindings.prefetch_scopes();
+    }
+
+    /// Should follow `prefetch_operators` after a while.
+    #[inline]
+    pub fn prefetch_bindings(&self, resources: &Resources) {
+        self.inputs.iter().for_each(|input| resources.arrangements[input.arrangement].history.prefetch_end());
+        self.scans.iter().for_each(Scan::prefetch_bindings);
+        self.bindings.prefetch_views();
     }
 
     #[inline]

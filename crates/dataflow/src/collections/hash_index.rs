@@ -6,7 +6,7 @@
 use std::iter;
 
 use super::lists::Links;
-use super::{NO_SLOT, Slot, prefetch_address};
+use super::{NO_SLOT, Slot, prefetch_address, prefetch_front};
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -125,6 +125,13 @@ impl MultiIndex {
     #[inline]
     pub fn prefetch_list(&self, hash: u32) {
         self.heads.prefetch(hash);
+    }
+
+    /// Starts loading a small index entirely.
+    #[inline]
+    pub fn prefetch_front(&self) {
+        prefetch_front(&self.heads.entries);
+        self.links.prefetch(0);
     }
 
     #[inline]

@@ -98,3 +98,9 @@ pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     (0..size_of_val(value)).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
 }
+
+/// Starts loading the first cache lines of `elements`, which are all of them in a small instance.
+#[inline]
+pub(crate) fn prefetch_front<T>(elements: &[T]) {
+    prefetch_value(&elements[..elements.len().min(512usize.div_ceil(size_of::<T>()))]);
+}

@@ -19,7 +19,7 @@ use super::{Context, INSERT, RETRACT};
 use crate::ViewError;
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey, Update};
 use crate::bytes::are_bytes_equal;
-use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow};
+use crate::collections::{Interval, IntervalIndex, MultiIndex, Slot, get_or_grow, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{RowChange, Scalar, Tuple, create_tuple};
@@ -79,6 +79,14 @@ impl Scan {
     #[inline]
     pub fn get_input(&self) -> usize {
         self.definition.input
+    }
+
+    #[inline]
+    pub fn prefetch_bindings(&self) {
+        prefetch_front(&self.bindings);
+        if let BindingIndex::Keys(index) = &self.index {
+            index.prefetch_front();
+        }
     }
 
     /// Emits the binding's rows at `cursor`, and returns the number of rows read.
