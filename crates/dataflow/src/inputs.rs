@@ -10,9 +10,13 @@ use rustc_hash::FxHashMap;
 use crate::DataflowError;
 use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId};
 use crate::circuit::Resources;
-use crate::collections::Slot;
+use crate::collections::{BATCH_LENGTH, Slot};
 use crate::program::{InputKind, Program};
+use crate::stored_row::StoredRow;
 use crate::tuple::Source;
+
+/// Compaction prefetches the history of the record this many elements later in its queue.
+const COMPACTION_PREFETCH_DISTANCE: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Inputs {
@@ -161,11 +165,22 @@ impl Inputs {
 
     pub fn compact(&mut self, through: Version, history_bytes_max: usize, resources: &mut Resources) {
         self.apply_staged_changes(resources);
+        // A row is dropped a few rows after its prefetch, which has loaded its reference count by then.
+        let (mut released_rows, mut released_count) = ([const { None }; 2 * BATCH_LENGTH], 0);
+        let release_row = &mut |row: StoredRow| {
+            row.prefetch();
+            released_rows[released_count % (2 * BATCH_LENGTH)] = Some(row);
+            released_count += 1;
+        };
         while let Some((version, input)) =
             self.compaction_queue.pop_front_if(|oldest| oldest.0 <= through || self.history_bytes > history_bytes_max)
         {
+            let later_input = self.compaction_queue.get(COMPACTION_PREFETCH_DISTANCE);
+            if let Some(arrangement) = later_input.and_then(|&(_, input)| self.find_arrangement(input)) {
+                resources.arrangements[arrangement].history.prefetch_start();
+            }
             if let Some(arrangement) = self.find_arrangement(input) {
-                self.history_bytes -= resources.arrangements[arrangement].compact(version);
+                self.history_bytes -= resources.arrangements[arrangement].compact(version, release_row);
             }
         }
     }

@@ -98,6 +98,13 @@ impl History {
         self.updates.back().into_iter().for_each(prefetch_value);
     }
 
+    /// Starts loading what `compact` reads first.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        self.records.front().into_iter().for_each(prefetch_value);
+        self.updates.iter().take(3).for_each(prefetch_value);
+    }
+
     /// Starts loading the old and new rows of `updates`.
     #[inline]
     pub fn prefetch_rows(&self, updates: Range<Cursor>) {
@@ -148,16 +155,15 @@ impl History {
         self.get_bytes_from(self.count_records_through(version))
     }
 
-    /// Discards the records at or below `version`.
-    pub fn compact(&mut self, version: Version) {
+    /// Discards the records at or below `version`, and passes their rows to `release_row`.
+    pub fn compact(&mut self, version: Version, release_row: &mut impl FnMut(StoredRow)) {
         while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
             self.oldest_version = self.oldest_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
-        let update_count = (start - self.start) as usize;
-        self.prefetch_rows(self.start..start);
-        for update in self.updates.drain(..update_count) {
-            self.oldest_position = update.position;
+        for Update { position, old, new } in self.updates.drain(..(start - self.start) as usize) {
+            self.oldest_position = position;
+            old.into_iter().chain(new).for_each(&mut *release_row);
         }
         self.start = start;
         shrink_if_sparse(&mut self.updates);

@@ -206,9 +206,9 @@ impl Arrangement {
     }
 
     /// Discards the records at or below `version`, and returns the bytes that they retained.
-    pub fn compact(&mut self, version: Version) -> usize {
+    pub fn compact(&mut self, version: Version, release_row: &mut impl FnMut(StoredRow)) -> usize {
         let previous_bytes = self.history.get_retained_bytes();
-        self.history.compact(version);
+        self.history.compact(version, release_row);
         self.indexes.iter_mut().flatten().for_each(|index| index.compact(self.history.get_start()));
         previous_bytes - self.history.get_retained_bytes()
     }
