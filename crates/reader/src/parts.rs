@@ -89,10 +89,19 @@ impl Parts {
 }
 
 impl LogReader {
-    pub(crate) fn handle_part(&mut self, server_index: usize, part: Part) {
+    /// Leaves a fetch of the same part open: its answer may come after the part's name has been forgotten.
+    pub(crate) fn handle_pushed_part(&mut self, part: Part) {
+        self.handle_part(part.compute_id(), part, false);
+    }
+
+    pub(crate) fn handle_fetched_part(&mut self, server_index: usize, part: Part) {
         let id = part.compute_id();
         // Only parts that a record named are fetched, so a matching answer is proven to be one of them.
-        let was_fetched = !self.parts.fetches.is_empty() && self.parts.fetches.remove(&(server_index, id));
+        let was_fetched = self.parts.fetches.remove(&(server_index, id));
+        self.handle_part(id, part, was_fetched);
+    }
+
+    fn handle_part(&mut self, id: PartId, part: Part, was_fetched: bool) {
         if self.withheld_streams.contains(&id.stream) {
             self.metrics.unused_parts.inc();
         } else if self.state.as_ref().is_some_and(|state| id.record_index <= state.head.index) {

@@ -215,7 +215,7 @@ impl LogReader {
             ReaderResponse::ForkAwaited => self.feed.is_awaiting_fork = true,
             ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
             ReaderResponse::Batch(batch) => {
-                batch.parts.into_iter().for_each(|part| self.handle_part(server_index, part));
+                batch.parts.into_iter().for_each(|part| self.handle_pushed_part(part));
                 if let Some(Err(error)) = batch.records.map(|range| self.handle_records(range, now)) {
                     tracing::error!(server = self.servers.get_address(server_index), error, "reopening the feed");
                     self.metrics.chain_breaks.inc();
@@ -223,7 +223,7 @@ impl LogReader {
                 }
             }
             ReaderResponse::FetchedParts { parts, unavailable, expired } => {
-                parts.into_iter().for_each(|part| self.handle_part(server_index, part));
+                parts.into_iter().for_each(|part| self.handle_fetched_part(server_index, part));
                 self.handle_unserved_parts(server_index, &unavailable, &expired);
             }
             ReaderResponse::Snapshots { request_id, chunks } => {

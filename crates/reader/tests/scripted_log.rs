@@ -220,6 +220,19 @@ fn hold_the_frontier_for_a_lost_part_however_long_it_takes() {
 }
 
 #[test]
+fn accept_the_late_answer_to_a_fetch_whose_part_was_also_pushed() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let parts = script.commit(&[ISSUES], &[]);
+    assert_eq!(script.metrics.fetched_parts.get(), 1);
+    script.send_batch(FEED, None, parts.clone());
+    // More parts than the reader remembers.
+    (0..5000).for_each(|_| _ = script.commit(&[COMMENTS], &[COMMENTS]));
+    script.take_events();
+    script.respond(FEED, ReaderResponse::FetchedParts { parts, unavailable: Vec::new(), expired: Vec::new() });
+    assert_eq!((script.take_events(), script.metrics.frontier_violations.get()), (Vec::new(), 0));
+}
+
+#[test]
 fn load_as_of_the_acknowledgement_and_keep_later_records() {
     let mut script = Script::start(usize::MAX);
     script.request_follow();
