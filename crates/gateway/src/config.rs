@@ -36,7 +36,8 @@ pub struct GatewayConfig {
     pub max_request_rate: u32,
 
     /// Shortest time between two updates of one connection; a change on a quiet connection is sent at once
-    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT.min_update_interval_ms)]
+    #[arg(long, env = "LIVEJOIN_MIN_UPDATE_INTERVAL_MS", value_name = "MILLISECONDS")]
+    #[arg(default_value_t = DEFAULT.min_update_interval_ms)]
     pub min_update_interval_ms: u16,
 
     /// First results and resumes that one engine computes at a time; further ones wait in the gateway

@@ -205,6 +205,7 @@ define_mergeable! {
 define_mergeable! {
     /// The events from one scheduled fault to the next. Phase 0 precedes the first fault.
     PhaseStatistics {
+        /// As `Statistics::read_latency`.
         latency: Histogram,
         ack_latency: Histogram,
         /// From the start of the phase until a subscription's last disruption ended. One sample per affected one.
@@ -219,8 +220,12 @@ define_mergeable! {
         checks: CheckCounts,
         workload: WorkloadCounts,
         final_counts: FinalCounts,
-        /// From the acknowledgement to the delivery.
+        /// From the acknowledgement's arrival in the writer's socket to the change's arrival in the tab's socket.
         latency: Histogram,
+        /// From the same start until the tab reads the change. It includes the generator's queue.
+        read_latency: Histogram,
+        popular_view_latency: Histogram,
+        ordinary_view_latency: Histogram,
         idle_stream_latency: Histogram,
         /// From the commit's scheduled arrival to the delivery.
         end_to_end_latency: Histogram,

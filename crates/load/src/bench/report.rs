@@ -51,6 +51,9 @@ pub struct Report {
     pub service_cores: f64,
     pub service_memory_bytes: u64,
     pub latency_ms: Percentiles,
+    pub read_latency_ms: Percentiles,
+    pub popular_view_latency_ms: Percentiles,
+    pub ordinary_view_latency_ms: Percentiles,
     pub idle_stream_latency_ms: Percentiles,
     pub ack_latency_ms: Percentiles,
     pub first_result_ms: Percentiles,
@@ -145,6 +148,9 @@ impl Report {
             service_cores: service_usage.cores,
             service_memory_bytes: service_usage.memory_bytes,
             latency_ms: statistics.latency.compute_percentiles(),
+            read_latency_ms: statistics.read_latency.compute_percentiles(),
+            popular_view_latency_ms: statistics.popular_view_latency.compute_percentiles(),
+            ordinary_view_latency_ms: statistics.ordinary_view_latency.compute_percentiles(),
             idle_stream_latency_ms: statistics.idle_stream_latency.compute_percentiles(),
             ack_latency_ms: statistics.ack_latency.compute_percentiles(),
             first_result_ms: statistics.first_result_latency.compute_percentiles(),
@@ -198,7 +204,7 @@ fn summarize_roles(
     let usage = Usage {
         cores: statistics.final_counts.generator_cpu_us as f64 / 1e6 / f64::from(options.duration),
         memory_bytes: statistics.final_counts.generator_memory_bytes,
-        buffered_bytes: 0,
+        ..Usage::default()
     };
     let mut roles =
         BTreeMap::from([("generator".to_owned(), RoleReport { process_count: options.get_worker_count(), usage })]);

@@ -21,6 +21,8 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The part of `memory_bytes` that `BUFFER_METRICS` report.
     pub buffered_bytes: u64,
+    /// The messages from the log that carry progress.
+    pub progress_messages_per_s: f64,
 }
 
 impl Usage {
@@ -29,8 +31,20 @@ impl Usage {
             cores: self.cores + other.cores,
             memory_bytes: self.memory_bytes + other.memory_bytes,
             buffered_bytes: self.buffered_bytes + other.buffered_bytes,
+            progress_messages_per_s: self.progress_messages_per_s + other.progress_messages_per_s,
         }
     }
+}
+
+#[derive(Clone, Copy)]
+struct Counters {
+    cpu_time_s: f64,
+    progress_message_count: f64,
+}
+
+/// A counter below its previous value means that the node has restarted.
+fn compute_increase(previous: f64, current: f64) -> f64 {
+    if current < previous { current } else { current - previous }
 }
 
 /// The usage of each node in each second of the window.
@@ -46,20 +60,25 @@ impl ResourceSamples {
     /// Samples `nodes` from `start_time` for `second_count` seconds.
     pub async fn collect(http: &reqwest::Client, nodes: Vec<Node>, start_time: Instant, second_count: u32) -> Self {
         let (mut seconds, mut failed_scrape_counts) = (Vec::new(), BTreeMap::new());
-        let mut previous_cpu_times: Vec<Option<f64>> = vec![None; nodes.len()];
+        let mut previous_counters: Vec<Option<Counters>> = vec![None; nodes.len()];
         for second in 0..=second_count {
             sleep_until(start_time + Duration::from_secs(second.into())).await;
             let samples = join_all(nodes.iter().map(|node| fetch_sample(http, node))).await;
             let usages =
-                samples.into_iter().zip(&nodes).zip(&mut previous_cpu_times).map(|((sample, node), previous)| {
-                    let Some((cpu_time, usage)) = sample else {
+                samples.into_iter().zip(&nodes).zip(&mut previous_counters).map(|((sample, node), previous)| {
+                    let Some((counters, usage)) = sample else {
                         *failed_scrape_counts.entry(node.name.clone()).or_default() += 1;
                         return Usage::default();
                     };
-                    // A lower counter means that the node has restarted.
-                    let previous_cpu_time = previous.replace(cpu_time).unwrap_or(cpu_time);
-                    let cores = if cpu_time < previous_cpu_time { cpu_time } else { cpu_time - previous_cpu_time };
-                    Usage { cores, ..usage }
+                    let previous = previous.replace(counters).unwrap_or(counters);
+                    Usage {
+                        cores: compute_increase(previous.cpu_time_s, counters.cpu_time_s),
+                        progress_messages_per_s: compute_increase(
+                            previous.progress_message_count,
+                            counters.progress_message_count,
+                        ),
+                        ..usage
+                    }
                 });
             seconds.push(usages.collect());
         }
@@ -76,11 +95,14 @@ impl ResourceSamples {
         self.seconds.iter().map(sum_usages).collect()
     }
 
-    /// Returns the mean cores and the peak memory of the selected nodes together.
+    /// Returns the mean rates and the peak memory of the selected nodes together.
     pub fn summarize_usage(&self, is_selected: impl Fn(&Node) -> bool) -> Usage {
         let seconds = self.sum_by_second(is_selected);
+        let compute_mean =
+            |get_rate: fn(&Usage) -> f64| seconds.iter().map(get_rate).sum::<f64>() / seconds.len() as f64;
         Usage {
-            cores: seconds.iter().map(|usage| usage.cores).sum::<f64>() / seconds.len() as f64,
+            cores: compute_mean(|usage| usage.cores),
+            progress_messages_per_s: compute_mean(|usage| usage.progress_messages_per_s),
             memory_bytes: seconds.iter().map(|usage| usage.memory_bytes).max().unwrap_or(0),
             buffered_bytes: seconds.iter().map(|usage| usage.buffered_bytes).max().unwrap_or(0),
         }
@@ -91,12 +113,16 @@ pub async fn fetch_metrics(http: &reqwest::Client, node: &Node) -> reqwest::Resu
     http.get(format!("{}/metrics", node.http_url)).timeout(SCRAPE_TIMEOUT).send().await?.text().await
 }
 
-/// Returns the node's total CPU time, and its memory.
-async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(f64, Usage)> {
+/// Returns the node's counters and its memory.
+async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(Counters, Usage)> {
     let metrics = fetch_metrics(http, node).await.ok()?;
     let memory_bytes = find_metric(&metrics, "process_resident_memory_bytes")? as u64;
     let buffered_bytes = BUFFER_METRICS.iter().filter_map(|name| find_metric(&metrics, name)).sum::<f64>() as u64;
-    Some((find_metric(&metrics, "process_cpu_seconds_total")?, Usage { cores: 0.0, memory_bytes, buffered_bytes }))
+    let counters = Counters {
+        cpu_time_s: find_metric(&metrics, "process_cpu_seconds_total")?,
+        progress_message_count: find_metric(&metrics, "livejoin_reader_progress_messages_total").unwrap_or(0.0),
+    };
+    Some((counters, Usage { memory_bytes, buffered_bytes, ..Usage::default() }))
 }
 
 /// Returns the first sample of metric `name` in the Prometheus text format.

@@ -74,6 +74,9 @@ fn write_percentile_table(output: &mut Formatter<'_>, title: &str, rows: &[(&str
 fn write_latencies(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     let rows = [
         ("delivery", &report.latency_ms),
+        ("delivery, until read", &report.read_latency_ms),
+        ("delivery on popular views", &report.popular_view_latency_ms),
+        ("delivery on other views", &report.ordinary_view_latency_ms),
         ("delivery on idle streams", &report.idle_stream_latency_ms),
         ("acknowledgement", &report.ack_latency_ms),
         ("first result", &report.first_result_ms),

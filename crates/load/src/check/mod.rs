@@ -85,13 +85,20 @@ impl Checker {
     }
 
     /// Applies the acknowledgement of the oldest unacknowledged transaction. An error means that a commit was lost.
-    pub fn handle_acknowledgement(&mut self, version: Version, time_us: u64) -> anyhow::Result<()> {
+    ///
+    /// Delivery latencies start at `arrival_time_us`, and the acknowledgement latency ends at `time_us`, when it is read.
+    pub fn handle_acknowledgement(
+        &mut self,
+        version: Version,
+        arrival_time_us: u64,
+        time_us: u64,
+    ) -> anyhow::Result<()> {
         let previous_version = self.commits.get_acknowledged_version();
         anyhow::ensure!(
             version > previous_version,
             "the commit after {previous_version} was acknowledged at {version}"
         );
-        if self.complete_oldest_commit(version, time_us) {
+        if self.complete_oldest_commit(version, arrival_time_us, time_us) {
             let is_on_time = time_us <= self.recorder.schedule.end_us + ACK_GRACE_PERIOD_US;
             self.recorder.statistics.workload.commit_count += u64::from(is_on_time);
         }
@@ -102,8 +109,8 @@ impl Checker {
     }
 
     /// Gives the oldest unacknowledged commit its version, and returns whether it belongs to the measured window.
-    fn complete_oldest_commit(&mut self, version: Version, time_us: u64) -> bool {
-        let commit = self.commits.acknowledge_commit(version, time_us);
+    fn complete_oldest_commit(&mut self, version: Version, arrival_time_us: u64, time_us: u64) -> bool {
+        let commit = self.commits.acknowledge_commit(version, arrival_time_us);
         let is_measured = self.recorder.schedule.is_measured(commit.scheduled_time_us);
         if is_measured {
             let latency_us = time_us.saturating_sub(commit.scheduled_time_us);
@@ -135,7 +142,8 @@ impl Checker {
             self.recorder.statistics.checks.rewound_commit_count += rewound_count;
             while self.commits.has_unacknowledged_commits() {
                 // No result can have this version, which sorts just before the fork.
-                let is_measured = self.complete_oldest_commit(Version::new(fork.timeline - 1, u64::MAX), time_us);
+                let is_measured =
+                    self.complete_oldest_commit(Version::new(fork.timeline - 1, u64::MAX), time_us, time_us);
                 self.recorder.statistics.workload.cancelled_commit_count += u64::from(is_measured);
             }
             self.model.revert_to(surviving_sequence);

@@ -7,12 +7,18 @@ use crate::client::{Outcome, ResetReason};
 use crate::model::{Digest, Sequence};
 use crate::statistics::{DISRUPTION_THRESHOLD_US, get_or_extend};
 
+/// Above the 100 tabs of an ordinary board, and below a worker's share of the tabs of a popular one.
+const POPULAR_VIEW_SUBSCRIPTION_COUNT_MIN: u32 = 200;
+
 /// The result that a subscription showed at one version.
 pub struct Observation {
     pub version: Version,
     /// `None` if the message did not list the subscription.
     pub digest: Option<Digest>,
     pub outcome: Outcome,
+    /// When the message arrived in the socket.
+    pub arrival_time_us: u64,
+    /// When the tab read the message.
     pub time_us: u64,
     /// The tab had stopped reading until this time. Commits acknowledged earlier are left out of the latencies.
     pub stall_end_us: u64,
@@ -47,7 +53,7 @@ impl SubscriptionState {
 
 impl Checker {
     pub(super) fn check_observation(&mut self, key: SubscriptionKey, observation: &Observation) {
-        let &Observation { version, outcome, time_us, .. } = observation;
+        let &Observation { version, outcome, arrival_time_us, time_us, .. } = observation;
         let subscription = &mut self.subscriptions[key.0];
         subscription.stall_end_us = observation.stall_end_us;
         let (view_id, digest) = (subscription.view_id, observation.digest.unwrap_or(subscription.digest));
@@ -62,7 +68,7 @@ impl Checker {
             if !matches!(outcome, Outcome::Reset(_)) {
                 self.check_missing_reset(key, version, sequence);
             }
-            self.record_deliveries(key, sequence, version.timeline, time_us);
+            self.record_deliveries(key, sequence, version.timeline, arrival_time_us, time_us);
             self.subscriptions[key.0].sequence = Some(sequence);
         } else {
             self.recorder.statistics.checks.unverifiable_result_count += 1;
@@ -139,7 +145,14 @@ impl Checker {
     ///
     /// If the result returned to its previous value in between, the protocol need not send the changes up to that
     /// point. They are counted as reverted, and are not latency samples.
-    fn record_deliveries(&mut self, key: SubscriptionKey, sequence: Sequence, timeline: u32, time_us: u64) {
+    fn record_deliveries(
+        &mut self,
+        key: SubscriptionKey,
+        sequence: Sequence,
+        timeline: u32,
+        arrival_time_us: u64,
+        time_us: u64,
+    ) {
         let subscription = &self.subscriptions[key.0];
         let Some(previous_sequence) = subscription.sequence else { return };
         let history = self.views.get_history(subscription.view_id);
@@ -152,23 +165,30 @@ impl Checker {
             if !is_measured || commit.is_rewind || commit.version.timeline != timeline {
                 continue;
             }
-            let latency_us = time_us.saturating_sub(commit.ack_time_us);
-            is_disrupted |= !is_reverted && latency_us > DISRUPTION_THRESHOLD_US;
+            let [latency_us, read_latency_us] =
+                [arrival_time_us, time_us].map(|end_us| end_us.saturating_sub(commit.ack_time_us));
+            is_disrupted |= !is_reverted && read_latency_us > DISRUPTION_THRESHOLD_US;
             let statistics = &mut self.recorder.statistics;
             statistics.workload.delivery_count += 1;
             statistics.workload.reverted_delivery_count += u64::from(is_reverted);
-            statistics.workload.early_delivery_count += u64::from(time_us < commit.ack_time_us);
+            statistics.workload.early_delivery_count += u64::from(arrival_time_us < commit.ack_time_us);
             if is_reverted || commit.ack_time_us < subscription.stall_end_us {
                 continue;
             }
             statistics.latency.record_value(latency_us);
+            statistics.read_latency.record_value(read_latency_us);
+            if history.subscription_count >= POPULAR_VIEW_SUBSCRIPTION_COUNT_MIN {
+                statistics.popular_view_latency.record_value(latency_us);
+            } else {
+                statistics.ordinary_view_latency.record_value(latency_us);
+            }
             statistics.end_to_end_latency.record_value(time_us.saturating_sub(commit.scheduled_time_us));
             if commit.touches_idle_stream {
                 statistics.idle_stream_latency.record_value(latency_us);
             }
             if let Some((second, phase)) = self.recorder.get_periods(time_us) {
                 second.latency.record_value(latency_us);
-                phase.latency.record_value(latency_us);
+                phase.latency.record_value(read_latency_us);
             }
         }
         if is_disrupted {
@@ -208,7 +228,7 @@ impl Checker {
         };
         let undelivered_sequences = history.digests.iter().skip(undelivered_index).map(|entry| entry.0);
         if let Some(sequence) = undelivered_sequences.take_while(is_overdue).last() {
-            self.record_deliveries(key, sequence, self.timeline, time_us);
+            self.record_deliveries(key, sequence, self.timeline, time_us, time_us);
         }
         self.record_recovery(key);
         self.views.release_view(self.subscriptions.remove(key.0).view_id);

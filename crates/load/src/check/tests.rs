@@ -48,12 +48,19 @@ impl Fixture {
 
     fn commit_title(&mut self, team: usize, title: &str, version: (u32, u64), time_us: u64) -> Digest {
         let digest = self.write_title(team, title);
-        self.checker.handle_acknowledgement(version.into(), time_us).unwrap();
+        self.checker.handle_acknowledgement(version.into(), time_us, time_us).unwrap();
         digest
     }
 
     fn observe_result(&mut self, version: (u32, u64), digest: Option<Digest>, outcome: Outcome, time_us: u64) {
-        let observation = Observation { version: version.into(), digest, outcome, time_us, stall_end_us: 0 };
+        let observation = Observation {
+            version: version.into(),
+            digest,
+            outcome,
+            arrival_time_us: time_us,
+            time_us,
+            stall_end_us: 0,
+        };
         self.checker.observe_result(self.key, observation);
     }
 
@@ -80,12 +87,26 @@ fn count_a_coalesced_update_from_each_commit() {
 }
 
 #[test]
+fn report_the_generator_queue_beside_the_latency_between_arrivals() {
+    let mut fixture = Fixture::new();
+    let digest = Some(fixture.write_title(0, "a"));
+    let (version, outcome) = (Version::new(1, 11), Outcome::Changed);
+    fixture.checker.handle_acknowledgement(version, 100, 140).unwrap();
+    let observation = Observation { version, digest, outcome, arrival_time_us: 150, time_us: 200, stall_end_us: 0 };
+    fixture.checker.observe_result(fixture.key, observation);
+    let Statistics { latency, read_latency, ack_latency, phases, .. } = fixture.get_statistics();
+    let maxima_ms =
+        [latency, read_latency, &phases[0].latency, ack_latency].map(|histogram| histogram.compute_percentiles().max);
+    assert_eq!(maxima_ms, [0.05, 0.1, 0.1, 0.14].map(Some));
+}
+
+#[test]
 fn defer_a_delivery_that_precedes_its_acknowledgement() {
     let mut fixture = Fixture::new();
     let digest = fixture.write_title(0, "a");
     fixture.observe_result((1, 12), Some(digest), Outcome::Changed, 100);
     assert!(fixture.checker.has_pending_events());
-    fixture.checker.handle_acknowledgement(Version::new(1, 12), 200).unwrap();
+    fixture.checker.handle_acknowledgement(Version::new(1, 12), 200, 200).unwrap();
     assert_eq!(fixture.get_statistics().workload.early_delivery_count, 1);
     fixture.assert_errors(&[]);
 }
@@ -186,7 +207,7 @@ fn reject_an_acknowledgement_below_the_previous_one() {
     let mut fixture = Fixture::new();
     fixture.commit_title(0, "a", (1, 12), 0);
     fixture.write_title(0, "b");
-    assert!(fixture.checker.handle_acknowledgement(Version::new(1, 12), 0).is_err());
+    assert!(fixture.checker.handle_acknowledgement(Version::new(1, 12), 0, 0).is_err());
 }
 
 /// Covers the list of affected views, the undo log, and the JSON and the proportions of the transaction mix.
@@ -212,7 +233,7 @@ fn track_every_view_through_the_transaction_mix() {
         generator.write_transaction(&mut checker.model, || arrivals.draw_target(0));
         serde_json::from_str::<serde_json::Value>(&generator.take_transaction(format_args!("key"))).unwrap();
         checker.finish_transaction(0);
-        checker.handle_acknowledgement(Version::new(1, position), 0).unwrap();
+        checker.handle_acknowledgement(Version::new(1, position), 0, 0).unwrap();
         observations.push((position, views.map(|view| checker.model.get_team(team).evaluate_view(view))));
     }
     let replay_observations = |checker: &mut Checker, keys: [SubscriptionKey; 5]| {
@@ -221,7 +242,14 @@ fn track_every_view_through_the_transaction_mix() {
                 let (version, outcome) = (Version::new(1, *position), Outcome::Changed);
                 checker.observe_result(
                     key,
-                    Observation { version, digest: Some(digest), outcome, time_us: 0, stall_end_us: 0 },
+                    Observation {
+                        version,
+                        digest: Some(digest),
+                        outcome,
+                        arrival_time_us: 0,
+                        time_us: 0,
+                        stall_end_us: 0,
+                    },
                 );
             }
         }

@@ -12,7 +12,7 @@ use crate::model::{Digest, Model, Sequence, Table, View, WriteSet};
 pub struct ViewHistory {
     pub team: usize,
     pub view: View,
-    subscription_count: u32,
+    pub subscription_count: u32,
     /// The digest from each sequence on. Never empty, and adjacent digests differ.
     pub digests: VecDeque<(Sequence, Digest)>,
 }

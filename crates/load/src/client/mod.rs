@@ -2,6 +2,7 @@
 
 mod error;
 mod message;
+mod receive;
 mod result;
 mod socket;
 mod state;
@@ -133,6 +134,6 @@ impl LiveClient {
         let Some(socket) = &mut self.socket else { return Ok(()) };
         self.state.take_requests(|text| socket.queue_text(text));
         socket.flush_output().await?;
-        socket.receive_messages(|text| self.received_messages.push_back(text.to_owned())).await
+        socket.receive_messages(|text, _| self.received_messages.push_back(text.to_owned())).await
     }
 }

@@ -7,15 +7,17 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, Cursor};
-use std::pin::Pin;
 use std::task::{Poll, ready};
+use std::time::Instant;
 
 use anyhow::Context;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::frame::{Frame, FrameHeader};
+
+use super::receive::{enable_timestamps, poll_receive};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A larger message fails the connection.
@@ -42,6 +44,7 @@ impl Socket {
             format!("{}:{}", request.uri().host().unwrap_or_default(), request.uri().port_u16().unwrap_or(80));
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        enable_timestamps(&stream)?;
         // Closing with a reset leaves no TIME_WAIT entry, so reconnect storms do not exhaust the ephemeral ports.
         stream.set_zero_linger()?;
         Box::pin(tokio_tungstenite::client_async(request, &mut stream)).await?;
@@ -69,19 +72,18 @@ impl Socket {
         Ok(())
     }
 
-    /// Reads once, and passes each complete text message to `handle_text`. Cancellation-safe.
-    pub async fn receive_messages(&mut self, mut handle_text: impl FnMut(&str)) -> io::Result<()> {
+    /// Reads once, and passes each complete text message to `handle_text` with its arrival time. Cancellation-safe.
+    pub async fn receive_messages(&mut self, mut handle_text: impl FnMut(&str, Instant)) -> io::Result<()> {
         thread_local! {
             static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
         }
-        poll_fn(|context| {
+        let read_once = poll_fn(|context| {
             READ_BUFFER.with_borrow_mut(|buffer| {
-                let mut buffer = ReadBuf::new(buffer);
-                ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-                Poll::Ready(self.handle_input(buffer.filled(), &mut handle_text))
+                let (byte_count, arrival_time) = ready!(poll_receive(&self.stream, context, buffer))?;
+                Poll::Ready(self.handle_input(&buffer[..byte_count], &mut |text| handle_text(text, arrival_time)))
             })
-        })
-        .await
+        });
+        tokio::task::coop::cooperative(read_once).await
     }
 
     fn handle_input(&mut self, input: &[u8], handle_text: &mut impl FnMut(&str)) -> io::Result<()> {

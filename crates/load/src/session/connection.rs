@@ -1,6 +1,6 @@
 //! The task that owns one tab's socket, and resumes on the next gateway after a failure.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Map, json};
 
@@ -62,7 +62,9 @@ impl SessionHandle {
             }
             let exchange_messages = async {
                 socket.flush_output().await?;
-                socket.receive_messages(|text| self.handle_tab_message(tab_index, text)).await
+                socket
+                    .receive_messages(|text, arrival_time| self.handle_tab_message(tab_index, text, arrival_time))
+                    .await
             };
             tokio::select! {
                 biased;
@@ -94,8 +96,9 @@ impl SessionHandle {
         tab.pending_disconnect
     }
 
-    fn handle_tab_message(&self, tab_index: usize, text: &str) {
+    fn handle_tab_message(&self, tab_index: usize, text: &str, arrival_time: Instant) {
         let Session { checker, viewers, .. } = &mut *self.borrow_session();
-        viewers.tabs[tab_index].handle_message(text, checker, &mut viewers.random, self.clock.get_time_us());
+        let (arrival_time_us, time_us) = (self.clock.convert_instant(arrival_time), self.clock.get_time_us());
+        viewers.tabs[tab_index].handle_message(text, checker, &mut viewers.random, arrival_time_us, time_us);
     }
 }

@@ -57,6 +57,10 @@ impl Clock {
         self.0.elapsed().as_micros() as u64
     }
 
+    fn convert_instant(self, instant: std::time::Instant) -> u64 {
+        instant.saturating_duration_since(self.0.into_std()).as_micros() as u64
+    }
+
     fn get_instant(self, time_us: u64) -> Instant {
         self.0 + Duration::from_micros(time_us)
     }

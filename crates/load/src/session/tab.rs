@@ -112,7 +112,14 @@ impl Tab {
     }
 
     /// Applies one message from the gateway. After a failure the tab starts over with new subscriptions.
-    pub fn handle_message(&mut self, text: &str, checker: &mut Checker, random: &mut SmallRng, time_us: u64) {
+    pub fn handle_message(
+        &mut self,
+        text: &str,
+        checker: &mut Checker,
+        random: &mut SmallRng,
+        arrival_time_us: u64,
+        time_us: u64,
+    ) {
         if self.pending_disconnect.is_some() {
             return;
         }
@@ -125,7 +132,9 @@ impl Tab {
             recorder.statistics.workload.initial_result_bytes += text.len() as u64;
         }
         match self.client.handle_message(text) {
-            Ok(ClientEvent::Advanced(version)) => return self.report_results(version, checker, time_us),
+            Ok(ClientEvent::Advanced(version)) => {
+                return self.report_results(version, checker, arrival_time_us, time_us);
+            }
             Ok(ClientEvent::Ignored) => return,
             Ok(ClientEvent::Error { id: None, code, .. }) if code != "unauthorized" && code != "invalid_message" => {
                 return self.request_disconnect(Disconnect::Failed);
@@ -143,15 +152,15 @@ impl Tab {
         self.request_disconnect(Disconnect::Failed);
     }
 
-    fn report_results(&self, version: Version, checker: &mut Checker, time_us: u64) {
+    fn report_results(&self, version: Version, checker: &mut Checker, arrival_time_us: u64, time_us: u64) {
         for subscription in self.client.list_subscriptions().iter().filter(|entry| entry.outcome != Outcome::Skipped) {
             let (outcome, stall_end_us) = (subscription.outcome, self.stall_end_us);
             if outcome == Outcome::FirstResult && subscription.tag.scheduled_time_us >= stall_end_us {
                 record_first_result(checker, &subscription.tag, time_us);
             }
             let digest = (outcome != Outcome::Unchanged).then(|| Digest::from_result(&subscription.result));
-            checker
-                .observe_result(subscription.tag.key, Observation { version, digest, outcome, time_us, stall_end_us });
+            let observation = Observation { version, digest, outcome, arrival_time_us, time_us, stall_end_us };
+            checker.observe_result(subscription.tag.key, observation);
         }
     }
 

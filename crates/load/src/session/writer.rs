@@ -107,9 +107,9 @@ impl SessionHandle {
             let flush_result = tokio::time::timeout(ACK_TIMEOUT, socket.flush_output()).await;
             flush_result.map_err(convert_interruption)?.map_err(convert_interruption)?;
             let (previous_count, mut result) = (in_flight_count, Ok(()));
-            let handle_text = |text: &str| {
+            let handle_text = |text: &str, arrival_time| {
                 if result.is_ok() {
-                    result = self.handle_results(text, &mut in_flight_count);
+                    result = self.handle_results(text, arrival_time, &mut in_flight_count);
                 }
             };
             let receive_result = tokio::select! {
@@ -141,15 +141,20 @@ impl SessionHandle {
         }
     }
 
-    fn handle_results(&self, text: &str, in_flight_count: &mut usize) -> Result<(), StreamError> {
-        let time_us = self.clock.get_time_us();
+    fn handle_results(
+        &self,
+        text: &str,
+        arrival_time: Instant,
+        in_flight_count: &mut usize,
+    ) -> Result<(), StreamError> {
+        let (arrival_time_us, time_us) = (self.clock.convert_instant(arrival_time), self.clock.get_time_us());
         let Session { checker, commits, .. } = &mut *self.borrow_session();
         for result in serde_json::from_str::<ResultMessage<'_>>(text).map_err(convert_interruption)?.results {
             *in_flight_count = in_flight_count
                 .checked_sub(1)
                 .ok_or_else(|| convert_interruption(anyhow!("the result {result} answers no transaction")))?;
             if let Ok(version) = serde_json::from_str::<Version>(result.get()) {
-                checker.handle_acknowledgement(version, time_us).map_err(StreamError::LostCommit)?;
+                checker.handle_acknowledgement(version, arrival_time_us, time_us).map_err(StreamError::LostCommit)?;
                 commits.remove_oldest();
                 continue;
             }
