@@ -9,7 +9,8 @@ delay other partitions. The budgets were about 1 µs per three-row commit, tens 
 
 ## Design choices
 
-These were settled by reasoning. The alternatives were not built.
+These were settled by reasoning, and the alternatives were not built. Joins were built both ways later: see
+[the second version](#the-second-version).
 
 | Question | Choice | Alternative, and why not |
 | --- | --- | --- |
@@ -26,7 +27,7 @@ These were settled by reasoning. The alternatives were not built.
 Row ids are compared without their source values. Two rows of one binding collide with probability 2^-64, which is
 about 3 × 10^-8 for a binding with a million rows. Lookup keys are always compared in full.
 
-## Measurements
+## The first version
 
 All runs shared a 32-vCPU machine with a load average of 35 to 90 (lower for the final figures), and one 32 MiB L3 cache. Times are thread CPU time,
 which excludes waiting for a core but not contention for caches. Differences below about 20% are noise.
@@ -66,4 +67,96 @@ does, and a test checks the intervals of planned filters.
 
 **Memory** extrapolates to 53 GiB per replica, against 45. Stored rows take 37 GiB, of which the values themselves are
 about 25. Views take 16 GiB, mostly boards (over 600 bytes per row) and inboxes, which keep all their comments in two joins
-and one window. Nothing has been tried against this yet.
+and one window.
+
+## The second version
+
+### Roofline
+
+The machine exposes no hardware counters, so these counts come from reading the code. One benchmark commit changes three
+stored rows and, on average, 1.4 result rows: 0.8 counts, 0.5 issues that open or close, and 0.2 that stay open.
+
+| Work per commit | Instructions | Cache lines that are cold |
+| --- | ---: | ---: |
+| Three rows: decode, hash, copy, index, keep history, compact | 900 | 14 |
+| Find the affected left rows, recount an opened issue, look up its user | 700 | 14 |
+| Result: order, row keys, checksum, delta | 900 | 9 |
+| Reach the instance and its inputs, if it gets one commit per record | 300 | 15 |
+
+That is about 0.35 µs at 3 instructions per cycle. The 37 to 52 misses cost 4 to 5 µs if they happen one after another
+at 100 ns each, and 0.5 µs if ten overlap. So about 0.9 µs is the limit for this design with cold data. Hand-written
+indexes reach 0.5 µs without history, order or checksums. The first version touched about twice as many lines, nearly
+all one after another. Its profile was flat because every function waited for memory. The work was therefore to store
+less, and then to overlap what remains.
+
+### Delta joins against stored intermediate results
+
+| | Stored right side (`--features stored-joins`) | Delta join (default) |
+| --- | --- | --- |
+| State | Left rows, a binding per key, its scan state, and the right rows or count | Left rows only. Consecutive lookups share them. |
+| Left change | Five queues. Finds the stored right rows, or evaluates a new binding. | Reads the shared arrangement. |
+| 100 projects, 1,000 commits per record, thousand commits/s | 195, 168, 222 | 255, 385, 289 |
+| 3,000 projects, 1,000 per record | 86, 73, 72 | 80, 121, 110 |
+| 100 projects, 10 per record | 197, 125, 180 | 183, 153, 207 |
+| Bytes per board, inbox | 46,800, 39,100 | 22,700, 30,400 (with the lazy `LIMIT`) |
+
+Delta joins won, but the stored join stays for right sides where it has the better bound: a filtered scan that is not by
+primary key, aggregates other than one count, subplans, and expressions that can fail. Two cases would have lost their
+bound. Many left rows with one key would each recount it, so a new left row copies the count of another. Replacing the
+only left row of a large key would recount it, so a released count of 64 or more is kept until its input changes. For
+the same reason, a row that moves within a window is now an update, not a delete and an insert.
+
+### What each change gained
+
+Each row is compared with the row above, on the shared machine at a load average of 25 to 100. Figures are thousands of
+commits per CPU second, one per seed.
+
+Variants on different CPUs differed by up to 30% from noise alone. **Pinning both variants to one CPU at the same time**
+made them agree within 2 to 3%, because they share the same neighbors. That was found late, so only the rows marked
+"pinned" resolve small gains.
+
+| Change | Projects, commits per record | Before | After | Gain |
+| --- | --- | --- | --- | --- |
+| Delta joins | see above | | | about 1.5x at 1,000 per record |
+| A scan counts rows below its `LIMIT` instead of sorting them | 100, 10 | 183, 153, 207 | 244, 217, 213 | about 1.2x |
+| | 3,000, 1,000 | 80, 121, 110 | 107, 117, 114 | within noise |
+| Batches of changes span inputs | 3,000, 1,000 | 97, 98, 96 | 102, 107, 110 | 9% |
+| Prefetch index entries for batches of probes | 3,000, 1,000 | 102, 107, 110 | 106, 114, 107 | within noise |
+| A key of adjacent columns is a slice of its row | 3,000, 1,000 | 106, 114, 107 | 125, 121, 122 | 12% |
+| Primary key first in a row; short keys compared inline | 3,000, 1,000 | 125, 121, 122 | 122, 122, 129 | none |
+| Result rows by id, with a 16-byte order entry (pinned) | 100, 1,000 | 273, 321, 339 | 262, 323, 359 | none |
+| | 3,000, 1,000 | 124, 118, 116 | 125, 112, 110 | -3% |
+| Prefetch updated rows and the second level of probes (pinned) | 100, 1,000 | 296, 318, 281 | 368, 381, 350 | 23% |
+| | 1,000, 100 | 125, 139, 143 | 127, 141, 145 | 1% |
+| Prefetch the next three instances, one level each (pinned) | 1,000, 100 | 97, 95, 120 | 112, 105, 135 | 13% |
+| | 100, 10 | 264, 286, 212 | 261, 285, 212 | none |
+| Compaction prefetches across inputs (pinned) | 1,000, 100 | 112, 105, 135 | 118, 109, 140 | 4% |
+
+Skipping updates of columns that a plan does not read was not measured, since the board reads all of them. Neither was
+freeing a dropped input over several steps.
+
+### Wrong guesses
+
+- **`memcmp` had 6% of the samples,** so short keys are now compared inline. The samples moved to the next load of the
+  same row. The cause was elsewhere: a record of 3,000 changes evicts its own rows from L2 before the plans read them.
+  Prefetching them again gave the 23% above. The new row layout stays because the key of a 200-byte row was three cache
+  lines from its header, which the benchmark's short rows cannot show.
+- **Searching the result by sort key looked like a tenth of the time.** A hash lookup by row id replaced one stream of
+  adjacent lines, which the hardware prefetches, by two dependent misses. In the final code, reverting it loses 2% at 100
+  projects and 1,000 commits per record, and nothing elsewhere. It stays for a board's 7% less memory, and because a first
+  result is one sort instead of an insertion per row.
+- **Prefetching the next instance does help.** The first attempt was probably lost in the noise.
+- **Transparent huge pages** needed no work: mimalloc already had them for 97% of the benchmark's memory.
+
+### What remains
+
+The ratio to differential-dataflow rose from 0.7-3.1 to 1.9-8.0, and a replica fell from 53 to 46 GiB. A commit costs 2 to
+12 µs against the roofline's 0.9. No function has more than a tenth of the samples. The remaining misses are chains
+inside one instance that has only one or two commits, and overlapping those needs several instances to run interleaved.
+
+Untried: a free list of recently compacted rows (allocation has up to 7% of the samples, on the miss of the next free
+block), index entries that point at rows instead of slots (one miss less per lookup), and compressing stored text. Size
+classes of 8 bytes would save about 12 bytes per row, or 2 GiB per replica, but such an allocator never returns memory.
+
+Reading the rows of one key and `evaluate_at` still do not yield. Hydration costs up to 0.5 µs per row read, so a key with
+20,000 rows would stall an engine for 10 ms.

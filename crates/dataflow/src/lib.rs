@@ -9,7 +9,8 @@
 //! | view | A binding of the query's parameters, with its result. |
 //!
 //! Evaluation is driven by demand. A view's scans look up their keys and register them, each left row of a join
-//! demands a binding of the right side, and an update reaches only the bindings that registered its key.
+//! demands a binding of the right side, and an update reaches only the bindings that registered its key. A join
+//! whose right side is one lookup needs no binding: it reads the arrangement, and registers the keys of its left rows.
 //! [`Dataflow`] is the entry point.
 
 mod arrangement;

@@ -1,5 +1,7 @@
 //! Inner and left join, as an apply: each left row demands a binding of the right side.
 //!
+//! This is the general join. A right side that is one lookup uses a [`DeltaJoin`](super::delta_join::DeltaJoin).
+//!
 //! Left rows with equal values share the binding, across all views. A left change first passes `demand_binding`. The
 //! right side then runs for all bindings at once, so a new binding is complete before `apply_left_change` reads it.
 //! The rest is a symmetric hash join on the binding. A change costs O(1) plus its output.

@@ -9,8 +9,8 @@ use crate::arrangement::IndexKey;
 use crate::operator::delta_join::{CountRows, DeltaJoinDefinition, Lookup, LookupKind};
 use crate::tuple::Location;
 
-/// The Cargo feature `stored-joins` makes every join store its right side. Left rows then share one copy of it, but a
-/// change passes five queues instead of one. It is off because it was slower and larger for every measured query (see
+/// The Cargo feature `stored-joins` makes every join store its right side, so a left change never reads an arrangement
+/// for a key that is already demanded. It is off because the board query is then slower and needs more memory (see
 /// `journal/operators.md`). Turn it on to compare the two designs, or to test the general join on every query.
 const ARE_DELTA_JOINS_ENABLED: bool = !cfg!(feature = "stored-joins");
 
