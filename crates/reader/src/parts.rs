@@ -21,6 +21,9 @@ use crate::reader::LogReader;
 /// How long to wait for a push from a server that has not yet applied the part's record.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(15);
 const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Replace the two above after `LogReader::prefer_throughput`.
+const THROUGHPUT_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+const THROUGHPUT_FETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
@@ -34,7 +37,7 @@ pub(crate) struct Parts {
     early_bytes: usize,
     /// The parts that recent records named, in record order. They prove that a late part is a duplicate.
     named: VecDeque<PartId>,
-    /// Missing parts with the time at which to stop waiting for their push.
+    /// Missing parts with the time at which their record arrived.
     awaiting_push: Vec<(PartId, Instant)>,
     /// Fetched parts with the time at which to ask again, in that order.
     awaiting_fetch: VecDeque<(PartId, Instant)>,
@@ -62,7 +65,7 @@ impl Parts {
         let changes = self.early.remove(&id);
         match &changes {
             Some(changes) => self.early_bytes -= changes.len(),
-            None => self.awaiting_push.push((id, now + PUSH_TIMEOUT)),
+            None => self.awaiting_push.push((id, now)),
         }
         changes
     }
@@ -192,32 +195,43 @@ impl LogReader {
         }
     }
 
-    /// Asks every replica for the missing parts that are due, and returns when the next one is.
+    /// Asks the replicas for the missing parts that are due, and returns when the next one is.
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
         let Parts { shard_sources, awaiting_push, awaiting_fetch, fetches, .. } = &mut self.parts;
-        let is_push_overdue = |(id, deadline): &mut (PartId, Instant)| {
+        let (push_timeout, retry_interval) = match self.prefers_throughput {
+            true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
+            false => (PUSH_TIMEOUT, FETCH_RETRY_INTERVAL),
+        };
+        let is_push_overdue = |(id, named_at): &mut (PartId, Instant)| {
             let source = shard_sources[topology.get_shard(id.stream) as usize];
             let applied_index = source.and_then(|server_index| self.servers.get_applied_index(server_index));
-            *deadline <= now || applied_index.is_none_or(|index| index >= id.record_index)
+            *named_at + push_timeout <= now || applied_index.is_none_or(|index| index >= id.record_index)
         };
         let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
+        let first_attempt_count = due.len();
         due.extend(std::iter::from_fn(|| awaiting_fetch.pop_front_if(|(_, deadline)| *deadline <= now)));
 
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
-        for (id, _) in due {
+        for (index, (id, _)) in due.into_iter().enumerate() {
             let inputs = self.inputs.find_inputs(id.stream, |_| true);
             if !inputs.into_iter().any(|input| self.inputs.is_part_missing(input, id)) {
                 continue;
             }
-            awaiting_fetch.push_back((id, now + FETCH_RETRY_INTERVAL));
+            awaiting_fetch.push_back((id, now + retry_interval));
             if self.withheld_streams.contains(&id.stream) {
                 continue;
             }
             self.metrics.fetched_parts.inc();
-            for server_index in topology.get_replicas(topology.get_shard(id.stream)) {
-                if self.servers.get_applied_index(server_index).is_some() && fetches.insert((server_index, id)) {
+            let shard = topology.get_shard(id.stream);
+            let replicas =
+                topology.get_replicas(shard).filter(|&index| self.servers.get_applied_index(index).is_some());
+            // The source has not pushed the part, so it lacks it or its link is congested.
+            let only_replica = (replicas.clone().find(|&replica| Some(replica) != shard_sources[shard as usize]))
+                .filter(|_| self.prefers_throughput && index < first_attempt_count);
+            for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
+                if fetches.insert((server_index, id)) {
                     requests.entry(server_index).or_default().push(id);
                 }
             }
@@ -225,7 +239,8 @@ impl LogReader {
         for (server_index, ids) in requests {
             self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
         }
-        awaiting_push.first().into_iter().chain(awaiting_fetch.front()).map(|(_, deadline)| *deadline).min()
+        let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
+        push_deadline.into_iter().chain(awaiting_fetch.front().map(|(_, deadline)| *deadline)).min()
     }
 
     /// Forgets named parts that no link can still push: a server pushes a part no later than it reports its record.

@@ -38,6 +38,7 @@ pub struct ReaderConfig {
 pub struct LogReader {
     config: ReaderConfig,
     pub(crate) is_undo_enabled: bool,
+    pub(crate) prefers_throughput: bool,
     pub(crate) state: Option<LogState>,
     pub(crate) servers: Servers,
     pub(crate) feed: Feed,
@@ -67,6 +68,7 @@ impl LogReader {
             next_request_id: 0,
             config,
             is_undo_enabled: false,
+            prefers_throughput: false,
         }
     }
 
@@ -162,6 +164,14 @@ impl LogReader {
         }
         self.start_loading(state.source);
         self.events.push_back(ReaderEvent::Invalidated { input, cause });
+    }
+
+    /// Waits seconds instead of milliseconds for a server that is behind, and first fetches a part from one replica.
+    ///
+    /// A consumer that is itself behind sees its links at different points. The default then multiplies its input, from
+    /// which a reader of all streams does not recover (journal/write-path.md). Engines keep the default for its latency.
+    pub fn prefer_throughput(&mut self) {
+        self.prefers_throughput = true;
     }
 
     /// Leaves it to the consumer to undo discarded changes, instead of reloading their inputs after a fork.
@@ -267,7 +277,7 @@ impl LogReader {
 
     /// Abandons silent servers, and unhealthy ones that the reader depends on while another is healthy.
     fn check_servers(&mut self, environment: &mut dyn Environment) {
-        self.servers.update_health(environment);
+        self.servers.update_health(environment, self.prefers_throughput);
         let server_indexes = 0..self.servers.get_count();
         let has_alternative = server_indexes.clone().any(|index| self.servers.is_healthy(index));
         for index in server_indexes {

@@ -9,6 +9,8 @@ use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 /// A server that has not reached a record this long after another server reported it is behind.
 const LAG_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// Replaces `LAG_TIMEOUT` after `LogReader::prefer_throughput`.
+const THROUGHPUT_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -79,7 +81,8 @@ impl Servers {
     }
 
     /// Reconnects where due, and reevaluates which servers are in contact with the leader and not behind.
-    pub fn update_health(&mut self, environment: &mut dyn Environment) {
+    pub fn update_health(&mut self, environment: &mut dyn Environment, prefers_throughput: bool) {
+        let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { LAG_TIMEOUT };
         let now = environment.get_time();
         let reports = self.servers.iter().filter_map(|server| server.report.filter(|report| report.is_in_contact));
         let newest_index = reports.map(|report| report.applied_index).max().unwrap_or(0);
@@ -94,7 +97,7 @@ impl Servers {
             if server.lag.is_none_or(|(index, _)| index <= report.applied_index) {
                 server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
             }
-            server.is_healthy = report.is_in_contact && server.lag.is_none_or(|(_, since)| now < since + LAG_TIMEOUT);
+            server.is_healthy = report.is_in_contact && server.lag.is_none_or(|(_, since)| now < since + lag_timeout);
         }
     }
 

@@ -233,6 +233,17 @@ fn accept_the_late_answer_to_a_fetch_whose_part_was_also_pushed() {
 }
 
 #[test]
+fn fetch_from_one_replica_first_when_preferring_throughput() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.prefer_throughput();
+    let fetch = ReaderRequest::FetchParts { ids: vec![script.commit(&[ISSUES], &[])[0].compute_id()] };
+    let count_fetches = |script: &Script| script.network.requests.iter().filter(|(_, it)| *it == fetch).count();
+    assert_eq!(count_fetches(&script), 1);
+    script.wait(Duration::from_secs(2));
+    assert_eq!(count_fetches(&script), 3);
+}
+
+#[test]
 fn load_as_of_the_acknowledgement_and_keep_later_records() {
     let mut script = Script::start(usize::MAX);
     script.request_follow();

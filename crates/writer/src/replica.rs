@@ -45,8 +45,10 @@ pub struct Replica {
 impl Replica {
     /// Creates an empty replica that follows the log.
     pub fn new(reader_config: ReaderConfig, reader_metrics: ReaderMetrics) -> Self {
+        let mut reader = LogReader::new(reader_config.clone(), reader_metrics.clone());
+        reader.prefer_throughput();
         Self {
-            reader: Some(LogReader::new(reader_config.clone(), reader_metrics.clone())),
+            reader: Some(reader),
             store: RowStore::new(reader_config.seed),
             reader_config,
             reader_metrics,
@@ -134,6 +136,7 @@ impl Replica {
         let get_input = |stream| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
         let inputs: Vec<_> = self.list_streams().into_iter().map(get_input).collect();
         let mut reader = LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs);
+        reader.prefer_throughput();
         if let Some(undo_log) = &mut self.undo_log {
             undo_log.reset_history(head_position);
             reader.enable_undo();
