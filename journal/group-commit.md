@@ -40,6 +40,8 @@ commits/s (5.5 µs) and 1M rows/s were not reached.
 The profile at 50,000/s is flat: page copies and their page faults 23%, prefetching 13%, socket writes 6%, and nothing else
 above 6%. JSON parsing and compression take another 8 to 15 µs per commit on other threads.
 
+These are the figures of the first version. [write-path.md](write-path.md) has the later work.
+
 ## What went wrong
 
 The first version sent one `StoreParts` per server and record. Reading it again showed (it was not observed) that a 64 MiB
@@ -50,7 +52,7 @@ the leader would let the lease expire. Records are now stored in requests of abo
 
 - Sealing whenever nothing is in flight gives a single sequential client more than 333 commits/s, but at peak it makes one
   record per round trip, about three times as many.
-- Executing a large transaction in slices. A 100,000-row transaction delayed the others by 0.2 to 0.8 s in most runs above,
-  and by up to 1.5 s at the highest load average. Slicing needs key locks and could only move validation out of the way:
+- Letting others overtake a large transaction. A 100,000-row transaction delayed them by 0.2 to 0.8 s in most runs above,
+  and by up to 1.5 s at the highest load average. Overtaking needs key locks and could only move validation out of the way:
   the record must still be encoded and stored before any later one commits.
 - Going past one serial thread needs the row store sharded by key, with a sequencer in front.

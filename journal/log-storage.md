@@ -62,5 +62,5 @@ that for the inode, whose size every append changes.
 ## Not tried
 
 - An append-only memtable, grouped by stream in the flush job, which would remove the event loop's largest cache miss.
-- Preallocated journal files, so that an fsync need not commit file system metadata.
-- Skipping the first merge after a bulk load. It rewrites all rows once, because a block's garbage is unknown until read.
+
+Recycled journal files and skipping the first merge after a bulk load were built later: see [write-path.md](write-path.md).

@@ -37,11 +37,15 @@ update, each with a cache miss in the index, which took 2.7 µs.
   `cargo bench -p livejoin-primary --bench throughput`: 15.7 and 13.4 µs per commit before, 9.9 and 10.0 µs after; 2.8 and
   3.0 µs per loaded row before, 1.7 and 1.8 µs after.
 
+The slotted pages were later replaced: under the peak workload, copying them and allocating their buffers were chains of
+cache misses. A page now holds only 32-bit addresses into slabs of equal-sized blocks. See [write-path.md](write-path.md).
+
 ## Limits
 
 - Full scale has not been run. Extrapolated, the rows take about 25 GiB and 5.5 minutes of idempotency keys at 60,000/s
-  about 1 GiB. Updated rows and the spare capacity of changed pages add to that, so 32 GiB is tight.
-- A standby or a restarting primary compresses on its one thread, at about 2 µs per row: over 5 minutes for 160M rows.
+  about 1 GiB. Updated rows add to that, so 32 GiB is tight.
+- A standby or a restarting primary spends 1.0 to 1.4 µs per row on its one thread: about 3 minutes for 160M rows.
+- A slab returns its memory only when all of its blocks are free, and a free block serves only its own size class.
 - The symbol table is never retrained. If a table's text changes character, compression gets worse; a row that would grow
   is stored as it is.
 - Cold pages on a scratch disk were not built: a read would block the state machine, or need asynchronous transactions.
