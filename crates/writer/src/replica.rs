@@ -234,16 +234,15 @@ impl Replica {
 
     /// Applies many parts together, so that the cache misses of different streams overlap.
     fn apply_parts(&mut self, parts: &[(StreamId, Bytes)], is_undoable: bool) {
+        let compression = self.workers.as_ref().and_then(|it| it.start_compression(self.store.get_codec(), parts));
         let mut changes = Vec::new();
         for (stream, bytes) in parts {
             changes.extend(ChangeReader::new(bytes).map(|change| (*stream, change)));
         }
-        let compressed_batches =
-            self.workers.as_ref().map(|it| it.compress_new_rows(&self.store, &changes)).unwrap_or_default();
         let mut undo_log = self.undo_log.as_mut().filter(|_| is_undoable);
         for (batch_index, batch) in changes.chunks(RowStore::PREFETCH_ROW_COUNT).enumerate() {
             self.store.prefetch_rows(batch.iter().map(|(stream, change)| RowAccess::new(*stream, change.key)));
-            let compressed_batch = compressed_batches.get(batch_index).inspect(|it| it.prefetch_rows());
+            let compressed_batch = compression.as_ref().and_then(|it| it.take_batch(batch_index));
             for (index, &(stream, change)) in batch.iter().enumerate() {
                 let compressed_row = compressed_batch.and_then(|it| it.get_row(index));
                 match &mut undo_log {
