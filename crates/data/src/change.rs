@@ -48,6 +48,11 @@ impl<'a> ChangeReader<'a> {
         Self(bytes)
     }
 
+    /// Returns the number of bytes that are not read yet.
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn validate(mut self) -> Result<(), MalformedChanges> {
         while !self.0.is_empty() {
             self.read_change().ok_or(MalformedChanges { remaining_bytes: self.0.len() })?;

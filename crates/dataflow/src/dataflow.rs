@@ -1,6 +1,7 @@
 //! The interface of the crate: inputs go in, and view events come out.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ use crate::collections::{Slot, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::inputs::Inputs;
 use crate::instance::{Instance, Outcome};
-use crate::operator::consolidate::{Consolidator, ViewResult};
+use crate::operator::consolidate::Consolidator;
+use crate::operator::view_result::ViewResult;
 use crate::program::{Program, compile_program};
 use crate::scheduler::Scheduler;
 use crate::{DataflowError, Delta, Limits, PlanId, ViewEvent, ViewId};
@@ -70,6 +72,7 @@ pub struct Dataflow {
     instances_by_plan: FxHashMap<PlanId, usize>,
     views: Slab<ViewLocation>,
     scheduler: Scheduler,
+    paused_plan: Option<PlanId>,
 }
 
 impl Dataflow {
@@ -85,6 +88,7 @@ impl Dataflow {
             instances_by_plan: FxHashMap::default(),
             views: Slab::new(),
             scheduler: Scheduler::default(),
+            paused_plan: None,
         };
         dataflow.set_application(application);
         dataflow
@@ -145,12 +149,38 @@ impl Dataflow {
         version: Version,
         changes: impl IntoIterator<Item = Change<'a>>,
     ) -> Result<(), DataflowError> {
-        let record = RecordId { version, previous };
-        self.inputs.apply_changes(input, record, changes.into_iter(), &mut self.resources, |instance| {
+        let arrangement = self.inputs.start_record(input, version, &mut self.resources)?;
+        self.stage_changes((input, arrangement), RecordId { version, previous }, changes.into_iter());
+        Ok(())
+    }
+
+    /// Applies further changes of the record that `apply_changes` last received for `input`. The frontier of `input`
+    /// must not pass the record before its last change is applied.
+    pub fn extend_changes<'a>(
+        &mut self,
+        input: InputId,
+        previous: Version,
+        version: Version,
+        changes: impl IntoIterator<Item = Change<'a>>,
+    ) -> Result<(), DataflowError> {
+        let (arrangement, newest_version) = self.inputs.find_loaded(input, &self.resources)?;
+        assert_eq!(version, newest_version, "only the newest record of input {input:?} can be extended");
+        self.stage_changes((input, arrangement), RecordId { version, previous }, changes.into_iter());
+        Ok(())
+    }
+
+    #[inline]
+    fn stage_changes<'a>(
+        &mut self,
+        target: (InputId, usize),
+        record: RecordId,
+        changes: impl Iterator<Item = Change<'a>>,
+    ) {
+        self.inputs.apply_changes(target, record, changes, &mut self.resources, |instance| {
             if self.instances[instance as usize].add_record(record) {
                 self.scheduler.set_ready(instance);
             }
-        })
+        });
     }
 
     /// Returns the view of `plan` with the encoded `parameters`, and creates it if necessary. A new view is hydrated
@@ -183,6 +213,12 @@ impl Dataflow {
         self.remove_instances(self.instances_by_plan.get(&plan).copied().into_iter().collect())
     }
 
+    /// Keeps steps from running `plan` until the next call, so that its results can be read in slices. Its unprocessed
+    /// records count as work that is left.
+    pub fn set_paused_plan(&mut self, plan: Option<PlanId>) {
+        self.paused_plan = plan;
+    }
+
     /// Runs the instances that have work in round-robin order, for about `fuel` rows. Returns whether work is left
     /// that needs no frontier to advance.
     pub fn step(
@@ -195,12 +231,18 @@ impl Dataflow {
         // This has its own budget, so that memory is freed even while instances use all fuel.
         self.inputs.free_discarded_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL));
         self.scheduler.poll_blocked(frontiers);
+        let mut paused_instance = None;
         while fuel > 0
             && let Some(instance) = self.scheduler.pop_ready()
         {
+            if self.paused_plan.is_some_and(|plan| plan == self.instances[instance as usize].plan) {
+                paused_instance = Some(instance);
+                continue;
+            }
             self.prefetch_next_instances();
             fuel -= self.run_instance(instance, frontiers, fuel.min(QUANTUM), sink);
         }
+        paused_instance.into_iter().for_each(|instance| self.scheduler.set_ready(instance));
         while fuel > 0
             && let Some(row_count) = self.inputs.update_next_indexes(&mut self.resources)
         {
@@ -209,17 +251,23 @@ impl Dataflow {
         self.scheduler.has_ready() || self.inputs.has_background_work()
     }
 
-    /// Returns the version at which the result of `view` is exact, or `None` until it is hydrated. A query that reads
-    /// no table is exact at every version, and reports [`Version::INITIAL`].
+    /// Returns the version at which the result of `view` is exact. Returns `None` until it is hydrated, and between the
+    /// steps that share a large update of its plan's results. A query that reads no table is exact at every version,
+    /// and reports [`Version::INITIAL`].
     pub fn get_view_version(&self, view: ViewId, frontiers: &impl Frontiers<InputId>) -> Option<Version> {
-        let (instance, _) = self.find_result(view)?;
+        let (instance, _) = self.find_result(view).filter(|(instance, _)| !instance.is_updating_results())?;
         Some(instance.get_complete_version(frontiers).unwrap_or(Version::INITIAL))
     }
 
-    /// Returns the whole result of a hydrated view.
+    /// Returns the whole result of a view that has a version.
     pub fn get_result(&self, view: ViewId) -> Delta {
+        self.get_result_slice(view, 0..usize::MAX)
+    }
+
+    /// Returns the rows at `indexes` of a view that has a version, with the row count and checksum of its whole result.
+    pub fn get_result_slice(&self, view: ViewId, indexes: Range<usize>) -> Delta {
         let (instance, result) = self.find_result(view).expect("the view is hydrated");
-        result.build_snapshot(&instance.circuit.program.output)
+        result.build_snapshot(indexes, &instance.circuit.program.output)
     }
 
     /// Returns the checksum of the result of a hydrated view.

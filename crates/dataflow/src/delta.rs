@@ -45,6 +45,29 @@ impl Delta {
         self.inserted.is_empty() && self.updated.is_empty() && self.deleted_keys.is_empty() && self.indexes.is_empty()
     }
 
+    /// Returns the length of the longest among the lists of inserted rows, updated rows, deleted keys and indexes.
+    #[inline]
+    pub fn get_longest_list_length(&self) -> usize {
+        self.inserted.len().max(self.updated.len()).max(self.deleted_keys.len()).max(self.indexes.len())
+    }
+
+    /// Returns the elements at `range` of each of those lists. The other fields have their defaults.
+    pub(crate) fn copy_slice(&self, range: Range<usize>) -> Self {
+        let clamp = |length: usize| range.start.min(length)..range.end.min(length);
+        let mut bytes = Vec::new();
+        let mut copy_rows = |rows: &[(RowKey, Range<usize>)]| {
+            let copy_row = |(key, source): &(RowKey, Range<usize>)| {
+                bytes.extend_from_slice(&self.bytes[source.clone()]);
+                (*key, bytes.len() - source.len()..bytes.len())
+            };
+            rows[clamp(rows.len())].iter().map(copy_row).collect()
+        };
+        let (inserted, updated) = (copy_rows(&self.inserted), copy_rows(&self.updated));
+        let deleted_keys = self.deleted_keys[clamp(self.deleted_keys.len())].to_vec();
+        let indexes = self.indexes[clamp(self.indexes.len())].to_vec();
+        Self { bytes, inserted, updated, deleted_keys, indexes, ..Self::default() }
+    }
+
     /// Returns the size of the inserted and updated values.
     pub fn get_value_bytes(&self) -> usize {
         self.bytes.len()

@@ -112,36 +112,46 @@ impl Inputs {
         Ok(())
     }
 
-    /// Stages one record's changes, and visits the instances that they may affect.
+    /// Makes `version` the newest one of `input`, and returns its arrangement.
+    #[inline]
+    pub fn start_record(
+        &self,
+        input: InputId,
+        version: Version,
+        resources: &mut Resources,
+    ) -> Result<usize, DataflowError> {
+        let (arrangement, newest_version) = self.find_loaded(input, resources)?;
+        if version <= newest_version {
+            return Err(DataflowError::UpdateBelowFrontier { input, version, newest_version });
+        }
+        resources.arrangements[arrangement].newest_version = Some(version);
+        Ok(arrangement)
+    }
+
+    /// Stages changes of the newest record, and visits the instances that they may affect.
     #[inline]
     pub fn apply_changes<'a>(
         &mut self,
-        input: InputId,
+        (input, arrangement): (InputId, usize),
         record: RecordId,
         changes: impl Iterator<Item = Change<'a>>,
         resources: &mut Resources,
         mut visit_instance: impl FnMut(Slot),
-    ) -> Result<(), DataflowError> {
-        let (arrangement, newest_version) = self.find_loaded(input, resources)?;
-        if record.version <= newest_version {
-            return Err(DataflowError::UpdateBelowFrontier { input, version: record.version, newest_version });
-        }
-        resources.arrangements[arrangement].newest_version = Some(record.version);
+    ) {
         let mut changes = changes.peekable();
         if changes.peek().is_none() {
-            return Ok(());
+            return;
         }
+        // Changes that are still staged lie above this cursor, but an arrangement with watchers has none.
+        let start = resources.arrangements[arrangement].history.get_end();
         self.compaction_queue.push_back((record.version, input));
         changes.for_each(|change| self.stage_change(arrangement, Some(record), change, resources));
         resources.arrangements[arrangement].readers.iter().copied().for_each(&mut visit_instance);
         // Watchers are found by the keys of the old rows too.
         if resources.arrangements[arrangement].has_watchers() {
             self.apply_staged_changes(resources);
-            let arrangement = &resources.arrangements[arrangement];
-            let start = arrangement.history.find_updates(record.version).start;
-            arrangement.visit_watchers(start, &resources.hasher, visit_instance);
+            resources.arrangements[arrangement].visit_watchers(start, &resources.hasher, visit_instance);
         }
-        Ok(())
     }
 
     pub fn apply_staged_changes(&mut self, resources: &mut Resources) {
@@ -213,7 +223,7 @@ impl Inputs {
 
     /// Returns the arrangement of a loaded input, and its newest version.
     #[inline]
-    fn find_loaded(&self, input: InputId, resources: &Resources) -> Result<(usize, Version), DataflowError> {
+    pub fn find_loaded(&self, input: InputId, resources: &Resources) -> Result<(usize, Version), DataflowError> {
         let arrangement = self.find_arrangement(input);
         let newest_version = arrangement.and_then(|arrangement| resources.arrangements[arrangement].newest_version);
         arrangement.zip(newest_version).ok_or(DataflowError::InputNotLoaded { input })

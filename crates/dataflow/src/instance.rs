@@ -13,7 +13,8 @@ use crate::arrangement::{Cursor, History, RecordId};
 use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
 use crate::collections::{Slot, get_or_grow, prefetch_front, prefetch_value};
-use crate::operator::consolidate::{Consolidator, ViewResult};
+use crate::operator::consolidate::Consolidator;
+use crate::operator::view_result::ViewResult;
 use crate::{Delta, PlanId, ViewError, ViewEvent, ViewId};
 
 /// Bounds how long first results delay the updates of the instance's other views.
@@ -66,6 +67,8 @@ pub(crate) struct Instance {
     next_record: Option<RecordId>,
     /// Records and hydrations alternate, so that neither starves.
     did_hydrate_last: bool,
+    /// The output of the running record or hydration, if fuel ran out while the results were being updated.
+    suspended_output: Option<Box<Consolidator>>,
 }
 
 impl Instance {
@@ -82,6 +85,7 @@ impl Instance {
             completed_version: Version::INITIAL,
             next_record: None,
             did_hydrate_last: false,
+            suspended_output: None,
         }
     }
 
@@ -119,6 +123,11 @@ impl Instance {
     /// Returns `None` until the view is hydrated.
     pub fn get_result(&self, binding: Slot) -> Option<&ViewResult> {
         self.views[binding as usize].as_ref().filter(|view| view.state == ViewState::Live).map(|view| &view.result)
+    }
+
+    /// Returns whether some results are between two versions.
+    pub fn is_updating_results(&self) -> bool {
+        self.suspended_output.is_some()
     }
 
     /// Notes a record that changed an input. Returns whether it is now the next record.
@@ -176,10 +185,11 @@ impl Instance {
                     Err(outcome) => return outcome,
                 },
             };
-            if !self.advance_circuit(version, resources, fuel, sink) {
+            if !self.advance_circuit(version, resources, fuel, sink)
+                || !self.emit_results(version, resources, consolidator, fuel, sink)
+            {
                 return Outcome::OutOfFuel;
             }
-            self.emit_results(version, resources, consolidator, sink);
             self.completed_version = version;
             self.next_record = self.iter_histories(resources).filter_map(|it| it.find_record_after(version)).min();
         }
@@ -204,9 +214,9 @@ impl Instance {
             }
         };
         self.advance_circuit(Version::INITIAL, resources, &mut { usize::MAX }, sink);
-        self.emit_results(Version::INITIAL, resources, consolidator, sink);
+        self.emit_results(Version::INITIAL, resources, consolidator, &mut { usize::MAX }, sink);
         let result = self.get_result(binding).ok_or_else(|| failure.expect("a view is hydrated or fails"))?;
-        Ok(result.build_snapshot(&self.circuit.program.output))
+        Ok(result.build_snapshot(0..usize::MAX, &self.circuit.program.output))
     }
 
     #[inline]
@@ -305,21 +315,33 @@ impl Instance {
         true
     }
 
+    /// Returns whether the task has finished.
     fn emit_results(
         &mut self,
         version: Version,
         resources: &mut Resources,
         consolidator: &mut Consolidator,
+        fuel: &mut usize,
         sink: &mut Sink<'_>,
-    ) {
-        // A binding that nothing demands any more must not fail a view.
-        self.circuit.collect_garbage(resources);
-        if self.circuit.bindings.has_errors() {
-            self.fail_views(self.circuit.find_failed_views(), version, resources, sink);
-        }
-        if !self.circuit.get_output().is_empty() {
-            let failures = self.update_results(version, resources, consolidator, sink);
-            self.fail_views(failures, version, resources, sink);
+    ) -> bool {
+        if let Some(mut output) = self.suspended_output.take() {
+            if !self.update_results(version, resources, &mut output, fuel, sink) {
+                self.suspended_output = Some(output);
+                return false;
+            }
+        } else {
+            // A binding that nothing demands any more must not fail a view.
+            self.circuit.collect_garbage(resources);
+            if self.circuit.bindings.has_errors() {
+                self.fail_views(self.circuit.find_failed_views(), version, resources, sink);
+            }
+            if !self.circuit.get_output().is_empty() {
+                consolidator.take_changes(self.circuit.get_output());
+                if !self.update_results(version, resources, consolidator, fuel, sink) {
+                    self.suspended_output = Some(Box::new(std::mem::take(consolidator)));
+                    return false;
+                }
+            }
         }
         for binding in self.hydrating_views.drain(..) {
             if let Some(view) = self.views[binding as usize].as_mut().filter(|it| it.state == ViewState::Hydrating) {
@@ -330,35 +352,51 @@ impl Instance {
         }
         self.circuit.release_queues(resources);
         self.running_version = None;
+        true
     }
 
-    /// Returns the views whose results exceed a limit.
+    /// Returns whether all results are updated. Only whole slices use fuel, so a small output never yields.
     fn update_results(
         &mut self,
         version: Version,
-        Resources { buffers, .. }: &mut Resources,
+        resources: &mut Resources,
         consolidator: &mut Consolidator,
+        fuel: &mut usize,
         sink: &mut Sink<'_>,
-    ) -> Vec<(Slot, ViewError)> {
-        let mut failures = Vec::new();
-        consolidator.take_changes(self.circuit.get_output());
-        let output = &self.circuit.program.output;
-        consolidator.drain_views(|binding, changes, delta| {
-            let View { id, state, result } = self.views[binding as usize].as_mut().expect("queues are purged");
-            let previous_checksum = result.get_checksum();
-            let outcome = match state {
-                ViewState::Live => result.apply_changes(changes, output, buffers, delta),
-                _ => result.hydrate(changes, output, buffers),
+    ) -> bool {
+        let mut row_count = 0;
+        while let Some((changes, update)) = consolidator.get_next_view() {
+            let (binding, change_count, output) = (changes[0].binding, changes.len(), &self.circuit.program.output);
+            // While the output was suspended, its view may have ended, and a queued one may have taken the binding.
+            let view = self.views[binding as usize].as_mut().filter(|view| view.state != ViewState::Queued);
+            let Some(View { id, state, result }) = view else {
+                consolidator.finish_view(change_count);
+                continue;
             };
+            let (is_live, mut outcome) = (*state == ViewState::Live, Ok(()));
+            while !update.is_finished() && outcome.is_ok() {
+                if row_count >= output.limits.slice_rows_max {
+                    *fuel = fuel.saturating_sub(std::mem::take(&mut row_count));
+                    if *fuel == 0 {
+                        return false;
+                    }
+                }
+                let emit_slice = |delta: &Delta, range| sink(*id, ViewEvent::DeltaSlice(&delta.copy_slice(range)));
+                outcome = result
+                    .advance_update(update, (changes, is_live), output, &mut resources.buffers, emit_slice)
+                    .map(|slice_length| row_count += slice_length);
+            }
             match outcome {
-                Err(error) => failures.push((binding, error)),
-                Ok(()) if *state == ViewState::Live && !delta.is_empty() => {
+                Err(error) => self.fail_views(vec![(binding, error)], version, resources, sink),
+                Ok(()) if is_live && !update.delta.is_empty() => {
+                    let (previous_checksum, delta) = (update.previous_checksum, &update.delta);
                     sink(*id, ViewEvent::Changed { version, previous_checksum, delta });
                 }
                 Ok(()) => {}
             }
-        });
-        failures
+            consolidator.finish_view(change_count);
+        }
+        true
     }
 
     #[inline]

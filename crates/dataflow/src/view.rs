@@ -21,6 +21,9 @@ pub struct ViewId(pub u32);
 pub enum ViewEvent<'a> {
     /// The first result is complete. Precedes every `Changed`.
     Hydrated { version: Version },
+    /// Consecutive elements of each list of a delta with more than [`Limits::slice_rows_max`] in one list. All slices
+    /// precede its `Changed`, over several steps, so that the consumer can encode the delta without a long pause.
+    DeltaSlice(&'a Delta),
     /// The record at `version` changed the result visibly.
     Changed { version: Version, previous_checksum: u64, delta: &'a Delta },
     /// The view has no result at `version`, and has ended.
@@ -39,10 +42,18 @@ pub struct Limits {
     /// of a computed row, a group's key or an aggregate's stored input count as a further row. It is checked
     /// periodically, so a view may exceed it by a quarter before it fails.
     pub intermediate_rows_max: usize,
+    /// The rows of a result that are updated or encoded between two opportunities to yield. At least 1. It affects
+    /// only scheduling, so tests lower it.
+    pub slice_rows_max: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { result_rows_max: 100_000, result_bytes_max: 16 << 20, intermediate_rows_max: 4_000_000 }
+        Self {
+            result_rows_max: 100_000,
+            result_bytes_max: 16 << 20,
+            intermediate_rows_max: 4_000_000,
+            slice_rows_max: if cfg!(test) { 2 } else { 1024 },
+        }
     }
 }

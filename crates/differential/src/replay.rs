@@ -76,7 +76,7 @@ impl Subscription {
             ViewEvent::Changed { version, delta, .. } if self.rows.is_some() => {
                 self.apply_result(version.position as usize - 1, delta);
             }
-            ViewEvent::Hydrated { .. } | ViewEvent::Changed { .. } => {}
+            ViewEvent::Hydrated { .. } | ViewEvent::DeltaSlice(_) | ViewEvent::Changed { .. } => {}
             ViewEvent::Failed { version, error } => {
                 // A query that reads no table fails at the initial version.
                 let record_index = (version.position as usize).checked_sub(1).unwrap_or(newest_index);
@@ -119,7 +119,7 @@ pub fn replay_records<'a>(
     let mut inputs: Vec<_> = subscriptions.iter().flat_map(|it| query.get_inputs(it.plan.partition)).collect();
     inputs.sort();
     inputs.dedup();
-    let mut dataflow = Dataflow::new(application.clone(), [7; 16], Limits::default());
+    let mut dataflow = Dataflow::new(application.clone(), [7; 16], Limits { slice_rows_max: 3, ..Limits::default() });
     for (index, record) in records.iter().enumerate() {
         for &input in &inputs {
             let changes = list_changes(record, index, input);

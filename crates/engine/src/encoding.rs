@@ -34,53 +34,115 @@ impl ChangeEncoder {
     }
 
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
-        let output = &mut self.buffer;
+        let mut output = std::mem::take(&mut self.buffer);
+        for member in Member::ALL.into_iter().filter(|member| member.has_items(delta)) {
+            let (opening, closing) = member.get_delimiters();
+            output.extend_from_slice(opening);
+            self.append_items(&mut output, member, delta);
+            output.push(closing);
+        }
+        let members = Bytes::copy_from_slice(&output);
         output.clear();
-        append_member(output, "insert", *b"{}", delta.iter_inserted(), |output, (key, row)| {
-            append_row_key(output, key);
-            output.push(b':');
-            append_list(output, *b"[]", row.iter(), append_json);
-        });
-        append_member(output, "update", *b"{}", delta.iter_updated(), |output, (key, columns)| {
-            append_row_key(output, key);
-            output.push(b':');
-            append_list(output, *b"{}", columns, |output, (column_index, datum)| {
-                output.extend_from_slice(self.column_names[column_index].as_bytes());
-                output.push(b':');
-                append_json(output, datum);
-            });
-        });
-        append_member(output, "delete", *b"[]", delta.deleted_keys.iter().copied(), append_row_key);
-        append_member(output, "index", *b"{}", delta.indexes.iter(), |output, (key, index)| {
-            append_row_key(output, *key);
-            output.push(b':');
-            output.extend_from_slice(itoa::Buffer::new().format(*index).as_bytes());
-        });
-        let members = Bytes::copy_from_slice(output);
         output.shrink_to(BUFFER_BYTES_KEPT);
-        ResultChange {
-            handle: self.create_handle(delta.checksum),
-            row_count: delta.row_count,
-            members,
-            removed_indexes: delta.removed_indexes.clone(),
+        self.buffer = output;
+        self.create_change(members, delta)
+    }
+
+    pub fn append_slice(&self, partial: &mut PartialChange, slice: &Delta) {
+        for (member, output) in Member::ALL.into_iter().zip(&mut partial.members) {
+            if member.has_items(slice) {
+                output.extend_from_slice(if output.is_empty() { member.get_delimiters().0 } else { b"," });
+                self.append_items(output, member, slice);
+            }
+        }
+    }
+
+    /// Takes the row count, the checksum and the removed indexes from `delta`, and all rows from `partial`.
+    pub fn finish_change(&self, partial: PartialChange, delta: &Delta) -> ResultChange {
+        let members = Member::ALL.into_iter().zip(partial.members).filter(|(_, output)| !output.is_empty());
+        let closed_members = members.map(|(member, mut output)| {
+            output.push(member.get_delimiters().1);
+            output
+        });
+        // The first member is usually the largest, and is not copied.
+        let output = closed_members.reduce(|mut output, member| {
+            output.extend_from_slice(&member);
+            output
+        });
+        self.create_change(output.unwrap_or_default().into(), delta)
+    }
+
+    #[inline]
+    fn create_change(&self, members: Bytes, delta: &Delta) -> ResultChange {
+        let (handle, removed_indexes) = (self.create_handle(delta.checksum), delta.removed_indexes.clone());
+        ResultChange { handle, row_count: delta.row_count, members, removed_indexes }
+    }
+
+    #[inline]
+    fn append_items(&self, output: &mut Vec<u8>, member: Member, delta: &Delta) {
+        match member {
+            Member::Insert => append_separated(output, delta.iter_inserted(), |output, (key, row)| {
+                append_row_key(output, key);
+                output.push(b':');
+                append_list(output, *b"[]", row.iter(), append_json);
+            }),
+            Member::Update => append_separated(output, delta.iter_updated(), |output, (key, columns)| {
+                append_row_key(output, key);
+                output.push(b':');
+                append_list(output, *b"{}", columns, |output, (column_index, datum)| {
+                    output.extend_from_slice(self.column_names[column_index].as_bytes());
+                    output.push(b':');
+                    append_json(output, datum);
+                });
+            }),
+            Member::Delete => append_separated(output, delta.deleted_keys.iter().copied(), append_row_key),
+            Member::Index => append_separated(output, delta.indexes.iter(), |output, (key, index)| {
+                append_row_key(output, *key);
+                output.push(b':');
+                output.extend_from_slice(itoa::Buffer::new().format(*index).as_bytes());
+            }),
         }
     }
 }
 
 const BUFFER_BYTES_KEPT: usize = 256 << 10;
 
-fn append_member<Item>(
-    output: &mut Vec<u8>,
-    name: &str,
-    brackets: [u8; 2],
-    items: impl ExactSizeIterator<Item = Item>,
-    append_item: impl FnMut(&mut Vec<u8>, Item),
-) {
-    if items.len() > 0 {
-        output.extend_from_slice(b",\"");
-        output.extend_from_slice(name.as_bytes());
-        output.extend_from_slice(b"\":");
-        append_list(output, brackets, items, append_item);
+/// The slices of a large change that are encoded so far.
+#[derive(Default)]
+pub(crate) struct PartialChange {
+    /// In the order of `Member::ALL`, without their closing brackets.
+    members: [Vec<u8>; 4],
+}
+
+#[derive(Clone, Copy)]
+enum Member {
+    Insert,
+    Update,
+    Delete,
+    Index,
+}
+
+impl Member {
+    const ALL: [Self; 4] = [Self::Insert, Self::Update, Self::Delete, Self::Index];
+
+    #[inline]
+    fn get_delimiters(self) -> (&'static [u8], u8) {
+        match self {
+            Self::Insert => (br#","insert":{"#, b'}'),
+            Self::Update => (br#","update":{"#, b'}'),
+            Self::Delete => (br#","delete":["#, b']'),
+            Self::Index => (br#","index":{"#, b'}'),
+        }
+    }
+
+    #[inline]
+    fn has_items(self, delta: &Delta) -> bool {
+        match self {
+            Self::Insert => delta.iter_inserted().len() > 0,
+            Self::Update => delta.iter_updated().len() > 0,
+            Self::Delete => !delta.deleted_keys.is_empty(),
+            Self::Index => !delta.indexes.is_empty(),
+        }
     }
 }
 
@@ -88,16 +150,24 @@ fn append_list<Item>(
     output: &mut Vec<u8>,
     [open, close]: [u8; 2],
     items: impl Iterator<Item = Item>,
-    mut append_item: impl FnMut(&mut Vec<u8>, Item),
+    append_item: impl FnMut(&mut Vec<u8>, Item),
 ) {
     output.push(open);
+    append_separated(output, items, append_item);
+    output.push(close);
+}
+
+fn append_separated<Item>(
+    output: &mut Vec<u8>,
+    items: impl Iterator<Item = Item>,
+    mut append_item: impl FnMut(&mut Vec<u8>, Item),
+) {
     for (index, item) in items.enumerate() {
         if index > 0 {
             output.push(b',');
         }
         append_item(output, item);
     }
-    output.push(close);
 }
 
 fn append_row_key(output: &mut Vec<u8>, key: RowKey) {

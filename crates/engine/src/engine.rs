@@ -34,7 +34,8 @@ pub struct EngineConfig {
     pub seed: u64,
     /// Bounds old row versions: those kept for resumes, and those that a stalled plan has not processed.
     pub history_bytes_max: usize,
-    /// Bounds the parts that wait for an earlier part of their input, or for its rows.
+    /// Bounds the parts that wait for an earlier part of their input or for its rows, and separately the large
+    /// records that are being applied in slices.
     pub pending_bytes_max: usize,
     pub limits: Limits,
 }
@@ -65,7 +66,7 @@ impl Engine {
             reader,
             replica: None,
             gateways: Gateways::default(),
-            fetches: Fetches::default(),
+            fetches: Fetches::new(config.limits.slice_rows_max),
             published: PublishedFrontier::new(),
             placement: None,
             verification: Verification::default(),
@@ -153,7 +154,7 @@ impl Engine {
     fn restart(&mut self, environment: &mut dyn Environment, cause: RestartCause) {
         if self.replica.take().is_some() {
             tracing::warn!(?cause, "reloading all inputs");
-            self.fetches = Fetches::default();
+            self.fetches = Fetches::new(self.config.limits.slice_rows_max);
             self.closed_views.clear();
             self.orphaned_views.clear();
             if cause == RestartCause::NewLog {
@@ -210,10 +211,10 @@ impl Engine {
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let step_deadline = replica.step(reader, gateways).then_some(now);
+        let step_deadline = (replica.step(reader, gateways) || !replica.backlog.is_empty()).then_some(now);
         let fetch_deadline = self.fetches.poll(&mut FetchContext { environment, reader, replica, gateways, metrics });
         replica.past_results.start_reads(reader, &replica.application);
-        let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, now);
+        let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, &mut replica.backlog, now);
         let committed = reader.get_committed_frontier().get_complete_version();
         replica.compact_history(now, committed, self.config.history_bytes_max);
         [step_deadline, fetch_deadline, supply_deadline].into_iter().flatten().min()
@@ -279,6 +280,10 @@ impl Node for Engine {
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let now = environment.get_time();
         let release_deadline = self.release_views(now);
+        if let Some(replica) = self.replica.as_mut().filter(|replica| !replica.backlog.is_empty()) {
+            replica.apply_backlog_slice(&mut self.reader);
+            self.apply_reader_events(environment);
+        }
         let replica_deadline = self.run_replica(environment);
         let reader_deadline = self.reader.poll(environment);
         // Inputs that were reloaded above end their views before any frontier is promised for them.

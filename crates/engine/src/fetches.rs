@@ -5,7 +5,8 @@
 //! other rows than it was computed from, whatever happened to the log, and a subscription is reset after a rewind
 //! exactly when it showed a discarded change.
 //!
-//! Each poll admits a bounded number of fetches, so that a reconnect storm cannot starve live updates.
+//! Each poll admits a bounded number of fetches, so that a reconnect storm cannot starve live updates. A large result
+//! is encoded one slice per poll while its plan is paused, and other large results wait for it.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -13,9 +14,10 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
 use livejoin_progress::{Frontiers, Version};
-use livejoin_protocol::view::{EndCause, Fetch, FetchKind, Handle, ResetReason, ViewEvent};
+use livejoin_protocol::view::{EndCause, Fetch, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 use livejoin_reader::LogReader;
 
+use crate::encoding::PartialChange;
 use crate::gateways::{Gateways, LinkView, Subscriber};
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResult;
@@ -39,11 +41,27 @@ pub(crate) struct PendingFetch {
     pub past_result: Option<Box<(u64, PastResult)>>,
 }
 
+impl PendingFetch {
+    /// Returns `None` if the fetch was cancelled, or its view has ended or does not exist yet.
+    fn find_view(&self, gateways: &mut Gateways) -> Option<ViewId> {
+        gateways.get_view(self.subscriber).filter(|view| view.generation == self.generation)?.view
+    }
+}
+
 enum Progress<Value> {
     Ready(Value),
     Blocked,
     /// The fetch was cancelled, or its view has ended.
     Ended,
+}
+
+/// The answer to a fetch whose result has several slices.
+struct SlicedAnswer {
+    fetch: PendingFetch,
+    plan: PlanId,
+    kind: FetchKind,
+    partial: PartialChange,
+    encoded_row_count: usize,
 }
 
 /// A confirmed head covers every record committed before it was requested.
@@ -62,6 +80,10 @@ pub(crate) struct Fetches {
     retry_at: Option<Instant>,
     confirmation: HeadConfirmation,
     next_generation: u64,
+    slice_rows_max: usize,
+    sliced_answer: Option<SlicedAnswer>,
+    /// The fetches of large results that wait for `sliced_answer`.
+    large_fetches: VecDeque<PendingFetch>,
 }
 
 /// The parts of the engine that answering a fetch uses.
@@ -74,6 +96,10 @@ pub(crate) struct FetchContext<'a> {
 }
 
 impl Fetches {
+    pub fn new(slice_rows_max: usize) -> Self {
+        Self { slice_rows_max, ..Self::default() }
+    }
+
     pub fn add_fetch(&mut self, gateways: &mut Gateways, link: LinkId, request: Fetch, now: Instant) {
         let Some(views) = gateways.links.get_mut(&link).map(|link| &mut link.views) else { return };
         self.next_generation += 1;
@@ -88,11 +114,11 @@ impl Fetches {
     }
 
     pub fn get_waiting_count(&self) -> usize {
-        self.queue.len() + self.recently_blocked.len() + self.long_blocked.len()
+        self.queue.len() + self.recently_blocked.len() + self.long_blocked.len() + self.large_fetches.len()
     }
 
     pub fn list_waiting_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
-        self.long_blocked.iter().chain(&self.queue)
+        self.long_blocked.iter().chain(&self.large_fetches).chain(&self.queue)
     }
 
     pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version) {
@@ -109,6 +135,11 @@ impl Fetches {
             candidates.append(&mut self.long_blocked);
         }
         candidates.into_iter().rev().for_each(|fetch| self.queue.push_front(fetch));
+        match self.sliced_answer.take() {
+            Some(answer) => self.sliced_answer = self.encode_slice(context, answer),
+            None => self.large_fetches.pop_front().into_iter().for_each(|fetch| self.queue.push_front(fetch)),
+        }
+        context.replica.dataflow.set_paused_plan(self.sliced_answer.as_ref().map(|answer| answer.plan));
 
         let mut admitted = Vec::new();
         while admitted.len() < ADMITTED_COUNT_MAX
@@ -126,7 +157,8 @@ impl Fetches {
                 self.block_fetch(blocked, now);
             }
         }
-        if has_work || !self.queue.is_empty() { Some(now) } else { self.retry_at }
+        let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
+        if has_work || has_large_results || !self.queue.is_empty() { Some(now) } else { self.retry_at }
     }
 
     fn block_fetch(&mut self, fetch: PendingFetch, now: Instant) {
@@ -176,7 +208,10 @@ impl Fetches {
                 return Progress::Blocked;
             }
             // A view that hydrates at an earlier version could fail there, and the gateway would ask again at once.
-            let is_behind = |input| !reader.get_frontier(input).is_version_complete(fetch.request.minimum_version);
+            let is_behind = |input| {
+                let frontier = replica.backlog.get_applied_frontiers(reader).get_frontier(input);
+                !frontier.is_version_complete(fetch.request.minimum_version)
+            };
             if query.get_inputs(plan.partition).into_iter().any(is_behind) {
                 return Progress::Blocked;
             }
@@ -196,21 +231,21 @@ impl Fetches {
 
     /// Returns the fetch if it has to wait.
     fn answer_fetch(
-        &self,
+        &mut self,
         context: &mut FetchContext<'_>,
         plan: PlanId,
         mut fetch: PendingFetch,
     ) -> Option<PendingFetch> {
         let FetchContext { reader, replica, gateways, metrics, .. } = context;
-        let view = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation)?.view?;
+        let view = fetch.find_view(gateways)?;
         let required_version = self.get_required_version(&fetch, replica.log_tag);
         let Some(version) = replica.get_view_version(reader, plan, view).filter(|version| *version >= required_version)
         else {
             return Some(fetch);
         };
-        let (kind, delta) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
-            (None, _) => (FetchKind::Initial, replica.dataflow.get_result(view)),
-            (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), replica.dataflow.get_result(view)),
+        let (kind, difference) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
+            (None, _) => (FetchKind::Initial, None),
+            (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
             (Some(_), Some((handle, resume_version))) => {
                 let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
                 let position = timelines.get_surviving_position(resume_version, version.timeline);
@@ -229,19 +264,55 @@ impl Fetches {
                 answer
             }
         };
-        match kind {
-            FetchKind::Initial => metrics.first_results.inc(),
-            FetchKind::Resumed => metrics.resumes.inc(),
-            FetchKind::Reset(_) => metrics.resets.inc(),
-        };
-        let query = replica.views.get_query(plan.fingerprint);
-        query.fetch_count += 1;
-        let change = query.encode_change(&delta);
-        replica.views.start_deltas(view, fetch.subscriber);
-        let Fetch { view, request_id, .. } = fetch.request;
-        gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });
+        let row_count = || replica.dataflow.get_empty_delta(view).row_count as usize;
+        if difference.is_some() || row_count() <= self.slice_rows_max {
+            let delta = difference.unwrap_or_else(|| replica.dataflow.get_result(view));
+            let change = replica.views.get_query(plan.fingerprint).encode_change(&delta);
+            send_answer(context, &fetch, view, (version, kind, change));
+        } else if self.sliced_answer.is_some() {
+            self.large_fetches.push_back(fetch);
+        } else {
+            replica.dataflow.set_paused_plan(Some(plan));
+            let partial = PartialChange::default();
+            self.sliced_answer = Some(SlicedAnswer { fetch, plan, kind, partial, encoded_row_count: 0 });
+        }
         None
     }
+
+    /// Returns the answer unless it is sent or cancelled.
+    fn encode_slice(&self, context: &mut FetchContext<'_>, mut answer: SlicedAnswer) -> Option<SlicedAnswer> {
+        let FetchContext { reader, replica, gateways, .. } = context;
+        let (view, start) = (answer.fetch.find_view(gateways)?, answer.encoded_row_count);
+        answer.encoded_row_count += self.slice_rows_max;
+        let slice = replica.dataflow.get_result_slice(view, start..answer.encoded_row_count);
+        let query = replica.views.get_query(answer.plan.fingerprint);
+        query.append_slice(&mut answer.partial, &slice);
+        if answer.encoded_row_count < slice.row_count as usize {
+            return Some(answer);
+        }
+        let change = query.finish_change(answer.partial, &slice);
+        // The version may have advanced over records that do not affect the plan.
+        let version = replica.get_view_version(reader, answer.plan, view).expect("a paused view keeps its result");
+        send_answer(context, &answer.fetch, view, (version, answer.kind, change));
+        None
+    }
+}
+
+fn send_answer(
+    FetchContext { replica, gateways, metrics, .. }: &mut FetchContext<'_>,
+    fetch: &PendingFetch,
+    view: ViewId,
+    (version, kind, change): (Version, FetchKind, ResultChange),
+) {
+    match kind {
+        FetchKind::Initial => metrics.first_results.inc(),
+        FetchKind::Resumed => metrics.resumes.inc(),
+        FetchKind::Reset(_) => metrics.resets.inc(),
+    };
+    replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
+    replica.views.start_deltas(view, fetch.subscriber);
+    let Fetch { view, request_id, .. } = fetch.request;
+    gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });
 }
 
 /// A resume point of this log, for a view that is at `version`.
@@ -256,16 +327,16 @@ struct Resume {
 }
 
 impl Resume {
-    /// Returns `None` if the result at `self.position` has to be read from the log first.
-    fn compute_answer(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<(FetchKind, Delta)> {
+    /// Returns `None` if the result at `self.position` has to be read from the log first. A reset has no difference.
+    fn compute_answer(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<(FetchKind, Option<Delta>)> {
         let checksum = replica.dataflow.get_checksum(self.view);
         let current_handle = replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum);
         let dataflow = &mut replica.dataflow;
         if self.handle.query_tag != current_handle.query_tag {
-            return Some((FetchKind::Reset(ResetReason::QueryChanged), dataflow.get_result(self.view)));
+            return Some((FetchKind::Reset(ResetReason::QueryChanged), None));
         }
         if self.handle == current_handle && self.position == self.resume_version.position {
-            return Some((FetchKind::Resumed, dataflow.get_empty_delta(self.view)));
+            return Some((FetchKind::Resumed, Some(dataflow.get_empty_delta(self.view))));
         }
         let past_result = match fetch.past_result.take().filter(|past| past.0 == self.position) {
             Some(past) => past.1,
@@ -275,16 +346,15 @@ impl Resume {
                 Err(_) => PastResult::Failed,
             },
         };
-        let result = dataflow.get_result(self.view);
         let reason = match past_result {
             PastResult::Rows(rows) if rows.checksum == self.handle.checksum => {
-                return Some((FetchKind::Resumed, Delta::between(&rows, &result)));
+                return Some((FetchKind::Resumed, Some(Delta::between(&rows, &dataflow.get_result(self.view)))));
             }
             PastResult::Expired => ResetReason::Expired,
             _ if self.resume_version.timeline < self.version.timeline => ResetReason::Rewind,
             // The client's rows are not this view's at its version: it sent another view's handle, or other claims.
             _ => ResetReason::QueryChanged,
         };
-        Some((FetchKind::Reset(reason), result))
+        Some((FetchKind::Reset(reason), None))
     }
 }

@@ -4,6 +4,7 @@
 //! [`Engine`] is a state machine without I/O; [`run_engine`] is its shell. It stores nothing durable: a result is a
 //! function of query, parameters and version, so any replica can continue where another stopped.
 
+mod backlog;
 mod delays;
 mod encoding;
 mod engine;

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId, merge_changes};
-use livejoin_dataflow::{Dataflow, PlanId, ViewEvent, ViewId};
+use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, PlanId, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::{EndCause, FrontierException};
 use livejoin_reader::{InvalidationCause, LogReader};
 use livejoin_sql::Application;
 
+use crate::backlog::Backlog;
 use crate::encoding::compute_log_tag;
 use crate::engine::EngineConfig;
 use crate::gateways::{Gateways, Subscriber};
@@ -31,6 +32,7 @@ pub(crate) struct Replica {
     pub application: Arc<Application>,
     pub log_tag: u32,
     pub dataflow: Dataflow,
+    pub backlog: Backlog,
     pub views: Views,
     pub supply: Supply,
     pub past_results: PastResults,
@@ -46,6 +48,7 @@ impl Replica {
         Self {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
             past_results: PastResults::new(log_id, config.limits),
+            backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             supply: Supply::default(),
             history_samples: VecDeque::new(),
             application,
@@ -70,6 +73,12 @@ impl Replica {
         (previous, version): (Version, Version),
         parts: &[Bytes],
     ) {
+        if self.backlog.try_queue(input, (previous, version), parts) {
+            while self.backlog.is_full() {
+                self.apply_backlog_slice(reader);
+            }
+            return;
+        }
         let result = match parts {
             [part] => self.dataflow.apply_changes(input, previous, version, ChangeReader::new(part)),
             _ => {
@@ -78,15 +87,27 @@ impl Replica {
             }
         };
         if let Err(error) = result {
-            tracing::error!(?input, %version, %error, "frontier violation: reloading the input");
-            self.metrics.reader.frontier_violations.inc();
-            reader.reload_input(input, InvalidationCause::FrontierViolation);
+            self.report_violation(reader, input, &error);
         }
+    }
+
+    /// After a violation, the reader's events must be applied before the dataflow runs again.
+    pub fn apply_backlog_slice(&mut self, reader: &mut LogReader) {
+        if let Err((input, error)) = self.backlog.apply_slice(&mut self.dataflow) {
+            self.report_violation(reader, input, &error);
+        }
+    }
+
+    fn report_violation(&self, reader: &mut LogReader, input: InputId, error: &DataflowError) {
+        tracing::error!(?input, %error, "frontier violation: reloading the input");
+        self.metrics.reader.frontier_violations.inc();
+        reader.reload_input(input, InvalidationCause::FrontierViolation);
     }
 
     pub fn drop_input(&mut self, gateways: &mut Gateways, input: InputId, cause: InvalidationCause) {
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };
+        self.backlog.remove_input(input);
         let ended_views = self.dataflow.drop_input(input);
         self.end_views(gateways, ended_views, &cause);
         self.supply.handle_input_invalidated(input);
@@ -100,6 +121,9 @@ impl Replica {
         inputs: &[InputId],
         fork: Version,
     ) {
+        while !self.backlog.is_empty() {
+            self.apply_backlog_slice(reader);
+        }
         for &input in inputs {
             match self.dataflow.rewind_input(input, fork) {
                 Ok(ended_views) => self.end_views(gateways, ended_views, &EndCause::Invalidated),
@@ -119,9 +143,9 @@ impl Replica {
         }
     }
 
-    /// Returns the version at which the view's result is exact, or `None` until it is hydrated.
+    /// Returns the version at which the view's result is exact, or `None` while it is hydrated or updated.
     pub fn get_view_version(&self, reader: &LogReader, plan: PlanId, view: ViewId) -> Option<Version> {
-        let version = self.dataflow.get_view_version(view, reader)?;
+        let version = self.dataflow.get_view_version(view, &self.backlog.get_applied_frontiers(reader))?;
         let query = &self.views.queries[&plan.fingerprint].query;
         let is_constant = version == Version::INITIAL && query.get_inputs(plan.partition).is_empty();
         Some(if is_constant { reader.get_committed_frontier().get_complete_version() } else { version })
@@ -129,9 +153,10 @@ impl Replica {
 
     /// Runs the plans whose inputs are complete, for a bounded time. Returns whether work remains.
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
-        let Self { dataflow, views, metrics, .. } = self;
-        dataflow.step(reader, STEP_ROW_COUNT, &mut |id, event| match event {
+        let Self { dataflow, backlog, views, metrics, .. } = self;
+        dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
             ViewEvent::Hydrated { .. } => {}
+            ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 metrics.deltas.inc();
                 let record = reader.get_record_times().find_record_from(version);
@@ -150,25 +175,37 @@ impl Replica {
         })
     }
 
-    /// Returns every frontier below the committed one: of stalled inputs, and of plans with unprocessed records.
+    /// Returns the inputs that wait for a part or have a backlog, with their frontiers. An input may appear twice.
+    fn list_lagging_inputs<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = (InputId, Frontier)> + 'a {
+        reader
+            .get_stalled_inputs()
+            .map(|stalled| (stalled.input, stalled.frontier))
+            .chain(self.backlog.iter_frontiers())
+    }
+
+    fn list_pending_plans<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = PendingPlan> + 'a {
+        self.dataflow.list_pending_plans(&self.backlog.get_applied_frontiers(reader)).collect::<Vec<_>>().into_iter()
+    }
+
+    /// Returns every frontier below the committed one: of lagging inputs, and of plans with unprocessed records.
     pub fn list_lagging_frontiers<'a>(&'a self, reader: &'a LogReader) -> impl Iterator<Item = Frontier> + 'a {
-        let plans = self.dataflow.list_pending_plans(reader).map(|pending| Frontier::after(pending.complete_version));
-        reader.get_stalled_inputs().map(|stalled| stalled.frontier).chain(plans)
+        let plans = self.list_pending_plans(reader).map(|pending| Frontier::after(pending.complete_version));
+        self.list_lagging_inputs(reader).map(|(_, frontier)| frontier).chain(plans)
     }
 
     /// Returns the plans whose frontier is below `frontier`.
     pub fn list_exceptions(&self, reader: &LogReader, frontier: Frontier) -> Vec<FrontierException> {
         let mut exceptions = Vec::new();
-        for stalled in reader.get_stalled_inputs().filter(|stalled| stalled.frontier < frontier) {
+        for (input, input_frontier) in self.list_lagging_inputs(reader).filter(|lagging| lagging.1 < frontier) {
             // Every partition's plan of a query reads a replicated table, so one entry per query covers them.
-            let is_confined = matches!(stalled.input, InputId::Stream(_));
-            exceptions.extend(self.dataflow.list_readers(stalled.input).into_iter().map(|plan| FrontierException {
+            let is_confined = matches!(input, InputId::Stream(_));
+            exceptions.extend(self.dataflow.list_readers(input).into_iter().map(|plan| FrontierException {
                 query_fingerprint: plan.fingerprint,
                 partition: is_confined.then_some(plan.partition),
-                frontier: stalled.frontier,
+                frontier: input_frontier,
             }));
         }
-        let plans = self.dataflow.list_pending_plans(reader).map(|pending| FrontierException {
+        let plans = self.list_pending_plans(reader).map(|pending| FrontierException {
             query_fingerprint: pending.plan.fingerprint,
             partition: Some(pending.plan.partition),
             frontier: Frontier::after(pending.complete_version),

@@ -11,6 +11,8 @@ use livejoin_dataflow::Dataflow;
 use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority};
 use livejoin_sql::{Application, Query};
 
+use crate::backlog::Backlog;
+
 /// An input that is not owned is released once it has had no plan for this long. A restarting engine is back sooner.
 const RELEASE_DELAY: Duration = Duration::from_secs(30);
 /// Bounds the time that one poll spends freeing rows.
@@ -114,7 +116,13 @@ impl Supply {
     /// Releases expired inputs and reloads stale ones, a few per call. Returns when to call again.
     ///
     /// A reload discards the input's frontier, so the reader's events must be applied before the dataflow runs again.
-    pub fn poll(&mut self, reader: &mut LogReader, dataflow: &mut Dataflow, now: Instant) -> Option<Instant> {
+    pub fn poll(
+        &mut self,
+        reader: &mut LogReader,
+        dataflow: &mut Dataflow,
+        backlog: &mut Backlog,
+        now: Instant,
+    ) -> Option<Instant> {
         while let Some(input) = self.urgently_stale.pop() {
             self.start_reload(reader, input);
         }
@@ -133,6 +141,7 @@ impl Supply {
                 self.stale.remove(&input);
                 self.reloading.remove(&input);
                 reader.unfollow_input(input);
+                backlog.remove_input(input);
                 let ended_views = dataflow.drop_input(input);
                 assert!(ended_views.is_empty(), "input {input:?} has views but no plan");
             } else {

@@ -9,13 +9,15 @@ use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::encoding::ChangeEncoder;
+use crate::encoding::{ChangeEncoder, PartialChange};
 use crate::gateways::{Gateways, Subscriber};
 
 struct View {
     fingerprint: u64,
     /// Each with whether a fetch has been answered for it, from which point it gets deltas.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
+    /// The slices of its next delta.
+    partial_change: Option<Box<PartialChange>>,
 }
 
 pub(crate) struct QueryState {
@@ -34,10 +36,25 @@ pub(crate) struct QueryState {
 impl QueryState {
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
         let change = self.encoder.encode_change(delta);
-        self.encoded_row_count +=
-            (delta.iter_inserted().len() + delta.iter_updated().len() + delta.deleted_keys.len()) as u64;
+        self.count_rows(delta);
         self.encoded_bytes += change.members.len() as u64;
         change
+    }
+
+    pub fn append_slice(&mut self, partial: &mut PartialChange, slice: &Delta) {
+        self.encoder.append_slice(partial, slice);
+        self.count_rows(slice);
+    }
+
+    pub fn finish_change(&mut self, partial: PartialChange, delta: &Delta) -> ResultChange {
+        let change = self.encoder.finish_change(partial, delta);
+        self.encoded_bytes += change.members.len() as u64;
+        change
+    }
+
+    fn count_rows(&mut self, delta: &Delta) {
+        self.encoded_row_count +=
+            (delta.iter_inserted().len() + delta.iter_updated().len() + delta.deleted_keys.len()) as u64;
     }
 }
 
@@ -82,7 +99,7 @@ impl Views {
         if self.views[id.0 as usize].is_none() {
             self.get_query(plan.fingerprint).view_count += 1;
         }
-        let create_view = || View { fingerprint: plan.fingerprint, subscribers: SmallVec::new() };
+        let create_view = || View { fingerprint: plan.fingerprint, subscribers: SmallVec::new(), partial_change: None };
         self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
     }
 
@@ -104,6 +121,12 @@ impl Views {
         Some(view)
     }
 
+    pub fn encode_delta_slice(&mut self, id: ViewId, slice: &Delta) {
+        let view = self.views[id.0 as usize].as_mut().expect("a view without subscribers is dropped");
+        let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+        state.append_slice(view.partial_change.get_or_insert_default(), slice);
+    }
+
     pub fn send_delta(
         &mut self,
         gateways: &mut Gateways,
@@ -112,10 +135,13 @@ impl Views {
         previous_checksum: u64,
         delta: &Delta,
     ) {
-        let view = self.views[id.0 as usize].as_ref().expect("a view without subscribers is dropped");
+        let view = self.views[id.0 as usize].as_mut().expect("a view without subscribers is dropped");
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         let started_count = view.subscribers.iter().filter(|(_, is_started)| *is_started).count();
-        let change = state.encode_change(delta);
+        let change = match view.partial_change.take() {
+            Some(partial) => state.finish_change(*partial, delta),
+            None => state.encode_change(delta),
+        };
         state.delta_count += 1;
         let subscribers = view.subscribers.iter().filter(|(_, is_started)| *is_started);
         for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, started_count)) {

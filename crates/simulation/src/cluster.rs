@@ -135,7 +135,8 @@ impl Cluster {
                 Process::Primary(Primary::new(config, PrimaryMetrics::default()).into())
             }
             Role::Engine => {
-                let limits = Limits::default();
+                // Results are small here, so only short slices make engines yield within them.
+                let limits = Limits { slice_rows_max: [1, 3, 1024][seed as usize % 3], ..Limits::default() };
                 let config = EngineConfig { name, log_servers, seed, history_bytes_max, pending_bytes_max, limits };
                 Process::Engine(Engine::new(config, self.engine_metrics.clone()).into())
             }

@@ -90,7 +90,7 @@ impl Driver {
         let frontier = Frontier::after(Version::new(1, self.position));
         let sink = &mut |_, event: ViewEvent<'_>| match event {
             ViewEvent::Changed { .. } => self.delta_count += 1,
-            ViewEvent::Hydrated { .. } => {}
+            ViewEvent::Hydrated { .. } | ViewEvent::DeltaSlice(_) => {}
             event => panic!("unexpected event {event:?}"),
         };
         while self.dataflow.step(&|_| frontier, usize::MAX, sink) {}

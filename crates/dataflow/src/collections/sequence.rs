@@ -1,6 +1,7 @@
 //! A counted B-tree: a sequence with O(log n) access, insertion and removal by index.
 
 use std::mem;
+use std::ops::Range;
 
 use super::{prefetch_value, reserve_length};
 
@@ -126,10 +127,18 @@ impl<T> Sequence<T> {
         }
     }
 
-    pub fn for_each(&self, visit: &mut impl FnMut(&T)) {
+    /// Visits the elements at `indexes`, which may extend beyond the last element.
+    pub fn visit_range(&self, mut indexes: Range<usize>, visit: &mut impl FnMut(&T)) {
         match self {
-            Self::Leaf(elements) => elements.iter().for_each(visit),
-            Self::Branch { children, .. } => children.iter().for_each(|child| child.for_each(visit)),
+            Self::Leaf(elements) => elements.iter().take(indexes.end).skip(indexes.start).for_each(visit),
+            Self::Branch { children, .. } => {
+                for child in children {
+                    if indexes.start < child.len() && !indexes.is_empty() {
+                        child.visit_range(indexes.clone(), visit);
+                    }
+                    indexes = indexes.start.saturating_sub(child.len())..indexes.end.saturating_sub(child.len());
+                }
+            }
         }
     }
 
@@ -213,7 +222,9 @@ mod tests {
             assert_eq!((sequence.len(), sequence.get(index)), (expected.len(), expected.get(index)));
         }
         let mut elements = Vec::new();
-        sequence.for_each(&mut |&element| elements.push(element));
+        for start in (0..=expected.len()).step_by(7) {
+            sequence.visit_range(start..start + 7, &mut |&element| elements.push(element));
+        }
         assert_eq!(elements, expected);
     }
 }

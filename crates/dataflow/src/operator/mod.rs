@@ -18,6 +18,7 @@ pub(crate) mod scan;
 pub(crate) mod sorted_rows;
 pub(crate) mod top_k;
 pub(crate) mod values;
+pub(crate) mod view_result;
 pub(crate) mod window;
 
 use std::collections::VecDeque;

@@ -4,6 +4,7 @@
 //! it touch few cache lines.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use super::Buffers;
 use super::sorted_rows::RowOrder;
@@ -88,9 +89,11 @@ impl ResultRows {
         self.entries.get(index).map(|entry| self.ids[entry.get_slot() as usize])
     }
 
-    /// Visits all rows in order.
-    pub fn visit_rows(&self, mut visit: impl FnMut(RowId, &[Source])) {
-        self.entries.for_each(&mut |entry| visit(self.ids[entry.get_slot() as usize], self.get_tuple(*entry)));
+    /// Visits the rows at `indexes` in order.
+    pub fn visit_rows(&self, indexes: Range<usize>, mut visit: impl FnMut(RowId, &[Source])) {
+        self.entries.visit_range(indexes, &mut |entry| {
+            visit(self.ids[entry.get_slot() as usize], self.get_tuple(*entry));
+        });
     }
 
     /// Returns the index that a row has or would have.

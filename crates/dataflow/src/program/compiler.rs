@@ -13,7 +13,6 @@ use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::hash::KeyedHasher;
 use crate::operator::Operator;
 use crate::operator::aggregate::AggregateDefinition;
-use crate::operator::consolidate::OutputDefinition;
 use crate::operator::filter::Filter;
 use crate::operator::join::{Join, Shape};
 use crate::operator::max_one_row::MaxOneRow;
@@ -24,6 +23,7 @@ use crate::operator::scan::ScanDefinition;
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
 use crate::operator::top_k::{TopK, TopKDefinition};
 use crate::operator::values::Values;
+use crate::operator::view_result::OutputDefinition;
 use crate::operator::window::ScanLimit;
 use crate::tuple::{Location, Scalar};
 

@@ -11,10 +11,10 @@ pub(crate) use self::compiler::compile_program;
 use crate::arrangement::Layout;
 use crate::bindings::ScopeId;
 use crate::operator::Operator;
-use crate::operator::consolidate::OutputDefinition;
 use crate::operator::delta_join::DeltaJoinDefinition;
 use crate::operator::join::Join;
 use crate::operator::scan::ScanDefinition;
+use crate::operator::view_result::OutputDefinition;
 
 /// An index into [`Program::steps`]. The number of steps stands for the output.
 pub(crate) type StepId = usize;

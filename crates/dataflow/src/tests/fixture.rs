@@ -26,12 +26,22 @@ pub fn compile_application(queries_sql: &str) -> Arc<Application> {
     Arc::new(Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}")))
 }
 
+/// Checks that `slices` are the consecutive slices of `delta`, or none if it fits one.
+fn check_slices(slices: &[Delta], delta: &Delta) {
+    let (length, slice_length) = (delta.get_longest_list_length(), Limits::default().slice_rows_max);
+    let starts = (0..length).step_by(slice_length).filter(|_| length > slice_length);
+    assert_eq!(slices, starts.map(|start| delta.copy_slice(start..start + slice_length)).collect::<Vec<_>>());
+}
+
 pub struct Subscription {
     pub query: Arc<Query>,
     pub parameters: Vec<u8>,
     /// The client's result at each record from the hydration on.
     pub results: BTreeMap<usize, ClientResult>,
     pub deltas: Vec<(Version, Delta)>,
+    hydration_version: Option<Version>,
+    /// The slices of the next delta.
+    slices: Vec<Delta>,
 }
 
 impl Subscription {
@@ -126,7 +136,14 @@ impl Fixture {
             "NULL" => Datum::Null,
             _ => parse_text(text, &parameter.data_type, &arena).unwrap(),
         }));
-        let subscription = Subscription { query, parameters, results: BTreeMap::new(), deltas: Vec::new() };
+        let subscription = Subscription {
+            query,
+            parameters,
+            results: BTreeMap::new(),
+            deltas: Vec::new(),
+            hydration_version: None,
+            slices: Vec::new(),
+        };
         let plan = subscription.get_plan();
         subscription.query.get_inputs(plan.partition).into_iter().for_each(|input| self.ensure_loaded(input));
         let view = self.dataflow.create_view(plan, &subscription.parameters).unwrap();
@@ -187,19 +204,20 @@ impl Fixture {
     }
 
     pub fn step(&mut self, fuel: usize) -> bool {
-        let mut hydrated_views = BTreeMap::new();
         let frontiers = create_frontiers(&self.delivered_records);
         let has_work = self.dataflow.step(&frontiers, fuel, &mut |view, event| match event {
-            ViewEvent::Hydrated { version } => assert!(hydrated_views.insert(view, version).is_none()),
-            // The client fetches its first result after this step.
-            ViewEvent::Changed { .. } if hydrated_views.contains_key(&view) => {}
+            ViewEvent::Hydrated { version } => {
+                assert!(self.subscriptions.get_mut(&view).unwrap().hydration_version.replace(version).is_none());
+            }
+            ViewEvent::DeltaSlice(slice) => self.subscriptions.get_mut(&view).unwrap().slices.push(slice.clone()),
             ViewEvent::Changed { version, previous_checksum, delta } => {
-                self.subscriptions.get_mut(&view).unwrap().apply_delta(
-                    version,
-                    previous_checksum,
-                    delta,
-                    &self.database,
-                );
+                let subscription = self.subscriptions.get_mut(&view).unwrap();
+                assert!(subscription.hydration_version.is_some());
+                check_slices(&std::mem::take(&mut subscription.slices), delta);
+                // The client fetches its first result after a step that leaves the view with a version.
+                if !subscription.results.is_empty() {
+                    subscription.apply_delta(version, previous_checksum, delta, &self.database);
+                }
             }
             ViewEvent::Failed { version, error } => {
                 self.subscriptions.remove(&view).unwrap().check_failure(version, &error, &self.database);
@@ -211,7 +229,7 @@ impl Fixture {
             }
         });
         drop(frontiers);
-        self.check_views(&hydrated_views);
+        self.check_views();
         has_work
     }
 
@@ -255,7 +273,7 @@ impl Fixture {
     }
 
     /// Checks the version and the stored result of every view, and the progress that the dataflow reports.
-    fn check_views(&mut self, hydrated_views: &BTreeMap<ViewId, Version>) {
+    fn check_views(&mut self) {
         let frontiers = create_frontiers(&self.delivered_records);
         let pending_plans: BTreeMap<_, _> =
             self.dataflow.list_pending_plans(&frontiers).map(|it| (it.plan, it)).collect();
@@ -271,7 +289,7 @@ impl Fixture {
             let record = get_record_number(version);
             let result = ClientResult::new(subscription.query.is_ordered(), &self.dataflow.get_result(view));
             if subscription.results.is_empty() {
-                assert!(hydrated_views[&view] <= version);
+                assert!(subscription.hydration_version.unwrap() <= version);
                 subscription.set_result(record, result, &self.database);
             } else {
                 subscription.extend_result(record, &self.database);

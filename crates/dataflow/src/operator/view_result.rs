@@ -1,0 +1,383 @@
+//! The stored result of one view, which turns the net changes of one record into at most one [`Delta`].
+//!
+//! A changed row costs O(1) if it keeps its sort key, and otherwise O(log n).
+//!
+//! The checksum is a one-way hash of two sums: over the hashes of all (row id, column,
+//! value) triples, and over the hashes of all adjacent pairs of row ids. It covers no value that is not selected.
+
+use std::ops::Range;
+
+use livejoin_data::EncodedValue;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Buffers;
+use super::result_rows::ResultRows;
+use super::sorted_rows::RowOrder;
+use crate::hash::{KeyedHasher, combine_hashes};
+use crate::tuple::{Location, RowChange, RowId, Tuple, copy_tuple};
+use crate::{Delta, Limits, RowKey, ViewError};
+
+/// Stands for the missing neighbor of the first and last rows.
+const BOUNDARY_ID: RowId = u64::MAX;
+
+/// A first result of at most this many slices is loaded with one sort, which does not yield.
+const SORTED_SLICE_COUNT_MAX: usize = 8;
+
+pub(crate) struct OutputDefinition {
+    pub columns: Vec<Location>,
+    /// Empty for an unordered result, which is then sorted by row id.
+    pub order: RowOrder,
+    pub is_ordered: bool,
+    pub limits: Limits,
+    pub hasher: KeyedHasher,
+}
+
+/// The passes over one view's changes, in order.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Pass {
+    #[default]
+    Start,
+    OldValues,
+    Removals,
+    Insertions,
+    FinalIndexes,
+    DeltaSlices,
+    Finished,
+}
+
+/// The progress of applying one record's changes to one view.
+#[derive(Default)]
+pub(crate) struct ResultUpdate {
+    pass: Pass,
+    /// The number of items that `pass` has handled.
+    item_count: usize,
+    /// The number of final elements of `delta.indexes`.
+    indexed_count: usize,
+    pub previous_checksum: u64,
+    previous_order_sum: u64,
+    pub delta: Delta,
+}
+
+impl ResultUpdate {
+    #[inline]
+    pub fn restart(&mut self) {
+        (self.pass, self.item_count, self.indexed_count) = (Pass::Start, 0, 0);
+    }
+
+    #[inline]
+    pub fn is_finished(&self) -> bool {
+        self.pass == Pass::Finished
+    }
+
+    /// Returns the next slice of the `length` items of this pass. The last slice starts `next_pass`.
+    #[inline]
+    fn take_slice(&mut self, length: usize, next_pass: Pass, output: &OutputDefinition) -> Range<usize> {
+        let slice = self.item_count..length.min(self.item_count.saturating_add(output.limits.slice_rows_max));
+        (self.pass, self.item_count) = if slice.end == length { (next_pass, 0) } else { (self.pass, slice.end) };
+        slice
+    }
+}
+
+pub(crate) struct ViewResult {
+    rows: ResultRows,
+    /// A hash of the query and the parameters. Row keys depend on it, so they cannot be linked across views.
+    salt: u64,
+    value_sum: u64,
+    order_sum: u64,
+    value_bytes: usize,
+    checksum: u64,
+}
+
+impl ViewResult {
+    pub fn new(salt: u64, hasher: &KeyedHasher) -> Self {
+        let checksum = hasher.hash_one_way([salt, 0, 0]);
+        Self { rows: ResultRows::default(), salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
+    }
+
+    pub fn get_checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    pub fn build_empty_delta(&self) -> Delta {
+        let mut delta = Delta::default();
+        (delta.row_count, delta.checksum) = (self.rows.len() as u32, self.checksum);
+        delta
+    }
+
+    /// Returns the rows at `indexes`, which may extend beyond the last row, as inserts.
+    pub fn build_snapshot(&self, indexes: Range<usize>, output: &OutputDefinition) -> Delta {
+        let (mut delta, start) = (self.build_empty_delta(), indexes.start);
+        self.rows.visit_rows(indexes, |id, tuple| {
+            let key = self.compute_key(id, output);
+            delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
+            if output.is_ordered {
+                delta.indexes.push((key, (start + delta.indexes.len()) as u32));
+            }
+        });
+        delta
+    }
+
+    /// Inserts the first rows, from consolidated `changes`.
+    fn load_rows(
+        &mut self,
+        changes: &mut [RowChange],
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+    ) -> Result<(), ViewError> {
+        let mut row_count = 0;
+        for (id, tuple) in changes.iter().filter_map(|change| Some((change.id, change.new.as_ref()?))) {
+            self.add_values(id, tuple, 1, output);
+            check_bytes(self.value_bytes, output)?;
+            row_count += 1;
+        }
+        let rows = changes.iter_mut().filter_map(|change| Some((change.id, change.new.take()?)));
+        self.rows.load_rows(&output.order, (row_count, rows), buffers);
+        let mut previous = BOUNDARY_ID;
+        self.rows.visit_rows(0..row_count, |id, _| {
+            let increase = hash_insertion(std::mem::replace(&mut previous, id), id, BOUNDARY_ID, output);
+            self.order_sum = self.order_sum.wrapping_add(increase);
+        });
+        self.update_checksum(output);
+        Ok(())
+    }
+
+    /// Performs one slice of applying consolidated `changes`, and returns its number of rows. The result is unusable
+    /// until `update` has finished, and after an error. `update.delta` then describes the changes if `is_live`.
+    /// `visit_slice` receives the slices of a delta that has several.
+    #[inline]
+    pub fn advance_update(
+        &mut self,
+        update: &mut ResultUpdate,
+        (changes, is_live): (&mut [RowChange], bool),
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+        visit_slice: impl FnOnce(&Delta, Range<usize>),
+    ) -> Result<usize, ViewError> {
+        if update.pass == Pass::Start {
+            self.check_row_count(changes, output)?;
+            if !is_live && changes.len() / SORTED_SLICE_COUNT_MAX < output.limits.slice_rows_max {
+                update.pass = Pass::Finished;
+                return self.load_rows(changes, output, buffers).map(|()| changes.len());
+            }
+            update.delta.clear();
+            (update.previous_checksum, update.previous_order_sum) = (self.checksum, self.order_sum);
+            update.pass = if is_live { Pass::OldValues } else { Pass::Insertions };
+        }
+        match update.pass {
+            Pass::OldValues => self.apply_old_rows(update, changes, output, buffers),
+            Pass::Removals => Ok(self.remove_rows(update, output)),
+            Pass::Insertions => self.insert_new_rows(update, (changes, is_live), output, buffers),
+            Pass::FinalIndexes => self.assign_final_indexes(update, changes, output, buffers),
+            Pass::DeltaSlices => {
+                let slice = update.take_slice(update.delta.get_longest_list_length(), Pass::Finished, output);
+                visit_slice(&update.delta, slice.clone());
+                Ok(slice.len())
+            }
+            Pass::Start | Pass::Finished => unreachable!("the update has started and is not finished"),
+        }
+    }
+
+    #[inline]
+    fn apply_old_rows(
+        &mut self,
+        update: &mut ResultUpdate,
+        changes: &mut [RowChange],
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+    ) -> Result<usize, ViewError> {
+        let slice = update.take_slice(changes.len(), Pass::Removals, output);
+        self.rows.prefetch_rows(changes[slice.clone()].iter().map(|change| change.id));
+        for change in &mut changes[slice.clone()] {
+            self.apply_old_row(change, output, buffers, &mut update.delta);
+            check_bytes(update.delta.get_value_bytes(), output)?;
+        }
+        if update.pass == Pass::Removals {
+            update.delta.removed_indexes.sort_unstable();
+        }
+        Ok(slice.len())
+    }
+
+    #[inline]
+    fn remove_rows(&mut self, update: &mut ResultUpdate, output: &OutputDefinition) -> usize {
+        let slice = update.take_slice(update.delta.removed_indexes.len(), Pass::Insertions, output);
+        let indexes = update.delta.removed_indexes.iter().rev().skip(slice.start).take(slice.len());
+        indexes.for_each(|&index| self.remove_row(index as usize, output));
+        slice.len()
+    }
+
+    /// Handles the values of a delete or update, and lists the row for removal unless it keeps its sort key.
+    fn apply_old_row(
+        &mut self,
+        RowChange { id, old, new, .. }: &mut RowChange,
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+        delta: &mut Delta,
+    ) {
+        let Some(old) = old else { return };
+        match new {
+            Some(new) => self.update_values(*id, old, new, output, delta),
+            None => {
+                self.add_values(*id, old, -1, output);
+                delta.deleted_keys.push(self.compute_key(*id, output));
+            }
+        }
+        match new.take_if(|new| output.order.is_unchanged(old, new)) {
+            Some(new) => self.rows.replace_tuple(*id, new),
+            None => delta.removed_indexes.push(self.rows.find_index(&output.order, *id, old, buffers) as u32),
+        }
+    }
+
+    #[inline]
+    fn insert_new_rows(
+        &mut self,
+        update: &mut ResultUpdate,
+        (changes, is_live): (&[RowChange], bool),
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+    ) -> Result<usize, ViewError> {
+        let slice = update.take_slice(changes.len(), if is_live { Pass::FinalIndexes } else { Pass::Finished }, output);
+        for change in &changes[slice.clone()] {
+            let Some(tuple) = &change.new else { continue };
+            if change.old.is_none() {
+                self.add_values(change.id, tuple, 1, output);
+                check_bytes(self.value_bytes, output)?;
+            }
+            let index = self.insert_row(change.id, copy_tuple(tuple), output, buffers);
+            if is_live {
+                let key = self.compute_key(change.id, output);
+                update.delta.indexes.push((key, index as u32));
+                if change.old.is_none() {
+                    update.delta.add_inserted_row(key, output.columns.iter().map(|location| location.read(tuple)));
+                }
+            }
+        }
+        if update.is_finished() {
+            self.update_checksum(output);
+        }
+        Ok(slice.len())
+    }
+
+    /// Corrects the indexes that later insertions have shifted, and completes the delta after the last slice.
+    #[inline]
+    fn assign_final_indexes(
+        &mut self,
+        update: &mut ResultUpdate,
+        changes: &[RowChange],
+        output: &OutputDefinition,
+        buffers: &mut Buffers,
+    ) -> Result<usize, ViewError> {
+        let length = if output.is_ordered && update.delta.indexes.len() > 1 { changes.len() } else { 0 };
+        let slice = update.take_slice(length, Pass::Finished, output);
+        for change in &changes[slice.clone()] {
+            // The index of the last insertion is already final.
+            if let Some(tuple) = change.new.as_ref().filter(|_| update.indexed_count + 1 < update.delta.indexes.len()) {
+                let index = self.rows.find_index(&output.order, change.id, tuple, buffers);
+                update.delta.indexes[update.indexed_count].1 = index as u32;
+                update.indexed_count += 1;
+            }
+        }
+        if update.is_finished() {
+            self.complete_delta(update, output)?;
+        }
+        Ok(slice.len())
+    }
+
+    #[inline]
+    fn complete_delta(&mut self, update: &mut ResultUpdate, output: &OutputDefinition) -> Result<(), ViewError> {
+        check_bytes(self.value_bytes, output)?;
+        let delta = &mut update.delta;
+        // A sort key can change without moving its row.
+        if !output.is_ordered || self.order_sum == update.previous_order_sum {
+            delta.indexes.clear();
+            delta.removed_indexes.clear();
+        }
+        delta.indexes.sort_unstable_by_key(|&(_, index)| index);
+        if !delta.is_empty() {
+            self.update_checksum(output);
+        }
+        (delta.row_count, delta.checksum) = (self.rows.len() as u32, self.checksum);
+        if delta.get_longest_list_length() > output.limits.slice_rows_max {
+            update.pass = Pass::DeltaSlices;
+        }
+        Ok(())
+    }
+
+    fn insert_row(&mut self, id: RowId, tuple: Tuple, output: &OutputDefinition, buffers: &mut Buffers) -> usize {
+        let index = self.rows.insert_row(&output.order, id, tuple, buffers);
+        self.order_sum = self.order_sum.wrapping_add(self.hash_position(index, output));
+        index
+    }
+
+    fn remove_row(&mut self, index: usize, output: &OutputDefinition) {
+        self.order_sum = self.order_sum.wrapping_sub(self.hash_position(index, output));
+        self.rows.remove_row(index);
+    }
+
+    /// Returns the amount that the row at `index` adds to `order_sum`.
+    fn hash_position(&self, index: usize, output: &OutputDefinition) -> u64 {
+        let get_id = |index: usize| self.rows.get_id(index).unwrap_or(BOUNDARY_ID);
+        hash_insertion(index.checked_sub(1).map_or(BOUNDARY_ID, get_id), get_id(index), get_id(index + 1), output)
+    }
+
+    fn update_values(&mut self, id: RowId, old: &Tuple, new: &Tuple, output: &OutputDefinition, delta: &mut Delta) {
+        let salt = self.salt;
+        let columns = output.columns.iter().enumerate().filter(|(_, location)| !location.is_unchanged(old, new));
+        let changed_columns = columns.map(|(column, location)| {
+            let value = location.read(new);
+            self.add_value(id, column, location.read(old), -1);
+            self.add_value(id, column, value, 1);
+            (column, value)
+        });
+        delta.add_updated_row(|| compute_row_key(salt, id, output), changed_columns);
+    }
+
+    fn add_values(&mut self, id: RowId, tuple: &Tuple, weight: isize, output: &OutputDefinition) {
+        for (column, location) in output.columns.iter().enumerate() {
+            self.add_value(id, column, location.read(tuple), weight);
+        }
+    }
+
+    #[inline]
+    fn add_value(&mut self, id: RowId, column: usize, value: EncodedValue<'_>, weight: isize) {
+        let hash = xxh3_64_with_seed(value.as_bytes(), combine_hashes(id ^ self.salt, column as u64));
+        self.value_sum = self.value_sum.wrapping_add(hash.wrapping_mul(weight as u64));
+        self.value_bytes = self.value_bytes.wrapping_add_signed(weight * value.as_bytes().len() as isize);
+    }
+
+    fn update_checksum(&mut self, output: &OutputDefinition) {
+        self.checksum = output.hasher.hash_one_way([self.salt, self.value_sum, self.order_sum]);
+    }
+
+    fn compute_key(&self, id: RowId, output: &OutputDefinition) -> RowKey {
+        compute_row_key(self.salt, id, output)
+    }
+
+    fn check_row_count(&self, changes: &[RowChange], output: &OutputDefinition) -> Result<(), ViewError> {
+        let difference: isize = changes.iter().map(|change| change.get_row_count_change() as isize).sum();
+        let limit = output.limits.result_rows_max;
+        if self.rows.len().wrapping_add_signed(difference) > limit {
+            return Err(ViewError::TooManyResultRows { limit });
+        }
+        Ok(())
+    }
+}
+
+/// Returns the amount by which inserting row `id` between two rows increases `order_sum`.
+#[inline]
+fn hash_insertion(previous: RowId, id: RowId, next: RowId, output: &OutputDefinition) -> u64 {
+    if !output.is_ordered {
+        return combine_hashes(id, BOUNDARY_ID);
+    }
+    combine_hashes(previous, id).wrapping_add(combine_hashes(id, next)).wrapping_sub(combine_hashes(previous, next))
+}
+
+#[inline]
+fn compute_row_key(salt: u64, id: RowId, output: &OutputDefinition) -> RowKey {
+    output.hasher.hash_one_way([salt, id])
+}
+
+#[inline]
+fn check_bytes(value_bytes: usize, output: &OutputDefinition) -> Result<(), ViewError> {
+    let limit = output.limits.result_bytes_max;
+    if value_bytes > limit { Err(ViewError::ResultTooLarge { limit }) } else { Ok(()) }
+}
