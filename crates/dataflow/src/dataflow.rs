@@ -267,6 +267,7 @@ impl Dataflow {
     /// Returns the rows at `indexes` of a view that has a version, with the row count and checksum of its whole result.
     pub fn get_result_slice(&self, view: ViewId, indexes: Range<usize>) -> Delta {
         let (instance, result) = self.find_result(view).expect("the view is hydrated");
+        assert!(!instance.is_updating_results(), "the result of {view:?} is between two versions");
         result.build_snapshot(indexes, &instance.circuit.program.output)
     }
 

@@ -143,8 +143,13 @@ impl Engine {
                 (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
                     replica.past_results.handle_rows(snapshot, input, &rows);
                 }
-                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired }, Some(replica)) => {
-                    self.fetches.requeue_fetches(replica.past_results.handle_input_ended(snapshot, input, is_expired));
+                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired, last_change_position }, Some(replica)) => {
+                    let last_change_position = (!is_expired).then_some(last_change_position);
+                    self.fetches.requeue_fetches(replica.past_results.handle_input_ended(
+                        snapshot,
+                        input,
+                        last_change_position,
+                    ));
                 }
             }
         }

@@ -1,9 +1,11 @@
 //! Computes results at versions that are older than the history in memory, by reading their inputs from the log.
 //!
-//! Each read loads its inputs into a temporary dataflow. Requests for the same inputs and version share one read, and
-//! `READ_COUNT_MAX` bounds the memory that reads take.
+//! Each read loads its inputs into a temporary dataflow, and `READ_COUNT_MAX` bounds the memory that reads take. Among
+//! the requests for the same inputs, the newest version is read first. That read also serves every waiting version
+//! from the last change of the inputs on.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,18 +36,25 @@ struct ReadKey {
     as_of: Version,
 }
 
+fn create_key_range(inputs: &[InputId], versions: RangeInclusive<Version>) -> RangeInclusive<ReadKey> {
+    let create_key = |as_of: &Version| ReadKey { inputs: inputs.to_vec(), as_of: *as_of };
+    create_key(versions.start())..=create_key(versions.end())
+}
+
 struct Read {
     key: ReadKey,
     dataflow: Dataflow,
     remaining_input_count: usize,
-    is_expired: bool,
+    /// The rows read so far are valid from this position to `key.as_of`. `None` once an input has expired.
+    last_change_position: Option<u64>,
     fetches: Vec<(PlanId, PendingFetch)>,
 }
 
 pub(crate) struct PastResults {
     log_id: LogId,
     limits: Limits,
-    queue: VecDeque<ReadKey>,
+    /// The inputs of each key that was added to `queued_fetches`, in arrival order.
+    queue: VecDeque<Vec<InputId>>,
     queued_fetches: BTreeMap<ReadKey, Vec<(PlanId, PendingFetch)>>,
     reads: BTreeMap<SnapshotId, Read>,
 }
@@ -60,21 +69,26 @@ impl PastResults {
         inputs.sort();
         let key = ReadKey { inputs, as_of };
         if !self.queued_fetches.contains_key(&key) {
-            self.queue.push_back(key.clone());
+            self.queue.push_back(key.inputs.clone());
         }
         self.queued_fetches.entry(key).or_default().push((plan, fetch));
     }
 
     pub fn start_reads(&mut self, reader: &mut LogReader, application: &Arc<Application>) {
         while self.reads.len() < READ_COUNT_MAX
-            && let Some(key) = self.queue.pop_front()
+            && let Some(inputs) = self.queue.pop_front()
         {
+            let keys = create_key_range(&inputs, Version::INITIAL..=Version::new(u32::MAX, u64::MAX));
+            let Some(key) = self.queued_fetches.range(keys).next_back().map(|(key, _)| key.clone()) else { continue };
             let fetches = self.queued_fetches.remove(&key).expect("a queued key has fetches");
             let sources = key.inputs.iter().map(|input| create_source(application.get_schema(), *input));
             let snapshot = reader.read_snapshot(sources, key.as_of);
             let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
             let remaining_input_count = key.inputs.len();
-            self.reads.insert(snapshot, Read { key, dataflow, remaining_input_count, is_expired: false, fetches });
+            self.reads.insert(
+                snapshot,
+                Read { key, dataflow, remaining_input_count, last_change_position: Some(0), fetches },
+            );
         }
     }
 
@@ -84,26 +98,36 @@ impl PastResults {
         }
     }
 
-    /// Returns the fetches of `snapshot` once its last input has ended.
-    pub fn handle_input_ended(&mut self, snapshot: SnapshotId, input: InputId, is_expired: bool) -> Vec<PendingFetch> {
+    /// Returns the fetches that `snapshot` serves, once its last input has ended. `last_change_position` is `None` if
+    /// the snapshot has expired.
+    pub fn handle_input_ended(
+        &mut self,
+        snapshot: SnapshotId,
+        input: InputId,
+        last_change_position: Option<u64>,
+    ) -> Vec<PendingFetch> {
         let Some(read) = self.reads.get_mut(&snapshot) else { return Vec::new() };
         read.dataflow.finish_load(input, read.key.as_of, read.key.as_of.position);
-        read.is_expired |= is_expired;
+        read.last_change_position = read.last_change_position.zip(last_change_position).map(|(old, new)| old.max(new));
         read.remaining_input_count -= 1;
         if read.remaining_input_count > 0 {
             return Vec::new();
         }
-        let Read { key, mut dataflow, is_expired, fetches, .. } = self.reads.remove(&snapshot).expect("found above");
-        let evaluate_fetch = |(plan, mut fetch): (PlanId, PendingFetch)| {
-            let result = if is_expired {
-                PastResult::Expired
-            } else {
-                let rows = dataflow.evaluate_at(plan, &fetch.request.parameters, key.as_of.position);
-                rows.map_or(PastResult::Failed, PastResult::Rows)
-            };
-            fetch.past_result = Some(Box::new((key.as_of.position, result)));
-            fetch
-        };
-        fetches.into_iter().map(evaluate_fetch).collect()
+        let Read { key: ReadKey { inputs, as_of }, mut dataflow, last_change_position, fetches, .. } =
+            self.reads.remove(&snapshot).expect("found above");
+        let oldest_version = Version::new(as_of.timeline, last_change_position.unwrap_or(u64::MAX).min(as_of.position));
+        let queued = self.queued_fetches.extract_if(create_key_range(&inputs, oldest_version..=as_of), |_, _| true);
+        let mut served_fetches = Vec::new();
+        for (version, fetches) in std::iter::once((as_of, fetches)).chain(queued.map(|(key, it)| (key.as_of, it))) {
+            for (plan, mut fetch) in fetches {
+                let result = last_change_position.map_or(PastResult::Expired, |_| {
+                    let rows = dataflow.evaluate_at(plan, &fetch.request.parameters, as_of.position);
+                    rows.map_or(PastResult::Failed, PastResult::Rows)
+                });
+                fetch.past_result = Some(Box::new((version.position, result)));
+                served_fetches.push(fetch);
+            }
+        }
+        served_fetches
     }
 }

@@ -57,6 +57,8 @@ pub enum ReaderEvent {
         snapshot: SnapshotId,
         input: InputId,
         is_expired: bool,
+        /// Unless expired, the rows are valid at every position from this one to the snapshot's.
+        last_change_position: u64,
     },
     HeadConfirmed {
         request_id: u64,

@@ -361,8 +361,16 @@ impl LogReader {
                 }
                 (None, LoadResult::Expired) => self.reload_input(input, InvalidationCause::Lag),
                 (Some(snapshot), result) => {
-                    let is_expired = matches!(result, LoadResult::Expired);
-                    self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, is_expired });
+                    let (is_expired, last_change_position) = match result {
+                        LoadResult::Complete { last_change_position } => (false, last_change_position),
+                        LoadResult::Expired => (true, u64::MAX),
+                    };
+                    self.events.push_back(ReaderEvent::SnapshotEnded {
+                        snapshot,
+                        input,
+                        is_expired,
+                        last_change_position,
+                    });
                 }
             }
         }

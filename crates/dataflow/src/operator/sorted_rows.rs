@@ -52,12 +52,7 @@ impl RowOrder {
         tuple: &[Source],
         Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
     ) -> (usize, SortPrefix) {
-        key.clear();
-        self.append_sort_key(key, tuple);
-        let key_length = key.len();
-        key.extend_from_slice(&[0; PREFIX_BYTES]);
-        let read_word = |offset: usize| u64::from_be_bytes(*key[offset..].first_chunk().expect("the key is padded"));
-        let prefix = (read_word(0), read_word(8));
+        let (key_length, prefix) = self.encode_padded_key(tuple, key);
         let index = rows.find_partition_point(|row| {
             // Sort keys are prefix-free, so a key that fits the prefix equals every key with the same prefix.
             if key_length <= PREFIX_BYTES || row.sort_prefix != prefix || row.id == id {
@@ -68,5 +63,35 @@ impl RowOrder {
             (other_key.as_slice(), row.id) < (&key[..key_length], id)
         });
         (index, prefix)
+    }
+
+    /// Costs one sort, which is several times cheaper than one insertion per row.
+    pub fn sort_rows(
+        &self,
+        rows: impl Iterator<Item = (RowId, Tuple)>,
+        Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
+    ) -> SortedRows {
+        let create_row =
+            |(id, tuple): (RowId, Tuple)| SortedRow { sort_prefix: self.encode_padded_key(&tuple, key).1, id, tuple };
+        let mut rows: Vec<_> = rows.map(create_row).collect();
+        rows.sort_unstable_by(|left, right| {
+            left.sort_prefix.cmp(&right.sort_prefix).then_with(|| {
+                self.encode_padded_key(&left.tuple, key);
+                self.encode_padded_key(&right.tuple, other_key);
+                (&*key, left.id).cmp(&(&*other_key, right.id))
+            })
+        });
+        rows.into()
+    }
+
+    /// Replaces `key` by the sort key followed by zeros. Returns the length without them, and the prefix.
+    #[inline]
+    fn encode_padded_key(&self, tuple: &[Source], key: &mut Vec<u8>) -> (usize, SortPrefix) {
+        key.clear();
+        self.append_sort_key(key, tuple);
+        let key_length = key.len();
+        key.extend_from_slice(&[0; PREFIX_BYTES]);
+        let read_word = |offset: usize| u64::from_be_bytes(*key[offset..].first_chunk().expect("the key is padded"));
+        (key_length, (read_word(0), read_word(8)))
     }
 }

@@ -132,9 +132,8 @@ impl LazyWindow {
 
     /// Takes back the inserts from index `start` of the output, and returns a window that holds their rows.
     pub fn sort_output(&mut self, limit: &ScanLimit, start: usize, context: &mut Context<'_>) -> &mut Window {
-        let mut window = Box::<Window>::default();
-        context.output.split_off(start).into_iter().for_each(|it| window.apply_change(&limit.order, it, context));
-        *self = Self::Sorted(window);
+        let rows = context.output.drain(start..).map(|change| (change.id, change.new.expect("a scan emits inserts")));
+        *self = Self::Sorted(Box::new(Window { rows: limit.order.sort_rows(rows, context.buffers), range: 0..0 }));
         let Self::Sorted(window) = self else { unreachable!("it was just assigned") };
         window
     }

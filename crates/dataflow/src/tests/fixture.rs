@@ -250,6 +250,10 @@ impl Fixture {
         };
         let mut result = ClientResult::new(subscription.query.is_ordered(), &old);
         assert_eq!(result, subscription.results[&record]);
+        if self.dataflow.get_view_version(view, &self.get_frontiers()).is_none() {
+            // The newest result is being updated, so a fetch would wait.
+            return true;
+        }
         let newest_result = subscription.results.last_key_value().unwrap().1;
         let delta = Delta::between(&old, &self.dataflow.get_result(view));
         assert_eq!(result.has_same_rows(newest_result), delta.is_empty());
