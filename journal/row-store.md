@@ -44,7 +44,7 @@ cache misses. A page now holds only 32-bit addresses into slabs of equal-sized b
 
 - Full scale has not been run. Extrapolated, the rows take about 25 GiB and 5.5 minutes of idempotency keys at 60,000/s
   about 1 GiB. Updated rows add to that, so 32 GiB is tight.
-- A standby or a restarting primary spends 1.0 to 1.4 µs per row on its one thread: about 3 minutes for 160M rows.
+- A standby or a restarting primary spends about 1.5 µs per row on its one thread: extrapolated, 4 minutes for 160M rows.
 - A slab returns its memory only when all of its blocks are free, and a free block serves only its own size class.
 - The symbol table is never retrained. If a table's text changes character, compression gets worse; a row that would grow
   is stored as it is.

@@ -27,7 +27,7 @@ A commit has 3 rows, a key and 600 bytes. The bounds below are reasoning from th
 | Primary, serial, per commit | 2 µs: 50 overlapped misses, 8 copies, 3 sends | 15 to 19 µs | 6 to 8 µs; 10 to 11 with 8 log servers at 300 records/s |
 | Primary, other threads, per commit | 5 µs: JSON, one FSST row, sockets | 22 to 30 µs | 10 to 22 µs |
 | Primary, serial, per loaded row | 0.5 µs | 2.4 to 2.9 µs | 1.5 to 1.9 µs |
-| Standby, serial, per loaded row | 0.3 µs | 2.3 to 2.7 µs | 1.0 to 1.4 µs |
+| Standby, serial, per loaded row | 0.3 µs | 2.3 to 2.7 µs | 1.4 to 1.6 µs |
 | Three log servers at 60,000 commits/s | 1 core: 600 fsyncs/s and 36 MB/s of LZ4 each | 2.1 to 2.5 cores | 1.2 to 2.0 cores |
 | Acknowledgement, median | 3 ms: half an interval, 2 fsyncs, 6 hops | | |
 
@@ -70,12 +70,17 @@ Most were measured in groups, with one run per step. A gain below a quarter is n
   which closed the fetch of it, and answered that fetch after the reader had forgotten the part's name.
 - A standby that fell behind made it worse: it fetched, from three replicas, parts that were already in its sockets, and left
   servers whose links it had read less far. A failover then stalled writes for 17 s. It now waits for pushes.
+- Its compression was a fork and join per message. Whenever a worker was slow to get a core the standby waited, ended the
+  bulk load behind, and missed the 5 s of a failover. It now compresses a batch itself if the workers' result is not there.
+  In one run at 60,000 commits/s with 8 log servers it then fetched 219 parts instead of 119,000, a rewind of 2 s delayed
+  acknowledgements by 0.14 s, and a failover by 0.54 s.
 
 ## Open
 
-- On the loaded machine the standby still ended the bulk load behind, and at 13 to 14 µs per commit while fetching it had not
-  caught up 15 s later. A failover then found no standby, and the same primary resumed after 5 s. Its thread waits for the
-  thread pool once per message; compressing the next message meanwhile would remove that wait.
+- Latency and maximum throughput have not been measured on an idle machine. On the loaded one, the best run with three log
+  servers held 60,000 commits/s at p50 6.3 ms and p99 13 ms, but its log servers had restarted on a full disk during
+  the load; most runs had a p99 of hundreds of milliseconds. The bulk load reached 530,000 rows/s at best. An offered
+  180,000 commits/s was not held, and at 6 µs per commit it needs more than one serial core.
 - Engines keep the eager fetching, so one that falls behind triples the traffic of its missing parts.
 - A large transaction cannot be overtaken: its parts carry their record's index and position, so they cannot be stored ahead.
 - No run lasted the 330 s after which idempotency keys expire, or the 6 minutes after which compaction starts by default.
