@@ -57,6 +57,7 @@ impl Session<'_> {
         for table in &mapping.tables {
             self.copy_table(mapping.application.get_schema(), table, &mut progress).await?;
         }
+        progress.bar.finish_and_clear();
         guard.check_storage(&mut self.replication).await?;
         self.replication.execute("COMMIT").await?;
         guard.prepare_statements(&mut self.control).await?;
