@@ -56,3 +56,18 @@ the leader would let the lease expire. Records are now stored in requests of abo
   and by up to 1.5 s at the highest load average. Overtaking needs key locks and could only move validation out of the way:
   the record must still be encoded and stored before any later one commits.
 - Going past one serial thread needs the row store sharded by key, with a sequencer in front.
+
+## The interval: latency against cores
+
+`LIVEJOIN_COMMIT_INTERVAL=6ms livejoin bench --scale 0.1 --history-scale 0 --duration 12`, seeds 1 to 3, at `490d6e6`. Two or
+three runs shared a 32-vCPU EPYC machine. Latencies are in milliseconds, and count from the commit's scheduled arrival.
+
+| Interval | Acknowledgement p50 | Acknowledgement p99 | Arrival to delivery p50 | Service cores | Of those, the log |
+| ---: | --- | --- | --- | --- | --- |
+| 1 ms | 4.3, 4.7, 4.3 | 8.6, 9.8, 9.4 | 5.2, 5.5, 5.2 | 2.92, 2.84, 2.95 | 1.44, 1.38, 1.42 |
+| 3 ms | 5.3, 5.4, 5.4 | 10.4, 10.2, 10.4 | 6.3, 6.7, 6.5 | 1.97, 1.95, 2.01 | 0.77, 0.75, 0.77 |
+| 6 ms | 7.1, 7.2, 7.3 | 12.5, 12.3, 13.7 | 8.7, 8.9, 8.8 | 1.49, 1.47, 1.52 | 0.48, 0.46, 0.47 |
+| 12 ms | 9.8, 10.2, 10.0 | 16.6, 17.0, 17.0 | 12.0, 12.5, 12.4 | 1.02, 1.16, 1.11 | 0.24, 0.28, 0.26 |
+
+From 1 to 3 ms, a millisecond of latency saves a third of the CPU. Beyond 3 ms the acknowledgement leaves its 10 ms goal, so
+3 ms stays the default.

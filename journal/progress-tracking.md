@@ -7,12 +7,35 @@ idle for minutes, and 60,000 commits/s. An idle stream has to advance without a 
 
 ## Options
 
-| Option | Progress cost | Verdict |
-| --- | --- | --- |
-| Declare a silent stream idle after a timeout | None | Wrong: a late part and an idle stream look the same. |
-| A heartbeat per stream and group commit | 30,000 streams x 2 replicas x 330 records/s = 20M entries/s (computed) | Grows with idle streams. |
-| A frontier per shard and engine | 64 shards x engines x 330 records/s (computed) | One slow shard stalls all 470 of its streams, idle ones included. |
-| The commit record lists the changed streams | One message per engine and record | Chosen. |
+Declaring a silent stream idle after a timeout is wrong, because a late part and an idle stream look the same. The three
+correct protocols are built in `experiments/progress`. It sends 333 records/s of 180 commits over loopback sockets, with no
+rows and no queries, and gates a three-way join per partition. Cores are those of all servers and engines together. The
+protocols alternated on an otherwise idle 32-vCPU EPYC machine, with three seeds:
+
+```sh
+cargo run --release -p livejoin-experiment-progress -- commit-records --records 500 --servers 12 --engines 200
+```
+
+| Configuration | Protocol | Messages/s | MB/s | Cores | p99 (ms) |
+| --- | --- | ---: | ---: | --- | --- |
+| 300 streams, 3 servers, 16 engines | Commit records | 10,700 | 0.07 | 0.44, 0.43, 0.42 | 0.57, 0.58, 0.59 |
+| | Frontier per shard | 16,000 | 0.15 | 0.50, 0.54, 0.57 | 0.60, 0.68, 0.72 |
+| | Heartbeat per stream | 16,000 | 0.25 | 0.56, 0.56, 0.57 | 0.67, 0.68, 0.73 |
+| 30,000 streams, 3 servers, 16 engines | Commit records | 15,900 | 0.38 | 0.57, 0.54, 0.58 | 0.66, 0.63, 0.69 |
+| | Frontier per shard | 16,000 | 0.30 | 0.57, 0.53, 0.60 | 0.71, 0.66, 0.76 |
+| | Heartbeat per stream | 16,000 | 24.75 | 0.84, 0.86, 0.87 | 0.90, 0.88, 0.98 |
+| 30,000 streams, 12 servers, 200 engines | Commit records | 133,000 | 0.88 | 6.1, 6.3, 6.7 | 1.4, 1.5, 1.6 |
+| | Frontier per shard | 600,000 | 4.61 | 15.2, 16.1, 18.5 | 9.1, 9.9, 36.5 |
+| | Heartbeat per stream | 600,000 | 27.50 | 15.4, 15.2, 22.0 | 7.0, 8.1, 58.6 |
+
+Messages include those that carry only parts, which is why they rise with the number of touched streams. With one of 64
+shards delayed by 300 ms, 2.4 to 2.5% of the results waited for it under commit records, and 4.7 to 4.8% under either other
+protocol, which also stalls the shard's idle streams.
+
+**Wrong guess:** heartbeats per stream were expected to be unusable at 30,000 streams. Batched per record and link, they
+cost 65 times the bytes but only 1.5 times the CPU, because system calls dominate. On a small cluster a frontier per shard
+is as cheap as commit records. What decides is that both alternatives need a message from every server to every engine for
+every record, and commit records need one per engine. They were chosen for that, and for the isolation of a slow shard.
 
 ## Decisions inside the chosen design
 
