@@ -29,8 +29,9 @@ about 3 × 10^-8 for a binding with a million rows. Lookup keys are always compa
 
 ## The first version
 
-All runs shared a 32-vCPU machine with a load average of 35 to 90 (lower for the final figures), and one 32 MiB L3 cache. Times are thread CPU time,
-which excludes waiting for a core but not contention for caches. Differences below about 20% are noise.
+All runs shared a 32-vCPU machine with a load average of 35 to 90 (lower for the final figures), and one 32 MiB L3
+cache. Times are thread CPU time, which excludes waiting for a core but not contention for caches. Differences below
+about 20% are noise.
 
 **Wrong guess: 1 µs per commit.** The estimate counted instructions and a few cache misses. The first version took 9 µs
 with 100 projects and 17 to 23 µs with 3,000. Sampling by source line put nearly all hot samples on loads: the binary
@@ -54,11 +55,11 @@ prefetching is within the noise here, where an input gets 2 to 10 changes per re
 batches are full, but was not measured on them. Prefetching the next instance showed nothing at 100 commits per record
 (52, 52, 60 against 52, 49, 68), so it was dropped. After these changes no source line has more than 5% of the samples.
 
-**Against differential-dataflow** the operators reach 2x only at 10 commits per record, and at best draw at 1,000. Its cost per
-commit falls three- to fivefold from 10 to 1,000 commits per tick; ours hardly depends on the record's size. The likely reason is
-that it sorts a batch and merges sequentially, while we follow pointers. An engine at peak sees small records, but the
-target is missed for large ones. Untried: prefetching across the items of an operator's queue, storing a join's left
-row and its links in one cache line, and keeping the bindings of closed issues for a while.
+**Against differential-dataflow** the operators reach 2x only at 10 commits per record, and at best draw at 1,000. Its
+cost per commit falls three- to fivefold from 10 to 1,000 commits per tick; ours hardly depends on the record's size.
+The likely reason is that it sorts a batch and merges sequentially, while we follow pointers. An engine at peak sees
+small records, but the target is missed for large ones. Untried: prefetching across the items of an operator's queue,
+storing a join's left row and its links in one cache line, and keeping the bindings of closed issues for a while.
 
 **A benchmark found a linear cost that the tests could not.** With a million views on `BETWEEN :n AND :n + 100`, the run
 did not finish in three minutes. The planner wraps a conjunct in `coalesce(..., false)` when a later one can fail, and
@@ -98,13 +99,16 @@ less, and then to overlap what remains.
 | 100 projects, 1,000 commits per record, thousand commits/s | 195, 168, 222 | 255, 385, 289 |
 | 3,000 projects, 1,000 per record | 86, 73, 72 | 80, 121, 110 |
 | 100 projects, 10 per record | 197, 125, 180 | 183, 153, 207 |
+| Final code on an idle machine: 100 projects, 100 per record | 283, 317, 353 | 371, 430, 434 |
+| The same with 3,000 projects | 110, 101, 94 | 225, 187, 185 |
 | Bytes per board, inbox | 46,800, 39,100 | 22,700, 30,400 (with the lazy `LIMIT`) |
 
-Delta joins won, but the stored join stays for right sides where it has the better bound: a filtered scan that is not by
-primary key, aggregates other than one count, subplans, and expressions that can fail. Two cases would have lost their
-bound. Many left rows with one key would each recount it, so a new left row copies the count of another. Replacing the
-only left row of a large key would recount it, so a released count of 64 or more is kept until its input changes. For
-the same reason, a row that moves within a window is now an update, not a delete and an insert.
+The first three timings are from the shared machine, just after delta joins were added. Delta joins won, but the stored
+join stays for right sides where it has the better bound: a filtered scan that is not by primary key, aggregates other
+than one count, subplans, and expressions that can fail. Two cases would have lost their bound. Many left rows with one
+key would each recount it, so a new left row copies the count of another. Replacing the only left row of a large key
+would recount it, so a released count of 64 or more is kept until its input changes. For the same reason, a row that
+moves within a window is now an update, not a delete and an insert.
 
 ### What each change gained
 
@@ -150,8 +154,10 @@ freeing a dropped input over several steps.
 
 ### What remains
 
-The ratio to differential-dataflow rose from 0.7-3.1 to 1.9-8.0, and a replica fell from 53 to 46 GiB. A commit costs 2 to
-12 µs against the roofline's 0.9. No function has more than a tenth of the samples. The remaining misses are chains
+On an idle machine, the second version is 1.5 to 2.2 times as fast as the first, and 1.85 to 7.4 times as fast as
+differential-dataflow. On the shared machine, 3 of 12 runs at 1,000 commits per record had a ratio of 1.9. A replica fell
+from 53 to 46 GiB. A commit costs 1.7 to 5.6 µs against the roofline's 0.9. No function has much more than a tenth of the
+samples. The remaining misses are chains
 inside one instance that has only one or two commits, and overlapping those needs several instances to run interleaved.
 
 Untried: a free list of recently compacted rows (allocation has up to 7% of the samples, on the miss of the next free
