@@ -11,7 +11,8 @@ mod schedule;
 mod simulation;
 mod writers;
 
-pub use client::TabStatistics;
+pub use client::{TabStatistics, sign_token};
+pub use cluster::Process;
 pub use config::SimulationConfig;
 pub use faults::{Fault, Injector, heal_faults, send_late_part};
 pub use model::{Column, Operation, Query, Table, Variant, View};

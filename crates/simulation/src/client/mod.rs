@@ -8,5 +8,5 @@ mod tab;
 
 pub use one_shot::OneShotClient;
 pub use rules::Rules;
-pub use sockets::{JWT_SECRET, Sockets};
+pub use sockets::{JWT_SECRET, Sockets, sign_token};
 pub use tab::{Tab, TabStatistics};

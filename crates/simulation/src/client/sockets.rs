@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, Process};
 
 pub const JWT_SECRET: &[u8] = b"the secret of the simulated application";
 
-pub(super) fn sign_token(user_id: i64) -> String {
+pub fn sign_token(user_id: i64) -> String {
     let key = EncodingKey::from_secret(JWT_SECRET).expect("the secret is long enough");
     let claims = json!({"user_id": user_id, "exp": u32::MAX});
     jsonwebtoken::encode(&Header::default(), &claims, &key).expect("the claims are serializable")
