@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, QueryRequest, ServerMessage, SubscriptionRequest, error_code};
+use serde_json::{Map, Value};
 
 use super::subscription::{Subscriber, Subscription};
 use super::{Connection, ConnectionKind, Credentials, PendingGroup, Services};
@@ -102,7 +103,11 @@ impl Connection {
     fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
         let identity = (services.authenticator.verify_token(token, services.unix_time_s))
             .map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
-        let claims_json = serde_json::Value::Object(identity.claims).to_string().into();
+        let claims_json: Box<str> = Value::Object(identity.claims).to_string().into();
+        // Serializing sorts the keys, and the parser refuses an object that starts with its reserved key.
+        serde_json::from_str::<Map<String, Value>>(&claims_json).map_err(|error| {
+            ClientError::new(error_code::UNAUTHORIZED, format!("the token's claims are invalid: {error}"))
+        })?;
         self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s });
         Ok(identity.expires_at_s)
     }
@@ -111,7 +116,7 @@ impl Connection {
         let claims_json = self.credentials.as_ref().map_or("{}", |credentials| &credentials.claims_json);
         Subscriber {
             connection: self.id,
-            claims: serde_json::from_str(claims_json).expect("the text was serialized from an object"),
+            claims: serde_json::from_str(claims_json).expect("authenticate_token has parsed the text"),
             version: self.version.unwrap_or(Version::INITIAL),
         }
     }

@@ -59,7 +59,8 @@ impl Subscription {
 
     /// Moves the cursors to the views that the current application and claims select, where those differ.
     pub fn rebind_query(&mut self, services: &mut Services, subscriber: &Subscriber) -> Result<(), ClientError> {
-        let params = serde_json::from_str(&self.params_json).expect("the text was serialized from a value");
+        let params = serde_json::from_str(&self.params_json)
+            .map_err(|error| ClientError::new(error_code::INVALID_PARAMS, format!("\"params\" is invalid: {error}")))?;
         let binding = services.get_catalog().bind_query(&self.query.name, &params, &subscriber.claims)?;
         let upstream = &mut services.upstream;
         if *upstream.get_view_spec(self.result) != binding.view {

@@ -6,8 +6,9 @@ use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, QueryRequest};
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
+use serde_json::value::RawValue;
 
-use crate::harness::{Cluster, Table, sign_token};
+use crate::harness::{Cluster, QUERIES, Table, sign_token};
 
 #[track_caller]
 fn assert_closed(cluster: &Cluster, client: usize, expected_code: &str) {
@@ -150,4 +151,30 @@ fn answer_one_shot_queries() {
         unavailable: the result was not available within 30s
         rewound: a rewind discarded version [1, 1000]
     "#]].assert_eq(&(outcomes.join("\n") + "\n"));
+}
+
+#[test]
+fn refuse_parameters_and_claims_with_the_reserved_key_of_the_json_parser() {
+    // The parser accepts this order of keys, but not the sorted one in which the gateway stores them.
+    let object = r#"{"a":1,"$serde_json::private::RawValue":2}"#;
+    let mut cluster = Cluster::start();
+    cluster.log.deploy_queries(&format!("{QUERIES}-- name: echo\nSELECT :value::jsonb AS value;"));
+    cluster.run_for_ms(10);
+    let client = cluster.add_client(&[("items", 0)]);
+    let request = format!(r#"{{"id":2,"query":"echo","params":{{"value":{object}}}}}"#);
+    cluster.send_text(client, &format!(r#"{{"type":"subscribe","subscriptions":[{request}]}}"#));
+    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(json!({"exp": 100})) });
+    assert_eq!(cluster.clients[client].errors, [(Some(2), "invalid_params".to_owned())]);
+
+    let claims = RawValue::from_string(format!(r#"{{"exp":100,"profile":{object}}}"#)).unwrap();
+    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(claims) });
+    assert_closed(&cluster, client, "unauthorized");
+}
+
+#[test]
+fn parse_a_double_parameter_exactly() {
+    for value in (1..1000).map(|index| f64::from(index) / 7919.0 * 1e3) {
+        let request: QueryRequest = serde_json::from_str(&format!(r#"{{"query":"","params":[{value}]}}"#)).unwrap();
+        assert_eq!(request.params[0].as_f64(), Some(value));
+    }
 }

@@ -103,7 +103,7 @@ pub struct Cluster {
     poll_deadline: Instant,
 }
 
-pub fn sign_token(claims: Value) -> String {
+pub fn sign_token(claims: impl serde::Serialize) -> String {
     jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(SECRET).unwrap()).unwrap()
 }
 
