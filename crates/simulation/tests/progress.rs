@@ -9,16 +9,39 @@ fn create_view(query: Query, team_id: i64) -> View {
     View { query, team_id, user_id: 0 }
 }
 
+const STREAM_COUNTS: [u32; 2] = [300, 30_000];
+const TEAM_COUNT: usize = 12;
+
+fn count_partitions(stream_count: u32) -> u32 {
+    stream_count / Table::PARTITIONED.len() as u32
+}
+
+/// Returns teams whose partition is the same for all `STREAM_COUNTS`, so that every run places them on the same engines.
+fn list_team_ids() -> Vec<i64> {
+    let has_one_partition = |team_id: &i64| {
+        let [few, many] = STREAM_COUNTS.map(|count| Table::Issues.get_stream(*team_id, count_partitions(count)));
+        few == many
+    };
+    (0..).filter(has_one_partition).take(TEAM_COUNT).collect()
+}
+
 /// Returns the records and the traffic from the log to engines and from engines to gateways, in 20 s of load.
-fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
-    let partition_count = stream_count / Table::PARTITIONED.len() as u32;
-    let config = SimulationConfig { partition_count, engine_count: 1, tab_count: 12, ..SimulationConfig::default() };
+fn measure_traffic(stream_count: u32, (engine_count, gateway_count): (usize, usize)) -> (u64, [Traffic; 2]) {
+    let (partition_count, team_ids) = (count_partitions(stream_count), list_team_ids());
+    let config = SimulationConfig {
+        partition_count,
+        engine_count,
+        gateway_count,
+        tab_count: TEAM_COUNT,
+        ..SimulationConfig::default()
+    };
     let mut simulation = Simulation::new(config, 1);
     simulation.wait_until_ready();
-    for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+    for (&team_id, tab) in team_ids.iter().zip(&mut simulation.tabs) {
         tab.subscribe([create_view(Query::Board, team_id), create_view(Query::IssueCounts, team_id)]);
     }
-    simulation.run_for(Duration::from_secs(2));
+    // An engine that started before it knew the others follows their streams for 30 s more.
+    simulation.run_for(Duration::from_secs(40));
     let read_counters = |simulation: &Simulation| {
         let hops = [(Role::Log, Role::Engine), (Role::Engine, Role::Gateway)];
         (
@@ -27,8 +50,8 @@ fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
         )
     };
     let (start_index, start_traffic) = read_counters(&simulation);
-    for id in 0..400 {
-        let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, id % 12), (Column::Priority, id)]);
+    for (id, &team_id) in (0..400).zip(team_ids.iter().cycle()) {
+        let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, team_id), (Column::Priority, id)]);
         simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
         simulation.run_for(Duration::from_millis(50));
     }
@@ -43,13 +66,18 @@ fn measure_traffic(stream_count: u32) -> (u64, [Traffic; 2]) {
 
 #[test]
 fn send_no_more_progress_messages_for_more_streams() {
-    let [(few_records, few), (many_records, many)] = [300, 30_000].map(measure_traffic);
-    println!("300 streams: {few_records} records, {few:?}\n30,000 streams: {many_records} records, {many:?}");
-    assert_eq!((few_records, many_records), (400, 400));
-    // One engine follows every stream. The runs differ in timing, and a higher partition number takes one more byte.
-    for (few, many) in few.into_iter().zip(many) {
-        assert!(many.message_count * 100 <= few.message_count * 105, "{few:?} grew to {many:?}");
-        assert!(many.byte_count * 100 <= few.byte_count * 110, "{few:?} grew to {many:?}");
+    // With several nodes of both roles, the random gateway of each tab would decide how many links carry views.
+    for node_counts in [(1, 2), (3, 1)] {
+        let [(few_records, few), (many_records, many)] = STREAM_COUNTS.map(|count| measure_traffic(count, node_counts));
+        println!(
+            "{node_counts:?} engines and gateways, 300 streams: {few:?}\n{node_counts:?} engines and gateways, 30,000 streams: {many:?}"
+        );
+        assert_eq!((few_records, many_records), (400, 400));
+        // The runs differ in timing, which accounts for a few messages.
+        for (few, many) in few.into_iter().zip(many) {
+            assert!(many.message_count * 100 <= few.message_count * 105, "{few:?} grew to {many:?}");
+            assert!(many.byte_count * 100 <= few.byte_count * 110, "{few:?} grew to {many:?}");
+        }
     }
 }
 

@@ -228,3 +228,44 @@ impl RecordLog {
         self.records.get(index.checked_sub(self.get_oldest_point().index)? as usize)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use livejoin_progress::Version;
+    use livejoin_protocol::record::{LogTopology, RecordBody};
+
+    use super::*;
+    use crate::storage::encode_value;
+
+    const RECORD_BYTES: usize = 1 << 20;
+
+    fn apply_large_record(log: &mut RecordLog, config: &LogConfig) {
+        let previous = log.get_state().head;
+        let (version, body) = (Version::new(1, previous.index + 1), RecordBody::Deploy(vec![0; RECORD_BYTES].into()));
+        let command = Command::Append(Record { writer_epoch: 1, previous, version, unix_time_us: 0, body });
+        let entry = LogEntry { term: 1, command: encode_value(&command).into() };
+        log.replace_entries(previous.index + 1, vec![entry]);
+        log.apply_next_entry(&mut PartStore::new(Default::default()), config).unwrap();
+    }
+
+    #[test]
+    fn keep_records_for_a_lagging_shard_within_the_limits() {
+        let topology = LogTopology { servers: (0..5).map(|index| index.to_string()).collect(), shard_count: 5 };
+        let config = LogConfig { record_bytes_max: 0, ..LogConfig::new(topology, 0) };
+        let mut log = RecordLog::default();
+        for _ in 0..EXCESS_BYTES_LIMIT / RECORD_BYTES {
+            assert!(!log.is_full(&config));
+            apply_large_record(&mut log, &config);
+        }
+        assert!(log.is_full(&config));
+        assert_eq!(log.get_oldest_point(), RecordPoint::ORIGIN);
+
+        log.set_trimmable_index(2, &config);
+        assert!(!log.is_full(&config));
+        assert_eq!(log.get_oldest_point().index, 2);
+
+        // A follower cannot refuse records, and may receive no reports.
+        (0..EXCESS_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
+        assert!((EXCESS_BYTES_MAX - 2 * RECORD_BYTES..=EXCESS_BYTES_MAX).contains(&log.applied_bytes));
+    }
+}

@@ -119,3 +119,14 @@ fn refuse_a_directory_that_is_in_use() {
     let error = DirectoryDisk::open(directory.path(), || {}).err().unwrap();
     assert_eq!(error.to_string(), "another log server uses this directory");
 }
+
+/// A restored file may exist only in the page cache. A file of procfs shows the sync, because it refuses it.
+#[cfg(target_os = "linux")]
+#[test]
+fn sync_every_file_when_opening_a_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(DirectoryDisk::open(directory.path(), || {}).unwrap());
+    std::os::unix::fs::symlink("/proc/version", directory.path().join("data-0000000001")).unwrap();
+    let error_kind = DirectoryDisk::open(directory.path(), || {}).err().map(|error| error.kind());
+    assert_eq!(error_kind, Some(std::io::ErrorKind::InvalidInput));
+}

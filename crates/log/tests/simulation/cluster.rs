@@ -42,7 +42,7 @@ impl Cluster {
         // Every message counts as large, so that pacing is exercised.
         let conditions = Conditions {
             delay_max: Duration::from_millis(2),
-            long_delay_probability: 0.003,
+            long_delay_probability: 0.005,
             queued_bytes_factor: 4096,
             ..Conditions::default()
         };
