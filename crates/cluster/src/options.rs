@@ -106,13 +106,6 @@ pub struct ClientOptions {
     pub link_encryption: LinkEncryption,
 }
 
-impl NodeOptions {
-    /// Returns the address at which other nodes reach this one. Its port is 0 if `listen` leaves the choice to the OS.
-    pub fn get_advertised_address(&self) -> Address {
-        self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
-    }
-}
-
 fn get_host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

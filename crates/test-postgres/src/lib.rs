@@ -85,10 +85,6 @@ impl TestPostgres {
         Self { binary_directory, root_directory, runs_as_nobody, port: 0, cleanup_process }
     }
 
-    pub fn get_port(&self) -> u16 {
-        self.port
-    }
-
     /// Returns the URL of the database `postgres`, for the superuser `postgres`.
     pub fn get_url(&self) -> String {
         format!("postgresql://postgres@127.0.0.1:{}/postgres", self.port)

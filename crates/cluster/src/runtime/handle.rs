@@ -89,14 +89,6 @@ impl<N: Node + 'static> RemoteHandle<N> {
         self.sender.send(Box::new(function)).await.map_err(|_| NodeStoppedError)
     }
 
-    /// `send` for a worker thread. Panics inside an async runtime.
-    pub fn send_blocking(
-        &self,
-        function: impl FnOnce(&mut N, &mut dyn Environment) + Send + 'static,
-    ) -> Result<(), NodeStoppedError> {
-        self.sender.blocking_send(Box::new(function)).map_err(|_| NodeStoppedError)
-    }
-
     /// Returns whether a graceful shutdown has started.
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Ordering::Relaxed)

@@ -78,10 +78,6 @@ impl LogWriter {
         self.events.pop_front()
     }
 
-    pub fn owns_link(&self, link: LinkId) -> bool {
-        self.find_server(link).is_some()
-    }
-
     fn find_server(&self, link: LinkId) -> Option<usize> {
         self.servers.iter().position(|server| server.link == Some(link))
     }

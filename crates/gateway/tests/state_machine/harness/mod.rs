@@ -17,7 +17,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{Batch, EndCause, ViewResponse};
 use livejoin_protocol::{Address, Message};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use self::client::{Client, Subscription};
 use self::engine::{Engine, Link};
