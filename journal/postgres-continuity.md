@@ -33,6 +33,13 @@ With the replay removed and the other checks left in, `detect_a_restored_disk_co
   finds it terminated, and closes both. The crash test includes a fast shutdown.
 - For the same reason the source must never count as a synchronous standby, so `synchronous_standby_names` with `*` is refused.
 
+## Whose slot it is
+
+The first version refused a slot only while another cluster was connected to it. In about one test run in twelve, a second
+cluster with the same slot name replaced the slot during the first one's reconnect. The log now records the slot's name
+before the slot is created, and a source touches no other. A name derived from the log's identity would avoid the
+conflict, but every deleted data directory would leave a slot that keeps WAL unnoticed.
+
 ## The library
 
 Both candidates were read, and only the second was built. `pgwire-replication` 0.5 leaves rows undecoded, takes no URL,

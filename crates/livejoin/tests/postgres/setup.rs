@@ -137,12 +137,15 @@ fn never_confirm_a_commit_that_the_log_has_not_made_durable() {
 }
 
 #[test]
-fn leave_the_slot_of_another_cluster_alone() {
+fn leave_the_slot_of_another_cluster_alone_even_while_it_is_unused() {
     let (database, query_sql) = (Database::start(SCHEMA_SQL), "SELECT id FROM items");
-    let first = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
-    let second = Cluster::spawn(create_application(query_sql), &database.server.get_url(), SMALL_CLUSTER);
-    second.wait_for_log_message("each cluster needs its own --postgres-slot");
-    let third =
-        Cluster::start(&database.server.get_url(), query_sql, &[SMALL_CLUSTER, &["--postgres-slot=third"]].concat());
+    let url = database.server.get_url();
+    let (mut first, mut second) = (Cluster::start(&url, query_sql, SMALL_CLUSTER), None);
+    first.restart(query_sql, || {
+        let second = second.insert(Cluster::spawn(create_application(query_sql), &url, SMALL_CLUSTER));
+        second.wait_for_log_message("each cluster needs its own --postgres-slot");
+    });
+    let third = Cluster::start(&url, query_sql, &[SMALL_CLUSTER, &["--postgres-slot=third"]].concat());
     assert_eq!((first.get_timeline(), third.get_timeline()), (1, 1));
+    assert!(second.unwrap().list_snapshots().is_empty());
 }

@@ -142,16 +142,24 @@ async fn read_mapping(
 }
 
 impl Session<'_> {
-    /// Ends the connection by which a previous source of this log, which may be paused, still holds the slot.
+    /// Refuses the slot of another log. Ends the connection by which a previous source of this log, which may be paused,
+    /// still holds the slot.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {
         // A source that was fenced without noticing must not disturb its successor.
         let confirmation_id = self.link.call(|ingest| ingest.request_confirmation()).await?;
         self.link.wait_until(move |ingest| ingest.is_confirmed(confirmation_id)).await?;
+        let slot_name = self.config.slot_name.clone();
+        if slot.is_some() && !self.link.call(move |ingest| ingest.owns_slot(&slot_name)).await? {
+            let name = self.config.slot_name.as_str();
+            return Err(SourceError::Setup(format!(
+                "slot \"{name}\" was not created for this log; each cluster needs its own --postgres-slot. If its \
+                 cluster is gone, run SELECT pg_drop_replication_slot('{name}')"
+            )));
+        }
         let Some(Slot { active_pid: Some(pid), holder_name, .. }) = slot else { return Ok(()) };
         if holder_name.as_deref() != Some(application_name) {
             return Err(SourceError::Setup(format!(
-                "slot \"{}\" is in use by backend {pid}, which is no source of this log; each cluster needs its own \
-                 --postgres-slot",
+                "slot \"{}\" is in use by backend {pid}, which is no source of this log",
                 self.config.slot_name.as_str()
             )));
         }

@@ -32,7 +32,10 @@ impl Session<'_> {
         publish_tables(&mut self.control, mapping, &self.config.slot_name).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
         self.link.call(move |ingest| ingest.start_reload(&reload)).await?;
-        self.link.wait_until(|ingest| ingest.retire_rows() && ingest.is_flushed()).await
+        self.link.wait_until(|ingest| ingest.retire_rows() && ingest.is_flushed()).await?;
+        let slot_name = self.config.slot_name.clone();
+        self.link.call(move |ingest| ingest.claim_slot(&slot_name)).await?;
+        self.link.wait_until(|ingest| ingest.is_flushed()).await
     }
 
     /// Replaces the slot, and the log's tables. `started_at` is set while rows are being read.

@@ -32,6 +32,8 @@ pub(super) trait SystemRow: Serialize + DeserializeOwned {
 pub(super) struct Origin {
     /// Above every table id that has rows in the log, including those of interrupted snapshots.
     pub next_table_id: TableId,
+    /// Committed before the slot is created. A slot of another name may belong to another log.
+    pub slot_name: Option<String>,
     /// `None` from the start of a reload to its end.
     pub snapshot: Option<Snapshot>,
 }

@@ -69,7 +69,11 @@ impl Active {
         let schema = replica.get_application().map(|application| application.get_schema().clone());
         Self {
             is_foreign_log: origin.is_none() && schema.is_some(),
-            origin: origin.unwrap_or(Origin { next_table_id: Schema::default().next_table_id, snapshot: None }),
+            origin: origin.unwrap_or(Origin {
+                next_table_id: Schema::default().next_table_id,
+                slot_name: None,
+                snapshot: None,
+            }),
             is_origin_changed: false,
             anchor: cursor.filter(|cursor| cursor.version == head).and_then(|cursor| cursor.anchor),
             staging: Staging::new(schema),

@@ -18,6 +18,7 @@ use super::checkpoint::{ServerIdentity, Snapshot};
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::Mapping;
+use crate::setup::SlotName;
 
 /// One call retires whole streams until it has done this many rows and streams, so that heartbeats are sent in between.
 const RETIRED_COUNT_TARGET: usize = 100_000;
@@ -115,6 +116,17 @@ impl Ingest<'_> {
             retired_count += 1;
         }
         staging.retiring_streams.is_empty()
+    }
+
+    pub fn owns_slot(&self, name: &SlotName) -> bool {
+        self.active.origin.slot_name.as_deref() == Some(name.as_str())
+    }
+
+    /// The caller waits for `is_flushed` before it creates the slot.
+    pub fn claim_slot(&mut self, name: &SlotName) {
+        self.active.origin.slot_name = Some(name.as_str().to_owned());
+        self.active.is_origin_changed = true;
+        self.stage_rows(&[]);
     }
 
     /// Reserves the table ids of `schema`, which must all be new.
