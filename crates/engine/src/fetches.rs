@@ -29,8 +29,11 @@ const ADMITTED_COUNT_MAX: usize = 32;
 const LINK_QUEUE_BYTES_MAX: usize = 8 << 20;
 /// A blocked fetch is tried after every input while it is younger than this, and then at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// A fetch that has waited this long for its resume version asks the log whether that version exists.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(250);
+/// A fetch that has waited this long for its resume version asks the log whether that version exists. Until the answer
+/// it occupies one of its gateway's fetch slots, and any client can send such a version.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
+/// An unanswered request for the log's head is repeated after this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct PendingFetch {
     pub request: Fetch,
@@ -69,6 +72,16 @@ struct SlicedAnswer {
 struct HeadConfirmation {
     request: Option<(u64, Instant)>,
     confirmed: Option<(Version, Instant)>,
+}
+
+impl HeadConfirmation {
+    fn get_next_request_time(&self, fetch: &PendingFetch) -> Instant {
+        let Some((_, requested_at)) = self.request else { return fetch.received_at + CONFIRMATION_DELAY };
+        let is_answered = self.confirmed.is_some_and(|(_, time)| time == requested_at);
+        // An answer that covers the fetch has shown that its version exists, so the engine is only behind.
+        let is_useful = is_answered && requested_at <= fetch.received_at;
+        if is_useful { fetch.received_at + CONFIRMATION_DELAY } else { requested_at + CONFIRMATION_TIMEOUT }
+    }
 }
 
 #[derive(Default)]
@@ -188,9 +201,7 @@ impl Fetches {
             return Progress::Ended;
         };
         if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica.log_tag)) {
-            let newest_attempt =
-                self.confirmation.request.map_or(fetch.received_at, |(_, time)| time.max(fetch.received_at));
-            if fetch.request.resume.is_some() && newest_attempt + CONFIRMATION_INTERVAL <= now {
+            if fetch.request.resume.is_some() && self.confirmation.get_next_request_time(fetch) <= now {
                 self.confirmation.request = Some((reader.confirm_head(*environment), now));
             }
             return Progress::Blocked;

@@ -1,0 +1,52 @@
+//! What one client's requests cost other clients.
+
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_gateway::ConnectionId;
+use livejoin_simulation::{Process, Simulation, SimulationConfig, sign_token};
+use serde_json::{Value, json};
+
+/// Opens a connection with one `subscribe` message, which has an entry per element of `resume_tokens`.
+fn subscribe_to_board(simulation: &mut Simulation, resume_tokens: impl Iterator<Item = Value>) -> ConnectionId {
+    let create_request = |(id, resume)| json!({"id": id, "query": "board", "params": {"team_id": 0}, "resume": resume});
+    let subscriptions: Vec<_> = resume_tokens.enumerate().map(create_request).collect();
+    let node = simulation.cluster.choose_node(Role::Gateway);
+    let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else { unreachable!() };
+    let id = gateway.open_connection(&endpoint).unwrap();
+    let hello = json!({"type": "hello", "token": sign_token(1)});
+    for message in [hello, json!({"type": "subscribe", "subscriptions": subscriptions})] {
+        gateway.handle_client_message(&endpoint, id, &message.to_string());
+    }
+    id
+}
+
+fn wait_for_message(simulation: &mut Simulation, id: ConnectionId) -> Value {
+    let (node, mut message) = (simulation.cluster.choose_node(Role::Gateway), None);
+    simulation.run_until_clear(|simulation| {
+        let Some((Process::Gateway(gateway), _)) = simulation.cluster.access_process(node) else { unreachable!() };
+        message = gateway.get_transport_mut().get_socket_mut(id).messages.pop();
+        message.is_none().then(|| "no message has arrived".to_owned())
+    });
+    serde_json::from_slice(&message.unwrap()).unwrap()
+}
+
+#[test]
+fn answer_a_first_result_soon_behind_resumes_from_versions_that_do_not_exist() {
+    let mut simulation = Simulation::new(SimulationConfig { gateway_count: 1, ..SimulationConfig::default() }, 1);
+    simulation.wait_until_ready();
+    let first = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
+    let handle = wait_for_message(&mut simulation, first)["results"][0]["handle"].take();
+
+    // Each of these fetches occupies the gateway's link until the log has confirmed that it lacks the version.
+    let create_token = |index| json!({"handle": handle, "version": [1, 1_000_000 + index]});
+    let resuming: Vec<_> =
+        (0..10).map(|it| subscribe_to_board(&mut simulation, (100 * it..100 * (it + 1)).map(create_token))).collect();
+    let (start, other) = (simulation.get_time(), subscribe_to_board(&mut simulation, [Value::Null].into_iter()));
+    assert_eq!(wait_for_message(&mut simulation, other)["type"], "subscribed");
+    let delay = simulation.get_time() - start;
+    assert!(delay <= Duration::from_millis(400), "the first result took {delay:?}");
+    for id in resuming {
+        assert_eq!(wait_for_message(&mut simulation, id)["results"][99]["reset"], "unknown_history");
+    }
+}
