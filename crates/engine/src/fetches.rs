@@ -182,7 +182,7 @@ impl Fetches {
 
     /// Returns the resume point, unless it belongs to another history.
     fn get_known_resume(&self, fetch: &PendingFetch, log_tag: u32) -> Option<(Handle, Version)> {
-        let (handle, version) = fetch.request.resume?;
+        let (handle, version) = fetch.request.resume.filter(|(_, version)| *version >= Version::INITIAL)?;
         let is_beyond = |(head, requested_at): (Version, Instant)| fetch.received_at < requested_at && head < version;
         (handle.log_tag == log_tag && !self.confirmation.confirmed.is_some_and(is_beyond)).then_some((handle, version))
     }

@@ -50,3 +50,18 @@ fn answer_a_first_result_soon_behind_resumes_from_versions_that_do_not_exist() {
         assert_eq!(wait_for_message(&mut simulation, id)["results"][99]["reset"], "unknown_history");
     }
 }
+
+#[test]
+fn reset_a_resume_from_before_the_first_timeline() {
+    let config = SimulationConfig { gateway_count: 1, history_bytes_max: 0, ..SimulationConfig::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let first = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
+    let handle = wait_for_message(&mut simulation, first)["results"][0]["handle"].take();
+    simulation.writers.is_generating = true;
+    simulation.run_for(Duration::from_secs(3));
+    simulation.verify_convergence();
+
+    let resuming = subscribe_to_board(&mut simulation, [json!({"handle": handle, "version": [0, 1]})].into_iter());
+    assert_eq!(wait_for_message(&mut simulation, resuming)["results"][0]["reset"], "unknown_history");
+}
