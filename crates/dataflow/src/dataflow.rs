@@ -208,11 +208,6 @@ impl Dataflow {
         }
     }
 
-    /// Ends and returns all views of `plan`.
-    pub fn drop_plan(&mut self, plan: PlanId) -> Vec<ViewId> {
-        self.remove_instances(self.instances_by_plan.get(&plan).copied().into_iter().collect())
-    }
-
     /// Keeps steps from running `plan` until the next call, so that its results can be read in slices. Its unprocessed
     /// records count as work that is left.
     pub fn set_paused_plan(&mut self, plan: Option<PlanId>) {

@@ -330,6 +330,14 @@ impl Instance {
                 return false;
             }
         } else {
+            // Consolidating a large output does not yield, so it takes a turn of its own.
+            let change_count = self.circuit.get_output().len();
+            if change_count > self.circuit.program.output.limits.slice_rows_max {
+                if *fuel == 0 {
+                    return false;
+                }
+                *fuel = fuel.saturating_sub(change_count);
+            }
             // A binding that nothing demands any more must not fail a view.
             self.circuit.collect_garbage(resources);
             if self.circuit.bindings.has_errors() {

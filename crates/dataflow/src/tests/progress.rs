@@ -15,6 +15,8 @@ SELECT COUNT(*) FROM issues WHERE team_id = :team;
 -- name: labels
 SELECT l.name FROM issue_labels il JOIN labels l ON l.id = il.label_id WHERE il.team_id = :team;";
 
+const ISSUE_IDS: &str = "-- name: issue_ids\nSELECT id FROM issues WHERE team_id = :team ORDER BY id;";
+
 fn create_fixture() -> Fixture {
     Fixture::new(compile_application(QUERIES), Limits::default())
 }
@@ -114,4 +116,37 @@ fn yield_a_large_transaction_to_another_partition() {
     assert_eq!([large, small].map(|view| fixture.format_result(view)), ["0", "1"]);
     fixture.run_until_idle();
     assert_eq!(fixture.format_result(large), "10000");
+}
+
+#[test]
+fn yield_the_update_of_a_large_result_to_another_partition() {
+    let mut fixture = Fixture::new(compile_application(ISSUE_IDS), Limits::default());
+    let [large, small] = ["team=2", "team=3"].map(|arguments| fixture.subscribe("issue_ids", arguments));
+    fixture.database.commit(&(0..300).map(|id| format!("put issues {id} 2;")).collect::<String>());
+    fixture.deliver_except(&[]);
+    let has_version = |fixture: &Fixture| fixture.dataflow.get_view_version(large, &fixture.get_frontiers()).is_some();
+    while has_version(&fixture) {
+        assert!(fixture.step(10), "expected a step to end within the update of the result");
+    }
+    fixture.database.commit("put issues 300 3");
+    fixture.deliver_except(&[]);
+    assert!(fixture.step(10) && fixture.step(10));
+    assert_eq!((fixture.format_result(small).as_str(), has_version(&fixture)), ("300", false));
+    fixture.run_until_idle();
+    assert_eq!(fixture.subscriptions[&large].deltas.len(), 1);
+    assert_eq!(fixture.dataflow.get_result(large).row_count, 300);
+}
+
+#[test]
+fn keep_the_result_of_a_paused_plan_while_others_advance() {
+    let mut fixture = Fixture::new(compile_application(ISSUE_IDS), Limits::default());
+    let views = ["team=2", "team=3"].map(|arguments| fixture.subscribe("issue_ids", arguments));
+    fixture.dataflow.set_paused_plan(Some(fixture.subscriptions[&views[0]].get_plan()));
+    fixture.database.commit("put issues 1 2; put issues 2 3");
+    fixture.deliver_except(&[]);
+    assert!(fixture.step(usize::MAX));
+    assert_eq!(views.map(|view| fixture.format_result(view)), ["", "2"]);
+    fixture.dataflow.set_paused_plan(None);
+    assert!(!fixture.step(usize::MAX));
+    assert_eq!(fixture.format_result(views[0]), "1");
 }
