@@ -72,7 +72,7 @@ are sampled; `crates/data/tests/postgres` compares all of them.
 - The primary answered a body above 64 MiB without reading it, and the client saw a broken pipe instead of status 413. It
   now discards the body for up to 2 s first.
 
-## A large result still delays other tenants
+## A large result delayed other tenants
 
 `cargo bench -p livejoin --bench isolation` showed that a first result of 100,000 rows delays another partition's
 deliveries by about 400 ms. The guess was the 100,000 searches and inserts in the result's B-tree.
@@ -89,5 +89,4 @@ the real split: about 100 ms of work in the engine, and 200 ms in the engine plu
 kernel zeroes new pages. The one execution in which zeroing was cheap (0.03 s instead of 1.4 s) gave the 199 and 202.
 Turning off huge pages in the allocator did not help (421).
 
-Not built, and only reasoning: to remove the stall, the result must be updated and encoded in slices, and sent in several
-frames on the engine's link. Reusing those buffers would also avoid most of the new pages.
+Results are now updated and encoded in slices; see [isolation.md](isolation.md).
