@@ -17,6 +17,7 @@ mod json;
 mod jsonb;
 mod key;
 mod numeric;
+mod prefetch;
 mod row;
 mod schema;
 mod sort_key;
@@ -39,6 +40,7 @@ pub use json::{append_json, append_json_row, append_json_string, parse_json, par
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
 pub use numeric::NUMERIC_DIGITS_MAX;
+pub use prefetch::{prefetch_address, prefetch_value};
 pub use row::{EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, encode_row};
 pub use schema::{Column, Schema, Table, UnsupportedObject, get_partition};
 pub use sort_key::{SortOrder, append_sort_key};

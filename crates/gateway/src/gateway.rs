@@ -11,6 +11,7 @@ use livejoin_protocol::view::{LogContext, ViewResponse};
 use livejoin_sql::Application;
 use serde_json::json;
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
 use crate::connection::{Connection, ConnectionKind, Services};
@@ -35,6 +36,9 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 /// The connections served between two checks for input: about 2 ms of writes. Deltas that arrive meanwhile join the
 /// updates of the connections that are still queued, so overload leads to fewer and larger messages.
 const POLL_CONNECTION_COUNT_MAX: usize = 256;
+
+/// The connections whose state is prefetched together.
+const PREFETCH_CONNECTION_COUNT: usize = 8;
 
 /// A deterministic function of its seed, of the calls of [`Node`], and of the client calls below.
 pub struct Gateway<Transport> {
@@ -296,6 +300,23 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
     }
 
+    fn serve_queued_connections(&mut self) {
+        for index in 0..self.queued_connections.len().min(POLL_CONNECTION_COUNT_MAX) {
+            if index.is_multiple_of(PREFETCH_CONNECTION_COUNT) {
+                let ids = self.queued_connections.iter().copied().take(PREFETCH_CONNECTION_COUNT);
+                ids.clone().for_each(|id| self.transport.prefetch_connection(id));
+                let connections: SmallVec<[_; PREFETCH_CONNECTION_COUNT]> =
+                    ids.filter_map(|id| self.connections.get(id)).collect();
+                Connection::prefetch_state(&connections, &self.services.upstream);
+            }
+            let Some(id) = self.queued_connections.pop_front() else { break };
+            self.serve_connection(id, |connection, services| {
+                connection.is_queued = false;
+                connection.advance_version(services)
+            });
+        }
+    }
+
     fn enqueue_woken_connections(&mut self) {
         while let Some(&(time, id)) = self.services.timers.first()
             && time <= self.services.now
@@ -347,13 +368,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
             self.handle_tick(environment);
         }
         self.enqueue_woken_connections();
-        for _ in 0..POLL_CONNECTION_COUNT_MAX {
-            let Some(id) = self.queued_connections.pop_front() else { break };
-            self.serve_connection(id, |connection, services| {
-                connection.is_queued = false;
-                connection.advance_version(services)
-            });
-        }
+        self.serve_queued_connections();
         let move_deadline = self.services.upstream.poll(environment);
         self.enqueue_woken_connections();
         if !self.queued_connections.is_empty() {

@@ -18,6 +18,9 @@ pub trait ClientTransport {
     /// bounded by one round of output.
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability;
 
+    /// A hint that `send_messages` will probably be called for `connection`.
+    fn prefetch_connection(&self, _connection: ConnectionId) {}
+
     /// Sends traffic that the client does not see, so that proxies keep an idle connection open.
     fn send_keepalive(&mut self, connection: ConnectionId);
 

@@ -11,6 +11,7 @@ use std::collections::btree_map::Entry;
 pub(crate) use hash_index::{HashIndex, MultiIndex};
 pub(crate) use interval_index::{Interval, IntervalIndex};
 pub(crate) use lists::Lists;
+pub(crate) use livejoin_data::{prefetch_address, prefetch_value};
 pub(crate) use sequence::Sequence;
 
 /// An index into the arrays of one container.
@@ -78,26 +79,6 @@ pub(crate) fn add_count<Key: Ord>(counts: &mut BTreeMap<Key, i64>, key: Key, wei
 
 /// The number of independent lookups whose cache misses overlap.
 pub(crate) const BATCH_LENGTH: usize = if cfg!(test) { 2 } else { 16 };
-
-/// Starts loading the cache line at `address`. Most of the cost of a change is cache misses, and those of independent
-/// lookups overlap only if they start early.
-#[inline]
-pub(crate) fn prefetch_address<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch has no effect on program state for any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
-
-/// Starts loading all cache lines of `value`.
-#[inline]
-pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    (0..size_of_val(value)).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
-}
 
 /// Starts loading the first cache lines of `elements`, which are all of them in a small instance.
 #[inline]

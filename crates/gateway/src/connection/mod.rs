@@ -9,9 +9,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use livejoin_data::prefetch_value;
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::client::error_code;
 use slotmap::Key;
+use smallvec::SmallVec;
 
 use self::stall::Stall;
 use self::subscription::Subscription;
@@ -34,6 +36,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(50);
 /// A socket that is blocked this long has its subscriptions detached. A shorter wait is the normal effect of a large
 /// first result, and is not worth a fetch.
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Bounds the prefetched data of a connection with many subscriptions.
+const PREFETCHED_SUBSCRIPTION_COUNT_MAX: usize = 8;
 
 /// The parts of the gateway that connections work with.
 pub(crate) struct Services {
@@ -123,6 +128,17 @@ impl Connection {
         };
         connection.schedule_empty_update(now);
         connection
+    }
+
+    /// Prefetches what `advance_version` reads for each of `connections`.
+    pub fn prefetch_state(connections: &[&Self], upstream: &Upstream) {
+        connections.iter().copied().for_each(prefetch_value);
+        let subscription_lists = connections.iter().map(|Self { active_subscriptions: subscriptions, .. }| {
+            &subscriptions[..subscriptions.len().min(PREFETCHED_SUBSCRIPTION_COUNT_MAX)]
+        });
+        subscription_lists.clone().for_each(prefetch_value);
+        let cursors: SmallVec<[_; 128]> = subscription_lists.flatten().flat_map(Subscription::list_cursors).collect();
+        upstream.prefetch_cursors(&cursors);
     }
 
     /// Releases the connection's cursors and waits.

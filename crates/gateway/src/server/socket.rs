@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
+use livejoin_data::prefetch_value;
 use slotmap::SecondaryMap;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
@@ -139,6 +140,12 @@ impl SocketTransport {
 impl ClientTransport for SocketTransport {
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability {
         self.send_frames(connection, OpCode::Data(Data::Text), messages.iter())
+    }
+
+    fn prefetch_connection(&self, connection: ConnectionId) {
+        if let Some(socket) = self.sockets.get(connection) {
+            prefetch_value(&**socket);
+        }
     }
 
     /// An unsolicited pong is a heartbeat that the peer does not answer (RFC 6455, section 5.5.3).

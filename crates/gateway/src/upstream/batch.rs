@@ -31,6 +31,7 @@ impl Upstream {
         if batch.is_following_log {
             link.followed_log_at = link.heard_at;
         }
+        self.prefetch_deltas(link_key, &batch.events);
         for event in batch.events {
             self.apply_event(link_key, event);
         }

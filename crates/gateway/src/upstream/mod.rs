@@ -11,6 +11,7 @@ mod batch;
 mod cursor;
 mod fetch;
 mod link;
+mod prefetch;
 mod routing;
 mod view;
 
