@@ -9,7 +9,7 @@ const DEFAULT: GatewayConfig = GatewayConfig {
     max_subscriptions: 256,
     max_message_bytes: 256 << 10,
     max_request_rate: 200,
-    min_update_interval_ms: 4,
+    min_update_interval_ms: 0,
     max_fetches_in_flight: 128,
     max_view_buffer_bytes: 1 << 20,
     max_buffer_bytes: 256 << 20,
@@ -36,6 +36,8 @@ pub struct GatewayConfig {
     pub max_request_rate: u32,
 
     /// Shortest time between two updates of one connection; a change on a quiet connection is sent at once
+    // The commit interval already limits the rate. Pacing saves messages, but its timers cost as much CPU as they do.
+    // Raise it for clients that are slow to render. See journal/gateway-fan-out.md.
     #[arg(long, env = "LIVEJOIN_MIN_UPDATE_INTERVAL_MS", value_name = "MILLISECONDS")]
     #[arg(default_value_t = DEFAULT.min_update_interval_ms)]
     pub min_update_interval_ms: u16,

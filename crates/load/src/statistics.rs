@@ -207,6 +207,7 @@ define_mergeable! {
     PhaseStatistics {
         /// As `Statistics::read_latency`.
         latency: Histogram,
+        /// As `Statistics::ack_read_latency`.
         ack_latency: Histogram,
         /// From the start of the phase until a subscription's last disruption ended. One sample per affected one.
         recovery_time: Histogram,
@@ -229,8 +230,10 @@ define_mergeable! {
         idle_stream_latency: Histogram,
         /// From the commit's scheduled arrival to the delivery.
         end_to_end_latency: Histogram,
-        /// From the commit's scheduled arrival to the acknowledgement.
+        /// From the commit's scheduled arrival until the acknowledgement arrives in the writer's socket.
         ack_latency: Histogram,
+        /// From the same start until the writer reads the acknowledgement.
+        ack_read_latency: Histogram,
         /// From the subscription's scheduled arrival to its first result, including any new connection.
         first_result_latency: Histogram,
         /// From the commit's scheduled arrival until the generator created it.

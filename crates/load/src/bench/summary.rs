@@ -79,6 +79,7 @@ fn write_latencies(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         ("delivery on other views", &report.ordinary_view_latency_ms),
         ("delivery on idle streams", &report.idle_stream_latency_ms),
         ("acknowledgement", &report.ack_latency_ms),
+        ("acknowledgement, until read", &report.ack_read_latency_ms),
         ("first result", &report.first_result_ms),
         ("arrival to delivery", &report.end_to_end_latency_ms),
         ("generator lag", &report.generator_lag_ms),

@@ -86,7 +86,7 @@ impl Checker {
 
     /// Applies the acknowledgement of the oldest unacknowledged transaction. An error means that a commit was lost.
     ///
-    /// Delivery latencies start at `arrival_time_us`, and the acknowledgement latency ends at `time_us`, when it is read.
+    /// It arrived in the socket at `arrival_time_us`, and was read at `time_us`.
     pub fn handle_acknowledgement(
         &mut self,
         version: Version,
@@ -113,11 +113,13 @@ impl Checker {
         let commit = self.commits.acknowledge_commit(version, arrival_time_us);
         let is_measured = self.recorder.schedule.is_measured(commit.scheduled_time_us);
         if is_measured {
-            let latency_us = time_us.saturating_sub(commit.scheduled_time_us);
+            let [latency_us, read_latency_us] =
+                [arrival_time_us, time_us].map(|end_us| end_us.saturating_sub(commit.scheduled_time_us));
             self.recorder.statistics.ack_latency.record_value(latency_us);
+            self.recorder.statistics.ack_read_latency.record_value(read_latency_us);
             if let Some((second, phase)) = self.recorder.get_periods(time_us) {
                 second.ack_latency.record_value(latency_us);
-                phase.ack_latency.record_value(latency_us);
+                phase.ack_latency.record_value(read_latency_us);
             }
         }
         is_measured

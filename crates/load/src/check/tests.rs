@@ -94,10 +94,10 @@ fn report_the_generator_queue_beside_the_latency_between_arrivals() {
     fixture.checker.handle_acknowledgement(version, 100, 140).unwrap();
     let observation = Observation { version, digest, outcome, arrival_time_us: 150, time_us: 200, stall_end_us: 0 };
     fixture.checker.observe_result(fixture.key, observation);
-    let Statistics { latency, read_latency, ack_latency, phases, .. } = fixture.get_statistics();
-    let maxima_ms =
-        [latency, read_latency, &phases[0].latency, ack_latency].map(|histogram| histogram.compute_percentiles().max);
-    assert_eq!(maxima_ms, [0.05, 0.1, 0.1, 0.14].map(Some));
+    let Statistics { latency, read_latency, ack_latency, ack_read_latency, phases, .. } = fixture.get_statistics();
+    let maxima_ms = [latency, read_latency, &phases[0].latency, ack_latency, ack_read_latency]
+        .map(|histogram| histogram.compute_percentiles().max);
+    assert_eq!(maxima_ms, [0.05, 0.1, 0.1, 0.1, 0.14].map(Some));
 }
 
 #[test]

@@ -7,6 +7,8 @@ use serde_json::value::RawValue;
 use super::digest::{Digest, ValueHash};
 use super::team::{Issue, IssueEntry, Status, Team};
 
+const INBOX_ROW_COUNT_MAX: usize = 20;
+
 /// One query with its parameter, within one team.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum View {
@@ -120,9 +122,13 @@ impl Team {
                 comments.iter().filter(|comment| comment.author != user).map(|comment| (*comment, issue.title)),
             );
         }
+        if matches.len() > INBOX_ROW_COUNT_MAX {
+            matches.select_nth_unstable_by_key(INBOX_ROW_COUNT_MAX, |(comment, _)| Reverse(comment.number));
+            matches.truncate(INBOX_ROW_COUNT_MAX);
+        }
         matches.sort_unstable_by_key(|(comment, _)| Reverse(comment.number));
-        let newest_matches = matches.into_iter().take(20);
-        newest_matches
+        matches
+            .into_iter()
             .map(|(comment, title)| [self.hash_id(comment.number), title, comment.body, self.get_name(comment.author)])
             .collect()
     }

@@ -19,7 +19,7 @@ use anyhow::{anyhow, ensure};
 use livejoin_progress::Version;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::Instant;
 
 use crate::bench::{Fault, FaultAction};
 use crate::check::Checker;
@@ -161,11 +161,9 @@ impl SessionHandle {
         let mut fault_times_us: Vec<_> = faults.iter().map(|fault| fault.0).collect();
         fault_times_us.dedup();
         self.borrow_session().checker.recorder.schedule = Schedule { start_us, end_us, fault_times_us };
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut next_silence_check_us = origin_us;
         loop {
-            ticks.tick().await;
+            self.wait_for_next_tick(origin_us).await;
             let Session { checker, commits, viewers, has_commits, .. } = &mut *self.borrow_session();
             let now_us = self.clock.get_time_us();
             let limit_us = now_us.min(end_us) - origin_us;
@@ -189,6 +187,19 @@ impl SessionHandle {
                 return;
             }
         }
+    }
+
+    /// Serves the sockets that are ready, then blocks the thread until the next multiple of `TICK_INTERVAL` after
+    /// `origin_us`, unless serving has passed it.
+    ///
+    /// A thread that waited in `epoll_wait` would be woken for each message, and on loopback at the sender's expense.
+    /// Kernel timestamps give the arrival times of the messages that wait for the tick.
+    async fn wait_for_next_tick(&self, origin_us: u64) {
+        let tick_us =
+            origin_us + (self.clock.get_time_us() - origin_us + 1).next_multiple_of(TICK_INTERVAL.as_micros() as u64);
+        // A task that yields resumes after the ready sockets' tasks. The caller's own task may be woken earlier.
+        tokio::task::spawn_local(tokio::task::yield_now()).await.expect("the task only yields");
+        std::thread::sleep(self.clock.get_instant(tick_us).saturating_duration_since(Instant::now()));
     }
 
     /// Waits for the last deliveries, then compares every final result. The writer must keep running meanwhile.
