@@ -10,7 +10,8 @@ use crate::harness::{Cluster, Table};
 
 #[test]
 fn paste_a_lone_change_and_merge_paced_ones() {
-    let mut cluster = Cluster::start();
+    let mut cluster =
+        Cluster::start_with_config(GatewayConfig { min_update_interval_ms: 4, ..GatewayConfig::default() });
     cluster.commit_rows(Table::Items, 0, &[(1, [10, 11]), (2, [20, 21])]);
     let client = cluster.add_client(&[("items", 0)]);
     cluster.commit_rows(Table::Items, 0, &[(1, [10, 12]), (2, [20, 21])]);

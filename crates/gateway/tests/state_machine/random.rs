@@ -135,6 +135,7 @@ fn run_fault_schedule(seed: u64) -> Vec<Vec<String>> {
 fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<String>> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start_with_config(GatewayConfig {
+        min_update_interval_ms: if seed.is_multiple_of(2) { 4 } else { config.min_update_interval_ms },
         max_fetches_in_flight: *[2, 128].choose(&mut random).unwrap(),
         max_view_buffer_bytes: *[0, 500, 1 << 20].choose(&mut random).unwrap(),
         ..config
