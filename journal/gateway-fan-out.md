@@ -22,7 +22,7 @@ The alternatives in this section were rejected by reasoning. They were not built
   delivery. Writing through `AsyncWrite` makes TLS the same code. One trap: tokio reports a socket as not ready after 128
   operations in one task, so the write runs inside `unconstrained`.
 - **Pacing at 4 ms.** The first change goes out at once, and later ones within 4 ms are merged. The value is a fifth of
-  the 20 ms goal for p99; other values have not been compared.
+  the 20 ms goal for p99; a later comparison turned pacing off by default ([read-path.md](read-path.md)).
 - **Empty updates on their own schedule.** The first draft treated a connection as due from 20 s after its last update
   until it could send one. On a silent log every connection would then be evaluated every second, and the first commit
   would trigger 16,000 writes in step. Now each connection tries once per period of 18 to 21 s.
