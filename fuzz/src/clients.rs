@@ -1,8 +1,11 @@
 //! Sends mutated messages to a gateway, while the simulation checks every result of its other clients.
+//! Every well-formed subscription must be answered, whatever its resume token.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use livejoin_cluster::Role;
+use livejoin_gateway::ConnectionId;
 use livejoin_simulation::{Fault, Injector, Process, Simulation, sign_token};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -16,47 +19,81 @@ const QUERY_NAMES: &[&str] = &["board", "roster", "private_comments", "ratios", 
 const TOKENS: &[&str] =
     &["0", "9", "-", "A", "[", "{", "\"", "null", "é", "1e999", r#""$serde_json::private::RawValue":"1","#];
 
+struct Client {
+    node: usize,
+    id: ConnectionId,
+    /// The subscriptions that must still get a result or an error.
+    unanswered_ids: BTreeSet<u64>,
+}
+
 pub fn fuzz_clients(random: &mut StdRng) -> usize {
     let mut simulation = crate::start_simulation(random);
     let mut resume_tokens = vec![json!({"handle": "", "version": [1, 0]})];
-    let mut input_count = 0;
+    let (mut clients, mut input_count) = (Vec::new(), 0);
     for _ in 0..CONNECTION_COUNT {
         if random.random_bool(0.05) {
             Injector::default().inject_fault(&mut simulation, Fault::Rewind);
         }
-        input_count += run_connection(random, &mut simulation, &mut resume_tokens).unwrap_or(0);
+        let mut client = Client::connect(&mut simulation);
+        for subscription_id in 0..MESSAGE_COUNT {
+            if !client.read_messages(&mut simulation, &mut resume_tokens) {
+                break;
+            }
+            let message = generate_message(random, subscription_id, &resume_tokens);
+            client.send_message(random, &mut simulation, &message);
+            input_count += 1;
+            simulation.run_for(Duration::from_millis(*choose_item(random, &[0, 10, 10, 50])));
+        }
+        clients.push(client);
     }
     simulation.verify_convergence();
+    simulation.run_until_clear(|simulation| {
+        clients.retain_mut(|it| it.read_messages(simulation, &mut resume_tokens) && !it.unanswered_ids.is_empty());
+        clients.first().map(|client| format!("subscriptions {:?} are not answered", client.unanswered_ids))
+    });
     input_count
 }
 
-/// Returns the number of messages sent, or `None` if the gateway refuses the connection.
-fn run_connection(random: &mut StdRng, simulation: &mut Simulation, resume_tokens: &mut Vec<Value>) -> Option<usize> {
-    let node = simulation.cluster.choose_node(Role::Gateway);
-    let mut connection = None;
-    for index in 0..MESSAGE_COUNT {
-        let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else { return None };
-        let id = connection.or_else(|| gateway.open_connection(&endpoint).ok())?;
-        if connection.replace(id).is_none() {
-            gateway.handle_client_message(&endpoint, id, &json!({"type": "hello", "token": sign_token(1)}).to_string());
-        }
-        let socket = gateway.get_transport_mut().get_socket_mut(id);
+impl Client {
+    fn connect(simulation: &mut Simulation) -> Self {
+        let node = simulation.cluster.choose_node(Role::Gateway);
+        let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else {
+            unreachable!("no gateway fails");
+        };
+        let id = gateway.open_connection(&endpoint).expect("the gateway is ready");
+        gateway.handle_client_message(&endpoint, id, &json!({"type": "hello", "token": sign_token(1)}).to_string());
+        Self { node, id, unanswered_ids: BTreeSet::new() }
+    }
+
+    /// Returns whether the connection is open.
+    fn read_messages(&mut self, simulation: &mut Simulation, resume_tokens: &mut Vec<Value>) -> bool {
+        let Some((Process::Gateway(gateway), _)) = simulation.cluster.access_process(self.node) else { return false };
+        let socket = gateway.get_transport_mut().get_socket_mut(self.id);
         for message in socket.messages.drain(..) {
             let message: Value = serde_json::from_slice(&message).expect("a server message is JSON");
-            let results = message["results"].as_array().into_iter().flatten();
-            resume_tokens.extend(results.map(|it| json!({"handle": it["handle"], "version": message["version"]})));
+            self.unanswered_ids.retain(|id| message["id"] != *id);
+            for result in message["results"].as_array().into_iter().flatten() {
+                self.unanswered_ids.retain(|id| result["id"] != *id);
+                resume_tokens.push(json!({"handle": result["handle"], "version": message["version"]}));
+            }
         }
-        if socket.termination.is_some() {
-            return Some(index);
-        }
-        let mut text = generate_message(random, index, resume_tokens).to_string().into_bytes();
-        if random.random_bool(0.2) {
+        socket.termination.is_none()
+    }
+
+    fn send_message(&mut self, random: &mut StdRng, simulation: &mut Simulation, message: &Value) {
+        let mut text = message.to_string().into_bytes();
+        let is_mutated = random.random_bool(0.2);
+        if is_mutated {
             text = mutate_bytes(random, &text, std::slice::from_ref(&text), TOKENS);
         }
-        gateway.handle_client_message(&endpoint, id, &String::from_utf8_lossy(&text));
-        simulation.run_for(Duration::from_millis(*choose_item(random, &[0, 10, 10, 50])));
+        if message["type"] == "unsubscribe" {
+            self.unanswered_ids.clear();
+        }
+        self.unanswered_ids.extend(message["subscriptions"][0]["id"].as_u64().filter(|_| !is_mutated));
+        if let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(self.node) {
+            gateway.handle_client_message(&endpoint, self.id, &String::from_utf8_lossy(&text));
+        }
     }
-    Some(MESSAGE_COUNT)
 }
 
 fn generate_message(random: &mut StdRng, id: usize, resume_tokens: &[Value]) -> Value {
