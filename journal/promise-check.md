@@ -78,7 +78,7 @@ only the files that it wrote, so its checkpoint and three restored data files ca
 restart rule the other two waited for it. Commits would have resumed only after an operator emptied the directory.
 
 A server now syncs every file when it opens its directory. Syncing after the copy in the test would have hidden the
-failure, and an operator's `cp` does not sync either. No local test covers this: it needs a real loss of the page cache.
+failure, and an operator's `cp` does not sync either. No local test reproduces this: it needs a real loss of the page cache.
 
 Two documented properties made one bad file a total outage, and both remain: a corrupt checkpoint needs an operator
 even when peers hold everything, and a restarted voter waits for both others.
@@ -93,3 +93,25 @@ results. It now also takes a fork from the answer to its request. The same histo
 - The benchmark counted about 60 and 11 disconnects in the fixed runs while no gateway had failed; the recorder's tabs,
   which send pings, had none. The guess is the benchmark's 30 s silence timeout after a stall. It was not confirmed.
 - The random schedule has almost no healthy time, so it checks safety and the final recovery, not the 2 s limit.
+
+## A second review
+
+A reader who wrote neither the tests nor their changes compared every changed test with the baseline.
+
+- **Fix 2 is as strict as before.** It skips only forks at or below the previous result's version, which cannot discard
+  that version. After a verified result no such fork is in the range, so nothing changes. After an unverifiable one, a
+  lower fork that was already passed could also hide a later one, so the check can now find more.
+- **Fix 4 is as strict as before.** It adds only a fork that the primary acknowledged on a newer timeline, and
+  `check_forks` still requires a request for exactly that fork. A later status replaces the list as it did.
+- **The progress test had been weakened** from three engines to one. With three it failed again, at 650 against 619
+  messages for a limit of 5%. The two runs did not differ in the stream count alone: teams were placed on other engines,
+  tabs chose other gateways (717 against 651 messages), and an engine that started early followed every stream for 30 s
+  (19% more bytes). The test now controls all three, and runs one engine with two gateways, and three engines with one.
+  Its limits are unchanged, and the runs differ by at most 0.7%.
+- **The log's simulation had fewer long delays** after it moved to the shared network: 0.3% of messages instead of 0.5%,
+  though of up to 150 ms instead of 80 ms. It now has 0.5% of up to 150 ms, and passes.
+- The browser test suspends a tab with the debugger, since Chromium ignored the request to freeze it. It still waits for
+  proof of the suspension. No other limit, timeout or seed was loosened.
+
+`sync_every_file_when_opening_a_directory` now checks that the sync of fix 3 is requested. [fuzzing.md](fuzzing.md) has the
+defects that the same review found.

@@ -37,7 +37,8 @@ fn collect_frames(random: &mut StdRng) -> Vec<Vec<u8>> {
             cluster.start_process(node).expect("an intact disk opens");
         }
     }
-    let end = cluster.network.now + Duration::from_millis(random.random_range(10..2000));
+    // Long enough for a heartbeat, so that the corpus is not empty.
+    let end = cluster.network.now + Duration::from_millis(random.random_range(500..2000));
     while let Some((time, node)) = cluster.find_next_run().filter(|(time, _)| *time < end) {
         cluster.network.now = time.max(cluster.network.now);
         cluster.run_host(node);
