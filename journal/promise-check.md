@@ -107,7 +107,7 @@ A reader who wrote neither the tests nor their changes compared every changed te
   messages for a limit of 5%. The two runs did not differ in the stream count alone: teams were placed on other engines,
   tabs chose other gateways (717 against 651 messages), and an engine that started early followed every stream for 30 s
   (19% more bytes). The test now controls all three, and runs one engine with two gateways, and three engines with one.
-  Its limits are unchanged, and the runs differ by at most 0.7%.
+  Its limits are unchanged, and the runs differ by at most 0.7%. A further reader confirmed that it is as strict.
 - **The log's simulation had fewer long delays** after it moved to the shared network: 0.3% of messages instead of 0.5%,
   though of up to 150 ms instead of 80 ms. It now has 0.5% of up to 150 ms, and passes.
 - The browser test suspends a tab with the debugger, since Chromium ignored the request to freeze it. It still waits for
