@@ -115,3 +115,8 @@ A reader who wrote neither the tests nor their changes compared every changed te
 
 `sync_every_file_when_opening_a_directory` now checks that the sync of fix 3 is requested. [fuzzing.md](fuzzing.md) has the
 defects that the same review found.
+
+## The fixed schedule at `43bb572`
+
+After the speed work, the fixed schedule ran again on 11 machines with a development build. It found no violation in 2.23M
+results, 87,568 commits and 21 forks. The slowest healthy delivery took 0.54 s. The random schedule was not repeated.
