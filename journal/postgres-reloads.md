@@ -53,3 +53,6 @@ Some harmless statements, such as `SET DEFAULT` on a replicated column, then cau
 that queries read keeps the most common migration, a new column, from causing one.
 
 Partitions are published under their own ids. Under the root's id, truncating one partition would send nothing.
+
+Changes that take weaker locks can still be committed and not yet visible to the check (see docs/postgres.md).
+`experiments/postgres-schema-visibility.patch` is a draft that waits for them. It is not fully tested, and not applied.
