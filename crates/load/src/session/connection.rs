@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use livejoin_progress::Version;
 use serde_json::{Map, json};
 
 use super::tab::Disconnect;
@@ -52,8 +53,9 @@ impl SessionHandle {
 
     async fn serve_connection(&self, tab_index: usize, mut socket: Socket, failure_count: &mut u32) -> Disconnect {
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
+        let mut sent_sync_version = None;
         let cause = loop {
-            if let Some(cause) = self.queue_requests(tab_index, &mut socket) {
+            if let Some(cause) = self.queue_requests(tab_index, &mut socket, &mut sent_sync_version) {
                 break cause;
             }
             let stall_end_us = self.borrow_session().viewers.tabs[tab_index].stall_end_us;
@@ -87,10 +89,17 @@ impl SessionHandle {
     }
 
     /// Queues the tab's requests. Returns the cause of a pending disconnect.
-    fn queue_requests(&self, tab_index: usize, socket: &mut Socket) -> Option<Disconnect> {
+    fn queue_requests(
+        &self,
+        tab_index: usize,
+        socket: &mut Socket,
+        sent_sync_version: &mut Option<Version>,
+    ) -> Option<Disconnect> {
         let tab = &mut self.borrow_session().viewers.tabs[tab_index];
         tab.client.take_requests(|text| socket.queue_text(text));
-        if let Some(version) = tab.pending_sync.take() {
+        if let Some(version) = tab.sync_version.filter(|version| !tab.has_reached(*version))
+            && sent_sync_version.replace(version) != Some(version)
+        {
             socket.queue_text(&json!({"type": "sync", "version": version}).to_string());
         }
         tab.pending_disconnect

@@ -39,7 +39,8 @@ pub struct Tab {
     /// Wakes the tab's task, which then acts on the requests of `client` and on the fields below.
     pub wakeup: Rc<Notify>,
     pub pending_disconnect: Option<Disconnect>,
-    pub pending_sync: Option<Version>,
+    /// Each connection sends one `sync` for this version, until the tab has reached it.
+    pub sync_version: Option<Version>,
     /// The tab does not read its socket before this time.
     pub stall_end_us: u64,
     pub last_activity_time_us: u64,
@@ -54,7 +55,7 @@ impl Tab {
             client: ClientState::default(),
             wakeup: Rc::default(),
             pending_disconnect: None,
-            pending_sync: None,
+            sync_version: None,
             stall_end_us: 0,
             last_activity_time_us: 0,
         }
@@ -66,8 +67,9 @@ impl Tab {
     }
 
     pub fn request_sync(&mut self, version: Version) {
-        self.pending_sync = Some(version);
-        self.wakeup.notify_one();
+        if self.sync_version.replace(version) != Some(version) {
+            self.wakeup.notify_one();
+        }
     }
 
     /// Replaces the subscriptions of the first `query_count` of: issue detail, board, status counts, my issues, inbox.
