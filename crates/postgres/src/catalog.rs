@@ -10,6 +10,8 @@ use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::setup::SlotName;
 
+pub(crate) const ATTACHABLE_TABLES_SQL: &str = include_str!("attachable_tables.sql");
+
 #[derive(Debug, Deserialize)]
 pub(crate) struct Catalog {
     pub publication: Option<Publication>,
@@ -70,11 +72,15 @@ pub(crate) struct CatalogType {
     pub name: String,
     pub is_array: bool,
     pub labels: Option<Vec<String>>,
+    /// Of an enum's labels.
+    pub revision: Option<String>,
 }
 
 impl Catalog {
     pub async fn read(connection: &mut Connection, publication: &SlotName) -> Result<Self> {
-        let sql = include_str!("catalog.sql").replace(":publication", &quote_literal(publication.as_str()));
+        let sql = include_str!("catalog.sql")
+            .replace(":attachable_tables", ATTACHABLE_TABLES_SQL)
+            .replace(":publication", &quote_literal(publication.as_str()));
         connection.query_json(&sql).await
     }
 }

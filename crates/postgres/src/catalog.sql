@@ -22,7 +22,7 @@ SELECT json_build_object(
             'estimated_row_count', tree.estimated_row_count,
             'relations', tree.relations,
             'primary_key', CASE WHEN NOT k.condeferrable THEN k.conkey END,
-            'revision', concat_ws(' ', c.oid, k.oid, tree.revision, (
+            'revision', concat_ws(' ', c.oid, k.oid, tree.revision, :attachable_tables, (
                 SELECT concat_ws(' ', p.oid, p.xmin,
                     (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
                     (SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = n.oid))
@@ -55,6 +55,8 @@ SELECT json_build_object(
                             'id', oid::bigint,
                             'name', CASE typtype WHEN 'e' THEN typname::text ELSE format_type(oid, modifier) END,
                             'is_array', is_array,
+                            'revision', (
+                                SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM pg_enum e WHERE enumtypid = base.oid),
                             'labels', CASE typtype WHEN 'e' THEN ARRAY(
                                 SELECT enumlabel FROM pg_enum e WHERE enumtypid = base.oid ORDER BY enumsortorder) END)
                         FROM base JOIN pg_type USING (oid) ORDER BY depth DESC LIMIT 1))
@@ -69,7 +71,11 @@ SELECT json_build_object(
             WITH RECURSIVE member (oid, revision) AS (
                 SELECT c.oid, ''
                 UNION ALL
-                SELECT inhrelid, concat_ws(' ', inhrelid, i.xmin) FROM member JOIN pg_inherits i ON inhparent = member.oid)
+                SELECT inhrelid, concat_ws(' ', inhrelid, i.xmin, (
+                    SELECT r.oid FROM pg_publication_rel r JOIN publication p ON p.oid = prpubid WHERE prrelid = inhrelid))
+                FROM member JOIN pg_inherits i ON inhparent = member.oid
+                -- Queries omit a partition from the first commit of a concurrent detach on.
+                WHERE NOT inhdetachpending)
             SELECT
                 json_agg(json_build_object(
                     'id', oid::bigint,

@@ -58,7 +58,8 @@ impl Mapping {
         for mapping @ TableMapping { table, upstream, .. } in &self.tables {
             let partitioning = table.partition_column.map(|index| (index, partition_count));
             for index in mapping.list_stored_columns() {
-                let column = (index, &table.columns[index].data_type, &upstream.get_column(index).revision);
+                let CatalogColumn { revision, data_type, .. } = upstream.get_column(index);
+                let column = (index, &table.columns[index].data_type, revision, &data_type.revision);
                 let fields = (table.id, &upstream.revision, &table.primary_key, partitioning, column);
                 checksums.insert(xxh3_64(&serde_json::to_vec(&fields).expect("the fields contain no map")));
             }

@@ -1,87 +1,18 @@
 //! Kinds of change, and faults that other replication products have shipped. PostgreSQL computes each expected result.
 
-use std::collections::BTreeMap;
-
 use livejoin_progress::Version;
-use livejoin_test_postgres::postgres::Client;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, read_commit_lsns};
-use crate::recorder::{Recorder, Rows, create_subscribe_message, exchange_messages, sync_to_version};
+use crate::recorder::{create_subscribe_message, exchange_messages, sync_to_version};
+use crate::script::Script;
 
 const ITEMS_SCHEMA: &str = "
     CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint NOT NULL, amount integer, unused inet);
     CREATE TABLE other (value text);
     INSERT INTO items VALUES (1, 1, 10), (2, 1, 20), (3, 2, 30);";
 const ITEMS_QUERY: &str = "SELECT id, amount FROM items WHERE team_id = 1 ORDER BY id";
-
-/// Commits one transaction at a time.
-struct Script {
-    recorder: Recorder,
-    cluster: Cluster,
-    client: Client,
-    database: Database,
-    query_sql: &'static str,
-    /// By the end LSN of each commit.
-    expected_results: BTreeMap<u64, Rows>,
-}
-
-impl Script {
-    fn start(schema_sql: &str, query_sql: &'static str, arguments: &[&str]) -> Self {
-        let database = Database::start(schema_sql);
-        let cluster = Cluster::start(&database.server.get_url(), query_sql, &[SMALL_CLUSTER, arguments].concat());
-        Self::attach(database, cluster, query_sql)
-    }
-
-    fn attach(database: Database, cluster: Cluster, query_sql: &'static str) -> Self {
-        let mut client = database.server.connect();
-        let expected_results = BTreeMap::from([(0, query_rows(&mut client, query_sql))]);
-        Self { recorder: Recorder::start(&cluster), cluster, client, database, query_sql, expected_results }
-    }
-
-    /// Returns the commit's end LSN.
-    fn commit_transaction(&mut self, sql: &str) -> u64 {
-        let start_lsn = query_flush_lsn(&mut self.client);
-        let xid = query_integer(&mut self.client, &format!("BEGIN; {sql}; SELECT txid_current(); COMMIT"));
-        let lsn = read_commit_lsns(&mut self.client, start_lsn)[&(xid as u32)];
-        self.expected_results.insert(lsn, query_rows(&mut self.client, self.query_sql));
-        lsn
-    }
-
-    /// Commits `sql`, which must arrive at its own LSN without a reset.
-    #[track_caller]
-    fn check_followed(&mut self, sql: &str) {
-        let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
-        let lsn = self.commit_transaction(sql);
-        assert_ne!(sync_to_version(&self.cluster, Version::new(timeline, lsn))["type"], "rewound", "{sql}");
-        self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
-        assert_eq!((self.cluster.get_timeline(), self.recorder.get_reset_count()), (timeline, reset_count), "{sql}");
-    }
-
-    /// Commits `statements` as one transaction each, which must lead to a reset.
-    #[track_caller]
-    fn check_reloaded(&mut self, statements: &[&str]) {
-        let (timeline, reset_count) = (self.recorder.get_version().timeline, self.recorder.get_reset_count());
-        let lsn = statements.iter().map(|sql| self.commit_transaction(sql)).max().unwrap();
-        self.cluster.wait_until("a later snapshot is streaming", || {
-            let version = self.cluster.wait_for_status("").version;
-            version.timeline > timeline && version.position >= lsn
-        });
-        self.cluster.wait_until("a reset arrives", || self.recorder.get_reset_count() > reset_count);
-        let (timeline, snapshot) = self.cluster.list_snapshots().pop_last().unwrap();
-        let snapshot_version = Version::new(timeline, snapshot.position);
-        self.cluster
-            .wait_until("the subscription has the snapshot", || self.recorder.get_version() >= snapshot_version);
-        self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
-    }
-
-    fn check_results(self) -> (Database, Cluster) {
-        let get_rows = |_, lsn| self.expected_results.range(..=lsn).next_back().unwrap().1.clone();
-        self.recorder.check_results(&self.cluster, get_rows);
-        (self.database, self.cluster)
-    }
-}
 
 #[test]
 fn follow_key_changes_partition_moves_and_truncation() {

@@ -5,5 +5,7 @@ mod cluster;
 mod database;
 mod faults;
 mod recorder;
+mod schema_races;
+mod script;
 mod setup;
 mod workload;

@@ -48,10 +48,13 @@ impl Session<'_> {
         let lsn = self.create_slot(has_slot).await?;
         let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
         let unused_ids = Schema { next_table_id, ..Schema::default() };
-        let (mapping, guard) = read_mapping(&mut self.replication, self.config, &unused_ids).await?;
+        let (mapping, mut guard) = read_mapping(&mut self.replication, self.config, &unused_ids).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
+        // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
+        guard.prepare_statements(&mut self.control).await?;
+        guard.check_catalog(&mut self.control).await?;
         let schema = mapping.application.get_schema().clone();
         self.link.call(move |ingest| ingest.start_staging(schema)).await?;
 
@@ -63,7 +66,6 @@ impl Session<'_> {
         progress.bar.finish_and_clear();
         guard.check_storage(&mut self.replication).await?;
         self.replication.execute("COMMIT").await?;
-        guard.prepare_statements(&mut self.control).await?;
         guard.check_catalog(&mut self.control).await?;
         let loaded_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn)).await?;

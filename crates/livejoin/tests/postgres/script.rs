@@ -1,0 +1,82 @@
+//! Commits transactions one at a time, and records PostgreSQL's result after each as the expected one.
+
+use std::collections::BTreeMap;
+
+use livejoin_progress::Version;
+use livejoin_test_postgres::postgres::Client;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
+use crate::recorder::{Recorder, Rows, sync_to_version};
+
+pub struct Script {
+    pub recorder: Recorder,
+    pub cluster: Cluster,
+    pub client: Client,
+    pub database: Database,
+    pub query_sql: &'static str,
+    /// By the end LSN of each commit.
+    pub expected_results: BTreeMap<u64, Rows>,
+}
+
+impl Script {
+    pub fn start(schema_sql: &str, query_sql: &'static str, arguments: &[&str]) -> Self {
+        let database = Database::start(schema_sql);
+        let cluster = Cluster::start(&database.server.get_url(), query_sql, &[SMALL_CLUSTER, arguments].concat());
+        Self::attach(database, cluster, query_sql)
+    }
+
+    pub fn attach(database: Database, cluster: Cluster, query_sql: &'static str) -> Self {
+        let mut client = database.server.connect();
+        let expected_results = BTreeMap::from([(0, query_rows(&mut client, query_sql))]);
+        Self { recorder: Recorder::start(&cluster), cluster, client, database, query_sql, expected_results }
+    }
+
+    /// Returns the commit's end LSN.
+    pub fn commit_transaction(&mut self, sql: &str) -> u64 {
+        let start_lsn = query_flush_lsn(&mut self.client);
+        let xid = query_integer(&mut self.client, &format!("BEGIN; {sql}; SELECT txid_current(); COMMIT"));
+        let lsn = read_commit_lsns(&mut self.client, start_lsn)[&(xid as u32)];
+        self.expected_results.insert(lsn, query_rows(&mut self.client, self.query_sql));
+        lsn
+    }
+
+    /// Commits `sql`, which must arrive at its own LSN without a reset.
+    #[track_caller]
+    pub fn check_followed(&mut self, sql: &str) {
+        let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
+        let lsn = self.commit_transaction(sql);
+        assert_ne!(sync_to_version(&self.cluster, Version::new(timeline, lsn))["type"], "rewound", "{sql}");
+        self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
+        assert_eq!((self.cluster.get_timeline(), self.recorder.get_reset_count()), (timeline, reset_count), "{sql}");
+    }
+
+    /// Commits `statements` as one transaction each, which must lead to a reset.
+    #[track_caller]
+    pub fn check_reloaded(&mut self, statements: &[&str]) {
+        self.check_reloaded_after(|script| statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap());
+    }
+
+    /// Calls `commit_changes`, which returns the end LSN of its last commit and must lead to a reset.
+    #[track_caller]
+    pub fn check_reloaded_after(&mut self, commit_changes: impl FnOnce(&mut Self) -> u64) {
+        let (timeline, reset_count) = (self.recorder.get_version().timeline, self.recorder.get_reset_count());
+        let lsn = commit_changes(self);
+        self.cluster.wait_until("a later snapshot is streaming", || {
+            let version = self.cluster.wait_for_status("").version;
+            version.timeline > timeline && version.position >= lsn
+        });
+        self.cluster.wait_until("a reset arrives", || self.recorder.get_reset_count() > reset_count);
+        let (timeline, snapshot) = self.cluster.list_snapshots().pop_last().unwrap();
+        let snapshot_version = Version::new(timeline, snapshot.position);
+        self.cluster
+            .wait_until("the subscription has the snapshot", || self.recorder.get_version() >= snapshot_version);
+        self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
+    }
+
+    pub fn check_results(self) -> (Database, Cluster) {
+        let get_rows = |_, lsn| self.expected_results.range(..=lsn).next_back().unwrap().1.clone();
+        self.recorder.check_results(&self.cluster, get_rows);
+        (self.database, self.cluster)
+    }
+}
