@@ -54,5 +54,21 @@ that queries read keeps the most common migration, a new column, from causing on
 
 Partitions are published under their own ids. Under the root's id, truncating one partition would send nothing.
 
-Changes that take weaker locks can still be committed and not yet visible to the check (see docs/postgres.md).
-`experiments/postgres-schema-visibility.patch` is a draft that waits for them. It is not fully tested, and not applied.
+## Changes that take weaker locks, and changes that are reverted
+
+An attach, a concurrent detach, and changes of enums and publications take no lock that the check waited for. With the
+commit held in a wait for a synchronous standby, each of them was delivered without its effect (`schema_races.rs`). The
+options were weighed by reasoning; only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Wait for all transactions in progress | An ordinary open write would stall every query |
+| Take `SHARE UPDATE EXCLUSIVE` | Needs more than `SELECT`, waits for `VACUUM` and `ANALYZE`, and misses enums |
+| Wait for the `xmax` of the compared catalog rows, and find inserts through `pg_locks` | Chosen. No privilege and no further round trip. `pg_locks` is read only if a replicated table is partitioned |
+
+An attach that is reverted leaves no trace in the parent's catalog rows, so the revision includes every table that has the
+parent's column names. The price is a reload when such a table is created or dropped. Each batch only hashes the tables'
+rows in `pg_class`, and the list is read when that hash changes. The added time per check has not been measured.
+
+The revision also lacked the `xmin` of enum labels and the publication entries of partitions, and it counted a partition
+whose detach was pending. A change that leaves no catalog row behind is still missed; `docs/postgres.md` lists the known ones.
