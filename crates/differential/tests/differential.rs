@@ -92,6 +92,42 @@ fn match_postgres_on_regression_cases() {
     }
 }
 
+/// Generated expressions are fully parenthesized, so they do not test the parser's precedence.
+#[test]
+fn match_postgres_or_refuse_without_parentheses() {
+    let integer_operators = (&["", "- ", "~ "][..], &["+", "-", "*", "%", "^", "&", "|", "#", "<<", "<"][..]);
+    let boolean_operators = (&["", "NOT "][..], &["AND", "OR", "<", "IS DISTINCT FROM", "IS NULL =", "IN (p) <"][..]);
+    let mut statements = vec![
+        "(SELECT id FROM items ORDER BY id LIMIT 2) OFFSET 1".to_owned(),
+        "((SELECT id FROM items OFFSET 1)) ORDER BY id DESC".to_owned(),
+    ];
+    for ((prefixes, operators), [a, b, c]) in
+        [(integer_operators, ["a", "b", "c"]), (boolean_operators, ["p", "EXISTS (SELECT 1 WHERE q)", "r"])]
+    {
+        let operations = operators.iter().flat_map(|operator| prefixes.iter().map(move |prefix| (operator, prefix)));
+        for (first, prefix) in operations {
+            for second in operators {
+                statements.push(format!("SELECT id, {prefix}{a} {first} {b} {second} {c} AS value FROM items"));
+                statements.push(format!("SELECT id, {a} {first} {prefix}{b} {second} {c} AS value FROM items"));
+            }
+        }
+    }
+    let rows = "(1, 7, 3, 2, true, false, true), (2, 2, 5, 1, false, true, false), (3, 5, 2, 3, false, false, NULL)";
+    let create_case = |sql| QueryCase { sql, views: vec![Arguments::new()], ..QueryCase::default() };
+    let scenario = Scenario {
+        schema_sql: "CREATE TABLE items (id int PRIMARY KEY, a int, b int, c int, p bool, q bool, r bool)".to_owned(),
+        transactions: vec![vec![format!("INSERT INTO items VALUES {rows}")]],
+        queries: statements.into_iter().map(create_case).collect(),
+        ..Scenario::default()
+    };
+    let mut report = run_scenario(&SERVER, &scenario);
+    // livejoin also accepts chains such as `p < q < r`, which PostgreSQL's grammar excludes.
+    let accepted_messages = ["needs parentheses", "has its own LIMIT", "only PostgreSQL refuses the query: syntax"];
+    report.failures.retain(|failure| accepted_messages.iter().all(|message| !failure.contains(message)));
+    report.assert_no_failures();
+    assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused");
+}
+
 #[test]
 fn load_a_real_dump_and_refuse_only_queries_that_need_unsupported_objects() {
     let server = TestPostgres::start();

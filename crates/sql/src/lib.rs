@@ -10,6 +10,7 @@ mod error;
 mod explain;
 mod limits;
 mod optimizer;
+mod parser;
 pub mod plan;
 mod query;
 mod query_file;

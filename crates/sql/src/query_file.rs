@@ -3,7 +3,7 @@
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
 use crate::error::{Result, bail};
-use crate::tokens::{is_keyword, tokenize_text};
+use crate::tokens::tokenize_text;
 
 pub(crate) struct QueryText {
     pub name: String,
@@ -20,6 +20,11 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
         match (&token.token, queries.last_mut()) {
             (Token::Whitespace(Whitespace::SingleLineComment { comment, .. }), _) => {
                 apply_annotation(&mut queries, comment, token.span.start)?;
+            }
+            (Token::Whitespace(Whitespace::MultiLineComment(comment)), _)
+                if comment.trim_start().to_ascii_lowercase().starts_with("allow:") =>
+            {
+                bail!(token.span.start, "the guard annotation must be a line comment: \"-- allow: NAME\"")
             }
             (Token::Whitespace(_), _) => {}
             (_, Some(query)) => query.append_token(token)?,
@@ -81,11 +86,6 @@ impl QueryText {
             {
                 let span = Span::new(previous.span.start, token.span.end);
                 *previous = TokenWithSpan::new(Token::Placeholder(format!(":{}", word.value)), span);
-            }
-            // The parser would take this operator for a column alias.
-            (Some(previous), word) if is_keyword(word, "isnull") && !is_keyword(&previous.token, "as") => {
-                self.tokens
-                    .extend(["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), token.span)));
             }
             _ => self.tokens.push(token),
         }

@@ -1,74 +1,14 @@
 //! Tokenization, and a cursor for the statements of which only a part matters.
 
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
-use crate::error::{Result, SqlError, bail};
-use crate::limits::{NESTING_DEPTH_MAX, TOKEN_COUNT_MAX, create_nesting_error};
+use crate::error::{Result, SqlError};
 
 pub(crate) fn tokenize_text(text: &str) -> Result<Vec<TokenWithSpan>> {
     Tokenizer::new(&PostgreSqlDialect {}, text)
         .tokenize_with_location()
         .map_err(|error| SqlError::new(error.location, format!("syntax error: {}", error.message)))
-}
-
-/// Applies `parse` to `tokens`, which must be non-empty, free of whitespace, and consumed entirely.
-pub(crate) fn parse_tokens<T>(
-    tokens: &[TokenWithSpan],
-    parse: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>,
-) -> Result<T> {
-    check_limits(tokens)?;
-    let end = tokens.last().map_or(Location::empty(), |token| token.span.end);
-    let locate_token = |token: &TokenWithSpan| if token.token == Token::EOF { end } else { token.span.start };
-    let mut parser = Parser::new(&PostgreSqlDialect {})
-        .with_recursion_limit(8 * NESTING_DEPTH_MAX)
-        .with_tokens_with_locations(tokens.to_vec());
-    let result = parse(&mut parser);
-    let next = parser.peek_token();
-    match result {
-        Ok(value) if next.token == Token::EOF => Ok(value),
-        Ok(_) => bail!(next.span.start, "syntax error at \"{}\"", next.token),
-        Err(ParserError::RecursionLimitExceeded) => Err(create_nesting_error(locate_token(&next))),
-        Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => {
-            let (message, location) = split_location(&message).unwrap_or((&message, locate_token(&next)));
-            bail!(
-                location,
-                "syntax error: {}",
-                message
-                    .replacen("Expected:", "Expected", 1)
-                    .replacen("Expected", "expected", 1)
-                    .replace("found:", "found")
-            )
-        }
-    }
-}
-
-/// Refuses evident nesting before parsing: at its own limit, the parser backtracks and reports a syntax error.
-fn check_limits(tokens: &[TokenWithSpan]) -> Result<()> {
-    if let Some(token) = tokens.get(TOKEN_COUNT_MAX) {
-        bail!(token.span.start, "the statement exceeds the limit of {TOKEN_COUNT_MAX} tokens");
-    }
-    let (mut depth, mut negation_count) = (0_usize, 0);
-    for TokenWithSpan { token, span } in tokens {
-        if matches!(token, Token::LParen | Token::LBracket) || is_keyword(token, "case") {
-            depth += 1;
-        } else if matches!(token, Token::RParen | Token::RBracket) || is_keyword(token, "end") {
-            depth = depth.saturating_sub(1);
-        }
-        negation_count = if is_keyword(token, "not") { negation_count + 1 } else { 0 };
-        if depth + negation_count > NESTING_DEPTH_MAX {
-            return Err(create_nesting_error(span.start));
-        }
-    }
-    Ok(())
-}
-
-/// Splits off the suffix with which `sqlparser` reports a location.
-fn split_location(message: &str) -> Option<(&str, Location)> {
-    let (message, suffix) = message.rsplit_once(" at Line: ")?;
-    let (line, column) = suffix.split_once(", Column: ")?;
-    Some((message, Location::new(line.parse().ok()?, column.parse().ok()?)))
 }
 
 /// Folds an unquoted identifier to lowercase, as PostgreSQL does.

@@ -140,7 +140,6 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             },
             Expr::Subquery(query) => self.bind_scalar_subquery(query),
             Expr::Exists { subquery, negated: false } => self.bind_exists(subquery),
-            Expr::Exists { subquery, negated: true } => self.bind_exists(subquery).map(Scalar::new_not),
             _ => self.bind_operator(expression),
         }
     }

@@ -25,10 +25,11 @@ use self::expression::ExpressionBinder;
 use self::scope::Scope;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
+use crate::parser::parse_tokens;
 use crate::plan::{Scalar, SortKey, Variable, VariableInfo};
 use crate::relation::{Block, Item, TableReference, VariableSet, Variables};
 use crate::scalar::ScalarExt;
-use crate::tokens::{Cursor, parse_tokens};
+use crate::tokens::Cursor;
 use crate::type_name::UserTypes;
 
 pub(crate) struct BoundStatement {

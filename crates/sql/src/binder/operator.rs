@@ -1,13 +1,13 @@
 //! Operators and predicates.
 
 use livejoin_data::{resolve_function, resolve_in_list, resolve_operator, resolve_quantified};
-use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator, Value, ValueWithSpan};
+use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use sqlparser::tokenizer::Location;
 
 use super::attach_location;
 use super::expression::ExpressionBinder;
 use super::subquery::as_subquery;
-use super::syntax::{as_special_call, flatten_chain, strip_parentheses};
+use super::syntax::{as_special_call, flatten_chain, fold_number};
 use crate::error::{Result, abbreviate_text, bail};
 use crate::plan::Scalar;
 use crate::scalar;
@@ -15,6 +15,7 @@ use crate::scalar;
 impl ExpressionBinder<'_, '_> {
     pub(super) fn bind_operator(&mut self, expression: &Expr) -> Result<Scalar> {
         let location = self.binder.location;
+        check_prefix_precedence(expression, location)?;
         let negate_if = |is_negated: bool| move |value| if is_negated { Scalar::new_not(value) } else { value };
         match expression {
             Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
@@ -25,11 +26,8 @@ impl ExpressionBinder<'_, '_> {
                 compare_rows(&op.to_string(), left, right, location)
                     .inspect(|value| self.binder.record_parameter_types(value))
             }
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
-                if let Expr::Value(ValueWithSpan { value: Value::Number(digits, false), .. }) =
-                    strip_parentheses(expr) =>
-            {
-                self.check_resolved(Scalar::new_number(&format!("-{digits}")))
+            Expr::UnaryOp { .. } if let Some(text) = fold_number(expression) => {
+                self.check_resolved(Scalar::new_number(&text))
             }
             Expr::UnaryOp { op, expr } => self.apply_operator(&op.to_string(), &[expr]),
             Expr::IsNull(operand) => self.apply_operator("IS NULL", &[operand]),
@@ -131,6 +129,28 @@ impl ExpressionBinder<'_, '_> {
             pattern = self.check_resolved(resolve_function("like_escape", vec![pattern, escape]))?;
         }
         self.check_resolved(resolve_operator(operator, vec![operand, pattern]))
+    }
+}
+
+/// Refuses the two combinations of a prefix and an infix operator that the parser groups differently from PostgreSQL.
+fn check_prefix_precedence(expression: &Expr, location: Location) -> Result<()> {
+    match expression {
+        Expr::UnaryOp { op: sign @ (UnaryOperator::Minus | UnaryOperator::Plus), expr }
+            if let Expr::BinaryOp { op, .. } = &**expr =>
+        {
+            bail!(location, "{sign}a {op} b needs parentheses; PostgreSQL reads it as ({sign}a) {op} b")
+        }
+        Expr::BinaryOp { left, op: op @ (BinaryOperator::Minus | BinaryOperator::Plus), .. } => {
+            let mut last_operands = std::iter::successors(Some(&**left), |operand| match operand {
+                Expr::BinaryOp { right: last, .. } | Expr::UnaryOp { expr: last, .. } => Some(last),
+                _ => None,
+            });
+            if last_operands.any(|operand| matches!(operand, Expr::UnaryOp { op: UnaryOperator::BitwiseNot, .. })) {
+                bail!(location, "~a {op} b needs parentheses; PostgreSQL reads it as ~(a {op} b)");
+            }
+            Ok(())
+        }
+        _ => Ok(()),
     }
 }
 

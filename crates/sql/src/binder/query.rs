@@ -1,6 +1,6 @@
 //! `WITH`, set operations, `VALUES`, `LIMIT` and `OFFSET`.
 
-use livejoin_data::{DataType, resolve_cast};
+use livejoin_data::{DataType, TypeError, resolve_cast};
 use sqlparser::ast::{
     self, Expr, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
 };
@@ -159,7 +159,7 @@ impl Binder<'_> {
                 let OutputColumn { variable, untyped_value, .. } = &branch.columns[index];
                 untyped_value.clone().unwrap_or_else(|| self.variables.build_reference(*variable))
             };
-            let values = unify_types(construct, branches.iter().map(get_value).collect())
+            let values = unify_branches(construct, branches.iter().map(get_value).collect())
                 .map_err(attach_location(column.location))?;
             column.variable = self.variables.create_variable(&column.name, values[0].data_type.clone());
             column.untyped_value = None;
@@ -236,6 +236,18 @@ impl Binder<'_> {
     }
 }
 
+/// As in PostgreSQL, `VALUES` converts all rows at once, and `UNION` converts pairwise from the left.
+fn unify_branches(construct: &str, mut values: Vec<Scalar>) -> Result<Vec<Scalar>, TypeError> {
+    if construct == "VALUES" {
+        return unify_types(construct, values);
+    }
+    let later_values = values.split_off(1);
+    later_values.into_iter().try_fold(values, |mut values, next| {
+        values.push(next);
+        unify_types(construct, values)
+    })
+}
+
 fn list_variables(columns: &[OutputColumn]) -> Vec<Variable> {
     columns.iter().map(|column| column.variable).collect()
 }
@@ -246,6 +258,10 @@ fn get_order_by(query: &ast::Query, location: Location) -> Result<&[OrderByExpr]
         Some(ast::OrderBy { kind: OrderByKind::Expressions(elements), interpolate: None }) => Ok(elements),
         Some(_) => bail!(location, "this form of ORDER BY is not PostgreSQL syntax"),
     }
+}
+
+fn has_window(query: &ast::Query) -> bool {
+    query.limit_clause.is_some() || query.fetch.is_some()
 }
 
 fn check_query_clauses(query: &ast::Query, location: Location) -> Result<()> {
@@ -267,6 +283,18 @@ fn check_query_clauses(query: &ast::Query, location: Location) -> Result<()> {
     }
     if for_clause.is_some() || settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty() {
         bail!(location, "the query ends with a clause that is not PostgreSQL syntax");
+    }
+    // PostgreSQL merges the clauses on both sides of the parentheses, instead of applying them in sequence.
+    let mut inner_queries = std::iter::successors(Some(query), |query| match &*query.body {
+        SetExpr::Query(inner) => Some(inner),
+        _ => None,
+    })
+    .skip(1);
+    if (query.order_by.is_some() || has_window(query)) && inner_queries.any(has_window) {
+        bail!(
+            location,
+            "a parenthesized query that has its own LIMIT or OFFSET takes no further clause; put it in FROM"
+        );
     }
     let Some(with) = with else { return Ok(()) };
     if with.recursive {

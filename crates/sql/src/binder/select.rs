@@ -12,7 +12,7 @@ use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
 use super::query::BoundQuery;
 use super::scope::{NamedColumn, Scope, get_name};
-use super::syntax::{derive_column_name, list_name_parts, locate_expression, strip_parentheses};
+use super::syntax::{derive_column_name, fold_number, list_name_parts, locate_expression, strip_parentheses};
 use crate::error::{Result, bail};
 use crate::plan::{Scalar, Variable};
 use crate::relation::{Block, Item, Reduce, VariableSet};
@@ -264,20 +264,17 @@ pub(super) fn find_output_column(
             }
             Ok(first)
         }
-        Expr::Value(literal) => match &literal.value {
-            ast::Value::Placeholder(_) => Ok(None),
-            ast::Value::Number(text, _)
-                if let Ok(number) = text.parse::<usize>()
-                    && (1..=names.len()).contains(&number) =>
-            {
-                Ok(Some(number - 1))
+        Expr::Value(literal) if matches!(literal.value, ast::Value::Placeholder(_)) => Ok(None),
+        constant if matches!(constant, Expr::Value(_)) || fold_number(constant).is_some() => {
+            match fold_number(constant).and_then(|text| text.parse::<usize>().ok()) {
+                Some(number) if (1..=names.len()).contains(&number) => Ok(Some(number - 1)),
+                _ => bail!(
+                    locate_expression(constant).expect("a literal has a location"),
+                    "constant {constant} in {clause} is not a column number from 1 to {}",
+                    names.len()
+                ),
             }
-            value => bail!(
-                literal.span.start,
-                "constant {value} in {clause} is not a column number from 1 to {}",
-                names.len()
-            ),
-        },
+        }
         _ => Ok(None),
     }
 }

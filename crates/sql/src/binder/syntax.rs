@@ -28,6 +28,20 @@ pub(super) fn strip_parentheses(mut expression: &Expr) -> &Expr {
     expression
 }
 
+/// Returns the text of a number with its minus signs, which PostgreSQL treats as part of the literal.
+pub(super) fn fold_number(mut expression: &Expr) -> Option<String> {
+    let mut is_negative = false;
+    loop {
+        match strip_parentheses(expression) {
+            Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => (expression, is_negative) = (expr, !is_negative),
+            Expr::Value(literal) if let ast::Value::Number(digits, false) = &literal.value => {
+                return Some(if is_negative { format!("-{digits}") } else { digits.clone() });
+            }
+            _ => return None,
+        }
+    }
+}
+
 /// Returns `None` if an argument is named or is `*`.
 pub(super) fn list_arguments(arguments: &[ast::FunctionArg]) -> Option<Vec<&Expr>> {
     let expressions = arguments.iter().map(|argument| match argument {
@@ -141,6 +155,12 @@ pub(super) fn derive_column_name(mut expression: &Expr) -> String {
         let name = match expression {
             Expr::Identifier(identifier) => return get_name(identifier),
             Expr::CompoundIdentifier(identifiers) => return identifiers.last().map(get_name).unwrap_or_default(),
+            Expr::CompoundFieldAccess { access_chain, .. }
+                if let Some(field) = access_chain.iter().rev().find_map(get_field) =>
+            {
+                expression = field;
+                continue;
+            }
             Expr::Function(function) => {
                 return list_name_parts(&function.name).last().map(get_name).unwrap_or_default();
             }
@@ -190,6 +210,10 @@ pub(super) fn derive_column_name(mut expression: &Expr) -> String {
         };
         return name.to_owned();
     }
+}
+
+fn get_field(access: &ast::AccessExpr) -> Option<&Expr> {
+    if let ast::AccessExpr::Dot(field) = access { Some(field) } else { None }
 }
 
 pub(super) fn get_trim_function(side: Option<&TrimWhereField>) -> &'static str {
