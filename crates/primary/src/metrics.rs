@@ -1,6 +1,7 @@
 //! The primary's metrics.
 
 use livejoin_reader::ReaderMetrics;
+use livejoin_writer::WriterMetrics;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -18,11 +19,13 @@ pub struct PrimaryMetrics {
     pub committed_record_index: Gauge,
     pub uncommitted_bytes: Gauge,
     pub reader: ReaderMetrics,
+    pub writer: WriterMetrics,
 }
 
 impl PrimaryMetrics {
     pub fn register(&self, registry: &mut Registry) {
         self.reader.register(registry);
+        self.writer.register(registry);
         let registry = registry.sub_registry_with_prefix("livejoin_primary");
         for (name, help, counter) in [
             ("transactions", "Transactions that were given a position", &self.transactions),

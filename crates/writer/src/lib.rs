@@ -8,7 +8,7 @@ mod store;
 mod undo;
 mod workers;
 
-pub use log_writer::{LogWriter, WriterConfig, WriterEvent};
+pub use log_writer::{LogWriter, WriterConfig, WriterEvent, WriterMetrics};
 pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
 pub use store::{RowAccess, RowCodec, RowStore, StoredRow, prefetch_memory};
 pub use undo::UndoLog;

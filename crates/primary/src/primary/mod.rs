@@ -108,9 +108,11 @@ impl<Caller> Primary<Caller> {
             WriterConfig { name, log_servers, commit_interval, buffer_bytes_max: UNCOMMITTED_BYTES_MAX };
         let mut replica = Replica::new(reader_config, metrics.reader.clone());
         replica.enable_undo(config.undo_bytes_max);
+        let mut writer = LogWriter::new(writer_config);
+        writer.set_metrics(metrics.writer.clone());
         Self {
             config,
-            writer: LogWriter::new(writer_config),
+            writer,
             replica,
             directory: Directory::new(application),
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),

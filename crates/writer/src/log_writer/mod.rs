@@ -6,6 +6,7 @@
 //! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
 
 mod group;
+mod metrics;
 mod pipeline;
 mod servers;
 mod session;
@@ -21,6 +22,7 @@ use livejoin_protocol::Address;
 use livejoin_protocol::record::{LogState, RecordBody};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
 
+pub use self::metrics::WriterMetrics;
 use self::servers::Server;
 use self::session::Session;
 
@@ -56,12 +58,25 @@ pub struct LogWriter {
     is_candidate: bool,
     session: Option<Session>,
     events: VecDeque<WriterEvent>,
+    metrics: WriterMetrics,
 }
 
 impl LogWriter {
     pub fn new(config: WriterConfig) -> Self {
         let servers = config.log_servers.iter().cloned().map(Server::new).collect();
-        Self { config, servers, is_candidate: false, session: None, events: VecDeque::new() }
+        Self {
+            config,
+            servers,
+            is_candidate: false,
+            session: None,
+            events: VecDeque::new(),
+            metrics: WriterMetrics::default(),
+        }
+    }
+
+    /// Replaces the metrics that later epochs update.
+    pub fn set_metrics(&mut self, metrics: WriterMetrics) {
+        self.metrics = metrics;
     }
 
     /// Sets whether to keep requesting an epoch while this writer has none.
@@ -109,7 +124,7 @@ impl LogWriter {
                 session.pipeline.handle_parts_stored(server_index, server, batch_id);
             }
             WriterResponse::Committed { head } => {
-                if !session.handle_commit(head) {
+                if !session.handle_commit(head, environment.get_time()) {
                     self.end_session(environment, "the log committed a record of another writer");
                 }
             }
@@ -151,7 +166,7 @@ impl LogWriter {
         let leader_index = state.topology.servers.iter().position(|address| address == leader_address).unwrap_or(0);
         self.close_links(environment);
         self.servers = state.topology.servers.iter().cloned().map(Server::new).collect();
-        self.session = Some(Session::new(epoch, &state, leader_index, environment.get_time()));
+        self.session = Some(Session::new(epoch, &state, leader_index, environment.get_time(), self.metrics.clone()));
         self.events.push_back(WriterEvent::EpochGranted(state));
     }
 

@@ -6,11 +6,13 @@
 //! its peers.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use livejoin_cluster::Environment;
 use livejoin_protocol::record::{LogState, LogTopology, Part, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::WriterRequest;
 
+use super::WriterMetrics;
 use super::servers::Server;
 
 const SERVER_WINDOW_BYTES: usize = 16 << 20;
@@ -26,6 +28,8 @@ struct PendingRecord {
     shards: Vec<u32>,
     /// Indexed by server.
     is_stored: Vec<bool>,
+    sealed_at: Instant,
+    first_appended_at: Option<Instant>,
 }
 
 impl PendingRecord {
@@ -42,11 +46,12 @@ pub(super) struct Pipeline {
     byte_count: usize,
     /// The newest record that has been sent to the current leader.
     appended_index: u64,
+    metrics: WriterMetrics,
 }
 
 impl Pipeline {
-    pub fn new(committed: LogState) -> Self {
-        Self { appended_index: committed.head.index, committed, records: VecDeque::new(), byte_count: 0 }
+    pub fn new(committed: LogState, metrics: WriterMetrics) -> Self {
+        Self { appended_index: committed.head.index, committed, records: VecDeque::new(), byte_count: 0, metrics }
     }
 
     pub fn get_committed_state(&self) -> &LogState {
@@ -69,14 +74,23 @@ impl Pipeline {
         self.appended_index > self.committed.head.index
     }
 
-    pub fn add_record(&mut self, record: Record, parts: Vec<Part>) {
+    pub fn add_record(&mut self, record: Record, parts: Vec<Part>, sealed_at: Instant) {
         let mut shards: Vec<u32> = parts.iter().map(|part| self.committed.topology.get_shard(part.stream)).collect();
         shards.sort_unstable();
         shards.dedup();
         let byte_count = parts.iter().map(count_bytes).sum();
         self.byte_count += byte_count;
         let (point, is_stored) = (record.compute_point(), vec![false; self.committed.topology.servers.len()]);
-        self.records.push_back(PendingRecord { record, point, parts, byte_count, shards, is_stored });
+        self.records.push_back(PendingRecord {
+            record,
+            point,
+            parts,
+            byte_count,
+            shards,
+            is_stored,
+            sealed_at,
+            first_appended_at: None,
+        });
     }
 
     /// Discards the records from `record_index` on, which the leader has refused.
@@ -141,8 +155,9 @@ impl Pipeline {
 
     /// Appends the records whose parts are durable, in order.
     pub fn send_appends(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
-        let unsent = self.records.iter().skip((self.appended_index - self.committed.head.index) as usize);
+        let unsent = self.records.iter_mut().skip((self.appended_index - self.committed.head.index) as usize);
         for pending in unsent.take_while(|pending| pending.has_write_quorum(&self.committed.topology)) {
+            pending.first_appended_at.get_or_insert(environment.get_time());
             leader.send_request(environment, WriterRequest::Append(pending.record.clone()));
             self.appended_index = pending.point.index;
         }
@@ -154,9 +169,13 @@ impl Pipeline {
     }
 
     /// Commits the records up to `head`. Returns false, and changes nothing, if `head` is not a pending record.
-    pub fn commit_through(&mut self, head: RecordPoint) -> bool {
+    pub fn commit_through(&mut self, head: RecordPoint, now: Instant) -> bool {
         let Some(offset) = self.records.iter().position(|pending| pending.point == head) else { return false };
-        for PendingRecord { record, byte_count, .. } in self.records.drain(..=offset) {
+        for PendingRecord { record, byte_count, sealed_at, first_appended_at, .. } in self.records.drain(..=offset) {
+            if let Some(appended_at) = first_appended_at {
+                self.metrics.part_quorum_seconds.observe((appended_at - sealed_at).as_secs_f64());
+                self.metrics.append_seconds.observe((now - appended_at).as_secs_f64());
+            }
             self.byte_count -= byte_count;
             match record.body {
                 RecordBody::Commits(_) => {}

@@ -8,10 +8,10 @@ use livejoin_progress::Version;
 use livejoin_protocol::record::{LogState, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::WriterRequest;
 
-use super::WriterConfig;
 use super::group::Group;
 use super::pipeline::Pipeline;
 use super::servers::{Server, choose_leader};
+use super::{WriterConfig, WriterMetrics};
 
 /// A group of this size is sealed without waiting for `WriterConfig::commit_interval`.
 const GROUP_BYTES_TARGET: usize = 2 << 20;
@@ -52,13 +52,13 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(epoch: u64, state: &LogState, leader_index: usize, now: Instant) -> Self {
+    pub fn new(epoch: u64, state: &LogState, leader_index: usize, now: Instant, metrics: WriterMetrics) -> Self {
         Self {
             epoch,
             version: state.head.version,
             group: Group::default(),
             is_commit_incomplete: false,
-            pipeline: Pipeline::new(state.clone()),
+            pipeline: Pipeline::new(state.clone(), metrics),
             confirmations: Confirmations::default(),
             next_seal_at: now,
             leader_index,
@@ -119,7 +119,7 @@ impl Session {
     fn seal_record(&mut self, environment: &dyn Environment, body: RecordBody, parts: Vec<Part>) {
         let (previous, unix_time_us) = (self.pipeline.get_sealed_point(), environment.get_unix_time_us());
         let record = Record { writer_epoch: self.epoch, previous, version: self.version, unix_time_us, body };
-        self.pipeline.add_record(record, parts);
+        self.pipeline.add_record(record, parts, environment.get_time());
     }
 
     pub fn request_confirmation(&mut self) -> u64 {
@@ -139,12 +139,12 @@ impl Session {
     }
 
     /// Returns false if the log's `head` contradicts this session's records.
-    pub fn handle_commit(&mut self, head: RecordPoint) -> bool {
+    pub fn handle_commit(&mut self, head: RecordPoint, now: Instant) -> bool {
         if head.index <= self.pipeline.get_committed_state().head.index {
             return true;
         }
         self.record_progress();
-        self.pipeline.commit_through(head)
+        self.pipeline.commit_through(head, now)
     }
 
     fn record_progress(&mut self) {
