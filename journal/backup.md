@@ -34,6 +34,11 @@ The application is the last record. Engines serve nothing without one, so they a
 primary would deploy its own directory over the rows of an interrupted restore, so it now refuses a log that has commits
 and no application.
 
+A review found a second way in. The restored log has no rows at the backup's position, since they follow it. For one
+retention period it still accepted a rewind to there, or a failover with a lag, which emptied the database. The record of
+the application now moves the retention horizon to itself. A separate lower bound for forks would have changed the
+format of the replicated state, and no earlier version can be served in any case.
+
 ## Measurements
 
 Development build, four network namespaces on one 32-vCPU machine that was shared with other work, TLS on all links.

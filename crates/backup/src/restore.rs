@@ -3,6 +3,7 @@
 //! The records are the backup's forks, a fork from its version to a new timeline, the rows, and last the application.
 //!
 //! - Nothing is served without an application, so no client sees a partial restore.
+//! - The application's record expires all earlier versions, so no rewind reaches a partial restore.
 //! - The new timeline is above those of the lost log, so versions keep increasing.
 //! - The forks tell which versions of the lost log survive, so a client that waits for a lost commit is told so.
 //! - The log has a new identity, so every resume token is answered by a reset.

@@ -68,6 +68,13 @@ fn reset_connected_clients_at_a_higher_version_after_a_restore() {
         assert_eq!(query_at_version(&cluster, before_backup.version.unwrap()).await, 200);
         assert_eq!(query_at_version(&cluster, lost_version).await, 409);
 
+        // The positions below the end of the restore hold no rows, or only some of them.
+        let position = before_backup.version.unwrap().position;
+        for command_line in [&format!("rewind --position={position}"), "failover --lag=1000000"] {
+            let outcome = cluster.run_command(command_line).await;
+            assert!(outcome.unwrap_err().contains("is not retained"), "{command_line}");
+        }
+
         // Repeating the last note of the backup succeeds only if its idempotency key was restored.
         traffic.start_writer(&cluster, restored.delivered_id - 1);
         traffic.wait_for_progress().await;

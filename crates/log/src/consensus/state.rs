@@ -83,7 +83,12 @@ impl ReplicatedState {
                 match &record.body {
                     RecordBody::Commits(_) => {}
                     RecordBody::Fork => self.timelines.add_fork(record.version),
-                    RecordBody::Deploy(application) => self.application = Some(application.clone()),
+                    RecordBody::Deploy(application) => {
+                        // A first deploy after commits completes a restore. Earlier versions lack some of its rows.
+                        if self.application.replace(application.clone()).is_none() && record.previous.index > 0 {
+                            self.horizon = self.head;
+                        }
+                    }
                 }
             }
             Command::AdvanceHorizon(horizon) => self.horizon = *horizon,
