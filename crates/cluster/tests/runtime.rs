@@ -1,6 +1,7 @@
 //! Runs real runtimes against each other on loopback.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -72,6 +73,15 @@ struct RunningNode {
 impl RunningNode {
     /// A node without `seed` is a log server, and is its own seed.
     fn start(name: &str, seed: Option<&RunningNode>, extra_argument: Option<&str>) -> Self {
+        Self::start_with_link_threads(name, seed, extra_argument, None)
+    }
+
+    fn start_with_link_threads(
+        name: &str,
+        seed: Option<&RunningNode>,
+        extra_argument: Option<&str>,
+        link_thread_count: Option<NonZeroUsize>,
+    ) -> Self {
         let (link_port, http_port) = (ReservedPort::reserve(0).unwrap(), ReservedPort::reserve(0).unwrap());
         let (link_address, http_address) = (link_port.get_address().to_string(), http_port.get_address());
         let seed_address = seed.map_or(&link_address, |seed| &seed.link_address);
@@ -90,7 +100,8 @@ impl RunningNode {
         );
         let role = if seed.is_some() { Role::Engine } else { Role::Log };
         let node = TestNode { should_echo: seed.is_none(), ..TestNode::default() };
-        let runtime = NodeRuntime::new(&arguments.node, role, node, Default::default()).unwrap();
+        let mut runtime = NodeRuntime::new(&arguments.node, role, node, Default::default()).unwrap();
+        link_thread_count.into_iter().for_each(|count| runtime.start_link_threads(count).unwrap());
         let (handle, (shutdown, receiver)) = (runtime.get_local_handle(), oneshot::channel());
         tokio::task::spawn_local(runtime.run_until(async { _ = receiver.await }));
         Self { handle, link_address, http_address, _shutdown: shutdown }
@@ -131,6 +142,17 @@ fn run_test(test: impl AsyncFnOnce(RunningNode)) {
     .unwrap();
 }
 
+/// Runs `test` with a server and a client, once without link threads in the client and once with them.
+fn run_link_test(client_argument: Option<&str>, test: impl AsyncFn(RunningNode, RunningNode)) {
+    for link_thread_count in [None, NonZeroUsize::new(2)] {
+        run_test(async |server| {
+            let client =
+                RunningNode::start_with_link_threads("engine", Some(&server), client_argument, link_thread_count);
+            test(server, client).await;
+        });
+    }
+}
+
 fn build_message(request_id: u64, payload_bytes: usize) -> Message {
     let stream = livejoin_data::StreamId { table: livejoin_data::TableId(1), partition: livejoin_data::PartitionId(0) };
     let chunk = SnapshotChunk { stream, last_change_position: 0, rows: vec![request_id as u8; payload_bytes].into() };
@@ -148,8 +170,7 @@ fn deliver_messages_in_order_with_tls() {
 }
 
 fn check_message_delivery(encryption_argument: &str) {
-    run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), Some(encryption_argument));
+    run_link_test(Some(encryption_argument), async |server, client| {
         let get_size = |index| if index == 5000 { 40 << 20 } else { index as usize % 700 };
         let messages: Vec<_> = (0..10_000).map(|index| build_message(index, get_size(index))).collect();
         client.send_messages(&server, &messages);
@@ -160,8 +181,7 @@ fn check_message_delivery(encryption_argument: &str) {
 
 #[test]
 fn report_closed_link_only_to_peer() {
-    run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), None);
+    run_link_test(None, async |server, client| {
         let link = client.send_messages(&server, &[build_message(1, 1)]);
         client.wait_until(|node| node.received.len() == 1).await;
         client.handle.call(|_, environment| environment.close_link(link));
@@ -172,8 +192,7 @@ fn report_closed_link_only_to_peer() {
 
 #[test]
 fn close_link_at_queue_limit() {
-    run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), None);
+    run_link_test(None, async |server, client| {
         let link = client.send_messages(&server, &vec![build_message(1, LINK_QUEUE_BYTES_MAX / 16); 16]);
         client.wait_until(|node| node.closed_links == [link]).await;
         assert!(client.fetch_path("/metrics", "").await.contains("livejoin_link_queue_overflows_total 1\n"));
@@ -182,8 +201,7 @@ fn close_link_at_queue_limit() {
 
 #[test]
 fn refuse_node_with_different_secret() {
-    run_test(async |server| {
-        let client = RunningNode::start("engine", Some(&server), Some("--cluster-secret=a different cluster secret"));
+    run_link_test(Some("--cluster-secret=a different cluster secret"), async |server, client| {
         let link = client.send_messages(&server, &[build_message(1, 1)]);
         client.wait_until(|node| node.closed_links == [link]).await;
         assert_eq!(server.handle.inspect_node(|node| node.received.len()), 0);

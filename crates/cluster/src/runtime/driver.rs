@@ -11,15 +11,16 @@ use std::task::{Poll, Waker};
 use std::time::Instant;
 
 use livejoin_protocol::Message;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_local;
 
-use super::links::LinkTable;
+use super::link_threads::LinkInput;
+use super::links::{LinkTable, OpenedLink};
 use crate::transport::{Authenticator, Connection, LinkError, Purpose};
 use crate::{Environment, LinkId, Node};
 
 /// Also the most that one link contributes to a round, so that a bulk transfer does not delay other links.
-const READ_BUFFER_BYTES: usize = 256 << 10;
+pub(super) const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) type PollHook<N> = Box<dyn FnMut(&mut N, &mut dyn Environment)>;
 
@@ -84,9 +85,13 @@ impl<N: Node + 'static> Driver<N> {
         let mut needs_poll = table.flush_links();
         hook(node, table);
         needs_poll |= table.flush_links();
-        for (link_id, address) in std::mem::take(&mut table.opened_links) {
+        for (link_id, opened_link) in std::mem::take(&mut table.opened_links) {
             if table.links.contains_key(&link_id) {
-                table.tasks.insert(link_id, spawn_local(self.clone().connect_link(link_id, address)).abort_handle());
+                let task = match opened_link {
+                    OpenedLink::Local(address) => spawn_local(self.clone().connect_link(link_id, address)),
+                    OpenedLink::Threaded(input) => spawn_local(self.clone().serve_threaded_link(link_id, input)),
+                };
+                table.tasks.insert(link_id, task.abort_handle());
             }
         }
         if needs_poll { Instant::now() } else { deadline }
@@ -96,6 +101,33 @@ impl<N: Node + 'static> Driver<N> {
         match self.authenticator.connect_to(&address, Purpose::Link).await {
             Ok(connection) => self.serve_link(link_id, connection).await,
             Err(error) => self.fail_link(link_id, &error.into()),
+        }
+    }
+
+    async fn serve_threaded_link(self: Rc<Self>, link_id: LinkId, mut input: mpsc::Receiver<LinkInput>) {
+        while let Some(result) = input.recv().await {
+            match result {
+                Ok(mut messages) => {
+                    let DriverState { node, table, .. } = &mut *self.state.borrow_mut();
+                    self.deliver_messages(node, table, link_id, &mut messages);
+                }
+                Err(error) => return self.fail_link(link_id, &error),
+            }
+            if !input.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn deliver_messages(&self, node: &mut N, table: &mut LinkTable, link_id: LinkId, messages: &mut Vec<Message>) {
+        if !messages.is_empty() {
+            table.metrics.received_messages.inc_by(messages.len() as u64);
+            self.request_poll();
+        }
+        for message in messages.drain(..) {
+            if table.links.contains_key(&link_id) {
+                node.handle_message(table, link_id, message);
+            }
         }
     }
 
@@ -125,15 +157,7 @@ impl<N: Node + 'static> Driver<N> {
         while total_bytes < READ_BUFFER_BYTES {
             let Some(link) = table.links.get_mut(&link_id) else { return Poll::Pending };
             let outcome = link.poll_receive(read_buffer, received_messages, &table.metrics);
-            if !received_messages.is_empty() {
-                table.metrics.received_messages.inc_by(received_messages.len() as u64);
-                self.request_poll();
-            }
-            for message in received_messages.drain(..) {
-                if table.links.contains_key(&link_id) {
-                    node.handle_message(table, link_id, message);
-                }
-            }
+            self.deliver_messages(node, table, link_id, received_messages);
             match std::task::ready!(outcome) {
                 Ok(byte_count) => total_bytes += byte_count,
                 Err(error) => return Poll::Ready(error),

@@ -5,8 +5,10 @@ use std::time::{Instant, SystemTime};
 
 use livejoin_protocol::{Address, Message};
 use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::link_threads::{LinkInput, LinkThreads, Outbox};
 use crate::metrics::RuntimeMetrics;
 use crate::transport::{Link, LinkError};
 use crate::{Environment, LinkId};
@@ -15,15 +17,23 @@ pub(crate) fn get_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
+pub(super) enum OpenedLink {
+    Local(Address),
+    Threaded(mpsc::Receiver<LinkInput>),
+}
+
 pub(super) struct LinkTable {
     pub metrics: RuntimeMetrics,
     pub links: FxHashMap<LinkId, Link>,
     /// The task that connects and reads each link.
     pub tasks: FxHashMap<LinkId, AbortHandle>,
     /// Links that the node opened and that have no task yet.
-    pub opened_links: Vec<(LinkId, Address)>,
+    pub opened_links: Vec<(LinkId, OpenedLink)>,
     /// Links that failed and that the node has not been told about.
     pub failed_links: Vec<LinkId>,
+    pub link_threads: Option<LinkThreads>,
+    /// The output of the links that `link_threads` serve. Their entries in `links` have no connection.
+    outboxes: FxHashMap<LinkId, Outbox>,
     unflushed_links: Vec<LinkId>,
     next_link_id: u64,
 }
@@ -36,6 +46,8 @@ impl LinkTable {
             tasks: FxHashMap::default(),
             opened_links: Vec::new(),
             failed_links: Vec::new(),
+            link_threads: None,
+            outboxes: FxHashMap::default(),
             unflushed_links: Vec::new(),
             next_link_id: 0,
         }
@@ -53,6 +65,7 @@ impl LinkTable {
         if let Some(task) = self.tasks.remove(&link_id) {
             task.abort();
         }
+        self.outboxes.remove(&link_id);
         self.links.remove(&link_id).inspect(|_| _ = self.metrics.links.dec())
     }
 
@@ -81,6 +94,10 @@ impl LinkTable {
     pub fn flush_link(&mut self, link_id: LinkId) -> bool {
         let Some(link) = self.links.get_mut(&link_id) else { return false };
         link.is_flush_scheduled = false;
+        if let Some(outbox) = self.outboxes.get_mut(&link_id) {
+            outbox.flush_messages();
+            return false;
+        }
         let was_queued = link.get_queued_bytes() > 0;
         if let Poll::Ready(Err(error)) = link.poll_flush(&self.metrics) {
             self.fail_link(link_id, &error);
@@ -109,13 +126,23 @@ impl Environment for LinkTable {
 
     fn open_link(&mut self, address: &Address) -> LinkId {
         let link_id = self.insert_link(address.clone());
-        self.opened_links.push((link_id, address.clone()));
+        let opened_link = match &self.link_threads {
+            None => OpenedLink::Local(address.clone()),
+            Some(link_threads) => {
+                let (outbox, input) = link_threads.open_link(link_id, address);
+                self.outboxes.insert(link_id, outbox);
+                OpenedLink::Threaded(input)
+            }
+        };
+        self.opened_links.push((link_id, opened_link));
         link_id
     }
 
     fn send_message(&mut self, link_id: LinkId, message: Message) {
         let Some(link) = self.links.get_mut(&link_id) else { return };
-        if let Err(error) = link.queue_message(&message) {
+        if let Some(outbox) = self.outboxes.get_mut(&link_id) {
+            outbox.messages.push(message);
+        } else if let Err(error) = link.queue_message(&message) {
             return self.fail_link(link_id, &error);
         }
         self.metrics.sent_messages.inc();

@@ -2,9 +2,11 @@
 
 mod driver;
 mod handle;
+mod link_threads;
 mod links;
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use anyhow::{Context, ensure};
 use axum::Router;
 use driver::{Driver, PollHook};
 pub use handle::{LocalHandle, NodeStoppedError, RemoteHandle};
+use link_threads::LinkThreads;
 use links::LinkTable;
 pub(crate) use links::get_unix_time_us;
 use prometheus_client::registry::Registry;
@@ -117,6 +120,15 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     pub fn get_remote_handle(&self) -> RemoteHandle<N> {
         self.remote_handle.clone()
+    }
+
+    /// Moves the I/O of the links that the node opens from now on to `thread_count` other threads.
+    /// `Environment::get_queued_bytes` is 0 for them, so the node must pace its output by acknowledgements.
+    pub fn start_link_threads(&mut self, thread_count: NonZeroUsize) -> std::io::Result<()> {
+        let driver = &self.local_handle.0;
+        let table = &mut driver.state.borrow_mut().table;
+        table.link_threads = Some(LinkThreads::start(thread_count, &driver.authenticator, &table.metrics)?);
+        Ok(())
     }
 
     /// Calls `hook` after every poll, for the shell to flush its own sockets or submit disk requests. If the hook

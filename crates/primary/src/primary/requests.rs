@@ -8,7 +8,7 @@ use crate::queue::{Completion, QueuedRequest};
 use crate::{Reply, Request};
 
 /// A poll ends after about this many operations, so that records are sealed and acknowledged in between.
-const OPERATIONS_PER_POLL: usize = 1024;
+const OPERATIONS_PER_POLL: usize = 256;
 
 /// What remains of one poll.
 struct Budget {

@@ -1,4 +1,5 @@
-//! The primary's I/O shell. The state machine has one thread to itself; HTTP and JSON run on a pool beside it.
+//! The primary's I/O shell. The state machine has one thread to itself; HTTP, JSON and the links to the
+//! log run on other threads.
 
 mod http;
 mod stream;
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, create_latency_histogram};
 use livejoin_data::Schema;
+use livejoin_protocol::record::REPLICA_COUNT;
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
@@ -33,6 +35,9 @@ const INLINE_PREPARE_BYTES_MAX: usize = 128 << 10;
 
 /// Threads that parse large requests, or compress a standby's rows. More would only wait for the state machine.
 const BULK_THREAD_COUNT_MAX: usize = 8;
+
+/// One per replica of a part, so that the copies are sent in parallel.
+const LINK_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(REPLICA_COUNT).unwrap();
 
 /// How long the last responses may take to reach their sockets after the state machine has stopped.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
@@ -83,6 +88,7 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
         std::thread::available_parallelism()?.get().saturating_sub(2).clamp(1, BULK_THREAD_COUNT_MAX);
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
+    runtime.start_link_threads(LINK_THREAD_COUNT)?;
     let (encoding_sender, encoding) = watch::channel(None);
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
