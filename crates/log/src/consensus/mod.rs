@@ -2,6 +2,7 @@
 //!
 //! A leader sends entries while it writes them. Every other message waits until the journal holds what preceded it.
 
+mod acknowledgements;
 mod confirmations;
 mod peers;
 mod raft_storage;
@@ -12,6 +13,7 @@ mod state;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use acknowledgements::AcknowledgementFilter;
 pub use confirmations::{Confirmations, Waiter};
 use livejoin_cluster::Environment;
 use livejoin_protocol::replication::{LogEntry, ReplicationMessage};
@@ -33,6 +35,7 @@ const HEARTBEAT_TICK_COUNT: usize = 2;
 const LEASE_TICK_COUNT: usize = 10;
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
+const INFLIGHT_MESSAGE_COUNT_MAX: usize = 64;
 /// At this bound the leader refuses proposals.
 const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
 
@@ -46,6 +49,7 @@ pub struct Consensus {
     /// When the leader last sent a message; on the leader, when another voter did.
     contacted_at: Option<Instant>,
     voter_count: usize,
+    acknowledgement_filter: AcknowledgementFilter,
 }
 
 struct UnpersistedReady {
@@ -93,7 +97,7 @@ fn create_node(log: RecordLog, config: &LogConfig) -> RawNode<RaftStorage> {
         max_size_per_msg: MESSAGE_BYTES_MAX as u64,
         max_committed_size_per_ready: MESSAGE_BYTES_MAX as u64 / 4,
         max_uncommitted_size: UNCOMMITTED_BYTES_MAX,
-        max_inflight_msgs: 64,
+        max_inflight_msgs: INFLIGHT_MESSAGE_COUNT_MAX,
         ..raft::Config::default()
     };
     let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -103,7 +107,15 @@ fn create_node(log: RecordLog, config: &LogConfig) -> RawNode<RaftStorage> {
 impl Consensus {
     pub fn new(log: RecordLog, config: &LogConfig) -> Self {
         let (node, voter_count) = (create_node(log, config), config.get_voter_count());
-        Self { node, is_started: false, unpersisted: VecDeque::new(), sequence: 0, contacted_at: None, voter_count }
+        Self {
+            node,
+            is_started: false,
+            unpersisted: VecDeque::new(),
+            sequence: 0,
+            contacted_at: None,
+            voter_count,
+            acknowledgement_filter: AcknowledgementFilter::new(config.is_voter()),
+        }
     }
 
     /// Joins the Raft group with the log as recovery left it, which must be durable.
@@ -153,6 +165,7 @@ impl Consensus {
     }
 
     pub fn handle_tick(&mut self) {
+        self.acknowledgement_filter.handle_tick();
         // raft-rs panics if it campaigns while an installed snapshot is not yet durable.
         if self.is_started && self.node.raft.raft_log.applied >= self.get_log().get_base_id().index {
             self.node.tick();
@@ -212,7 +225,10 @@ impl Consensus {
         }
         let mut ready = self.node.ready();
         let mut snapshot_recipients = Vec::new();
-        for message in ready.take_messages() {
+        let mut messages = ready.take_messages();
+        // Links are written in this order, and only the voters' answers commit an entry.
+        messages.sort_by_key(|message| message.to);
+        for message in messages {
             snapshot_recipients.extend((message.get_msg_type() == MessageType::MsgSnapshot).then_some(message.to));
             if let Some((server_index, message)) = address_message(&message, peers) {
                 peers.send_message(environment, server_index, message);
@@ -227,8 +243,8 @@ impl Consensus {
             storage.record_event(self.get_log_mut(), event);
             self.sequence = storage.journal.queued_sequence;
         }
-        let messages =
-            ready.persisted_messages().iter().filter_map(|message| address_message(message, peers)).collect();
+        let messages = ready.persisted_messages().iter().filter(|it| self.acknowledgement_filter.admit_message(it));
+        let messages = messages.filter_map(|message| address_message(message, peers)).collect();
         self.unpersisted.push_back(UnpersistedReady { sequence: self.sequence, number: ready.number(), messages });
         self.node.advance_append_async(ready);
         // If a snapshot is lost, the recipient rejects the next entries and gets another.
