@@ -105,8 +105,9 @@ def plot_series(report: Record) -> str:
     seconds = report["series"]
     axis = Axis("time (s)", [second["time_s"] for second in seconds], compute_ticks(len(seconds)))
     cores = Panel("Service CPU (cores)", {"mean": [second["service_cores"] for second in seconds]})
-    memory = Panel("Service memory (GiB)", {"resident": [second["service_memory_bytes"] / 2**30 for second in seconds]})
-    return render_figure(axis, [create_latency_panel(seconds), cores, memory])
+    fields = {"service": "service_memory_bytes", "primaries": "primary_memory_bytes", "log files": "disk_bytes"}
+    lines = {name: [second[field] / 2**30 for second in seconds] for name, field in fields.items()}
+    return render_figure(axis, [create_latency_panel(seconds), cores, Panel("Memory and disk (GiB)", lines)])
 
 
 def plot_scale_out(reports: list[Record]) -> str:

@@ -115,6 +115,8 @@ pub struct SecondReport {
     pub service_cores: f64,
     pub service_memory_bytes: u64,
     pub buffered_bytes: u64,
+    pub primary_memory_bytes: u64,
+    pub disk_bytes: u64,
 }
 
 fn is_service_node(node: &Node) -> bool {
@@ -262,6 +264,7 @@ fn find_incidents(seconds: &[SecondStatistics]) -> Vec<Incident> {
 }
 
 fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> Vec<SecondReport> {
+    let primary_usages = resources.sum_by_second(|node| !is_service_node(node));
     let usages = resources.sum_by_second(is_service_node).into_iter().enumerate();
     let reports = usages.map(|(time_s, usage)| {
         let second = seconds.get(time_s).cloned().unwrap_or_default();
@@ -274,6 +277,8 @@ fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> V
             service_cores: usage.cores,
             service_memory_bytes: usage.memory_bytes,
             buffered_bytes: usage.buffered_bytes,
+            primary_memory_bytes: primary_usages[time_s].memory_bytes,
+            disk_bytes: usage.disk_bytes,
         }
     });
     reports.collect()

@@ -1,4 +1,4 @@
-//! CPU time and memory of the nodes, sampled once per second from their `/metrics`.
+//! CPU time, memory and disk use of the nodes, sampled once per second from their `/metrics`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,8 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The part of `memory_bytes` that `BUFFER_METRICS` report.
     pub buffered_bytes: u64,
+    /// The size of a log server's data files.
+    pub disk_bytes: u64,
     /// The messages from the log that carry progress.
     pub progress_messages_per_s: f64,
 }
@@ -31,6 +33,7 @@ impl Usage {
             cores: self.cores + other.cores,
             memory_bytes: self.memory_bytes + other.memory_bytes,
             buffered_bytes: self.buffered_bytes + other.buffered_bytes,
+            disk_bytes: self.disk_bytes + other.disk_bytes,
             progress_messages_per_s: self.progress_messages_per_s + other.progress_messages_per_s,
         }
     }
@@ -95,16 +98,18 @@ impl ResourceSamples {
         self.seconds.iter().map(sum_usages).collect()
     }
 
-    /// Returns the mean rates and the peak memory of the selected nodes together.
+    /// Returns the mean rates and the peak sizes of the selected nodes together.
     pub fn summarize_usage(&self, is_selected: impl Fn(&Node) -> bool) -> Usage {
         let seconds = self.sum_by_second(is_selected);
         let compute_mean =
             |get_rate: fn(&Usage) -> f64| seconds.iter().map(get_rate).sum::<f64>() / seconds.len() as f64;
+        let find_peak = |get_size: fn(&Usage) -> u64| seconds.iter().map(get_size).max().unwrap_or(0);
         Usage {
             cores: compute_mean(|usage| usage.cores),
             progress_messages_per_s: compute_mean(|usage| usage.progress_messages_per_s),
-            memory_bytes: seconds.iter().map(|usage| usage.memory_bytes).max().unwrap_or(0),
-            buffered_bytes: seconds.iter().map(|usage| usage.buffered_bytes).max().unwrap_or(0),
+            memory_bytes: find_peak(|usage| usage.memory_bytes),
+            buffered_bytes: find_peak(|usage| usage.buffered_bytes),
+            disk_bytes: find_peak(|usage| usage.disk_bytes),
         }
     }
 }
@@ -113,16 +118,17 @@ pub async fn fetch_metrics(http: &reqwest::Client, node: &Node) -> reqwest::Resu
     http.get(format!("{}/metrics", node.http_url)).timeout(SCRAPE_TIMEOUT).send().await?.text().await
 }
 
-/// Returns the node's counters and its memory.
+/// Returns the node's counters and its sizes.
 async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(Counters, Usage)> {
     let metrics = fetch_metrics(http, node).await.ok()?;
     let memory_bytes = find_metric(&metrics, "process_resident_memory_bytes")? as u64;
     let buffered_bytes = BUFFER_METRICS.iter().filter_map(|name| find_metric(&metrics, name)).sum::<f64>() as u64;
+    let disk_bytes = find_metric(&metrics, "livejoin_log_data_file_bytes").unwrap_or(0.0) as u64;
     let counters = Counters {
         cpu_time_s: find_metric(&metrics, "process_cpu_seconds_total")?,
         progress_message_count: find_metric(&metrics, "livejoin_reader_progress_messages_total").unwrap_or(0.0),
     };
-    Some((counters, Usage { memory_bytes, buffered_bytes, ..Usage::default() }))
+    Some((counters, Usage { memory_bytes, buffered_bytes, disk_bytes, ..Usage::default() }))
 }
 
 /// Returns the first sample of metric `name` in the Prometheus text format.
