@@ -151,8 +151,9 @@ impl Connection {
     pub fn check_timeouts(&mut self, services: &mut Services) -> Result<bool, Termination> {
         let age = services.now - self.opened_at;
         if self.credentials.is_none() && age >= HELLO_TIMEOUT {
+            // Packet loss can delay a valid token, and clients show `unauthorized` to their users.
             let message = format!("no hello message arrived within {HELLO_TIMEOUT:?}");
-            return Err(ClientError::new(error_code::UNAUTHORIZED, message).into());
+            return Err(ClientError::new(error_code::UNAVAILABLE, message).into());
         }
         if self.kind == ConnectionKind::Query && age >= QUERY_TIMEOUT {
             let message = format!("the result was not available within {QUERY_TIMEOUT:?}");

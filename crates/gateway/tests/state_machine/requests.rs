@@ -45,7 +45,7 @@ fn require_hello_first_and_in_time() {
     cluster.send_message(early, ClientMessage::Sync { version: Version::INITIAL });
     assert_closed(&cluster, early, "unauthorized");
     cluster.run_for_ms(11_100);
-    assert_closed(&cluster, silent, "unauthorized");
+    assert_closed(&cluster, silent, "unavailable");
 }
 
 #[test]
