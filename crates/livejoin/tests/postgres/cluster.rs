@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use livejoin_cluster::{ClientOptions, LinkEncryption};
 use livejoin_progress::Version;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 
 const JWT_SECRET: &str = "a secret of at least thirty-two bytes";
 const ADMIN_TOKEN: &str = "an admin token for tests";
+pub const PARTITION_COUNT: u32 = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// One node per role.
@@ -44,7 +46,8 @@ pub struct Snapshot {
 pub fn create_application(query_sql: &str) -> TempDir {
     let directory = TempDir::new().unwrap();
     write_query(directory.path(), query_sql);
-    fs::write(directory.path().join("livejoin.toml"), "[partitioning]\ncolumn = \"team_id\"\ncount = 4\n").unwrap();
+    let settings = format!("[partitioning]\ncolumn = \"team_id\"\ncount = {PARTITION_COUNT}\n");
+    fs::write(directory.path().join("livejoin.toml"), settings).unwrap();
     directory
 }
 
@@ -140,6 +143,19 @@ impl Cluster {
         self.read_manifest()["nodes"].as_array().unwrap().clone()
     }
 
+    pub fn get_client_options(&self) -> ClientOptions {
+        let url = format!("{}/v1/members", self.list_nodes()[0]["http_url"].as_str().unwrap());
+        let response = self.wait_for("a node lists the members", || get_json(&url));
+        let members = response["members"].as_array().unwrap().iter().filter(|member| member["role"] == "log");
+        let secrets = self.read_file("state/secrets.env");
+        let secret = secrets.lines().find_map(|line| line.strip_prefix("export LIVEJOIN_CLUSTER_SECRET="));
+        ClientOptions {
+            log_servers: members.map(|member| member["address"].as_str().unwrap().to_owned()).collect(),
+            cluster_secret: secret.unwrap().parse().unwrap(),
+            link_encryption: LinkEncryption::Remote,
+        }
+    }
+
     /// Returns a source whose `state` is the given one.
     pub fn wait_for_source(&self, state: &str) -> Value {
         self.wait_for(&format!("a source is {state}"), || {
@@ -158,13 +174,15 @@ impl Cluster {
         self.wait_until("every node is ready", || self.list_nodes().iter().all(is_ready));
     }
 
-    /// Waits until a source is streaming. `query` is the URL's query string.
+    /// Returns `None` unless a source is streaming. `query` is the URL's query string.
+    pub fn find_status(&self, query: &str) -> Option<Status> {
+        let urls = self.read_manifest()["primary_urls"].as_array().unwrap().clone();
+        let status = urls.iter().find_map(|url| get_json(&format!("{}/v1/status{query}", url.as_str().unwrap())))?;
+        Some(serde_json::from_value(status).unwrap())
+    }
+
     pub fn wait_for_status(&self, query: &str) -> Status {
-        let status = self.wait_for("a source is streaming", || {
-            let urls = self.read_manifest()["primary_urls"].as_array().unwrap().clone();
-            urls.iter().find_map(|url| get_json(&format!("{}/v1/status{query}", url.as_str().unwrap())))
-        });
-        serde_json::from_value(status).unwrap()
+        self.wait_for("a source is streaming", || self.find_status(query))
     }
 
     pub fn get_timeline(&self) -> u32 {

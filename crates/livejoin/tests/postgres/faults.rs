@@ -10,9 +10,18 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text};
 use crate::recorder::{Recorder, sync_to_version};
+use crate::script::Script;
+use crate::stored_rows::count_tables_with_rows;
 use crate::workload::{History, QUERY_SQL, SCHEMA_SQL, Writers};
 
 const UPDATE_COUNT: usize = 50;
+const REPLICATED_TABLE_COUNT: usize = 3;
+
+fn wait_for_cleanup(cluster: &Cluster) {
+    cluster.wait_until("the log has no rows of earlier snapshots", || {
+        count_tables_with_rows(&cluster.get_client_options()) == REPLICATED_TABLE_COUNT
+    });
+}
 
 struct Scenario {
     writers: Writers,
@@ -80,6 +89,7 @@ impl Scenario {
         self.histories.insert(self.start.0, History::read(&mut client, self.start.1));
         let get_rows = |timeline, lsn| self.histories.range(..=timeline).next_back().unwrap().1.get_rows(lsn);
         self.recorder.check_results(&self.cluster, get_rows);
+        wait_for_cleanup(&self.cluster);
     }
 }
 
@@ -228,4 +238,20 @@ fn reload_after_a_slot_was_advanced_or_lost_even_if_the_snapshot_is_interrupted(
     scenario.wait_for_reload(timeline + 1);
     assert!(!cluster.list_snapshots().contains_key(&(timeline + 1)));
     scenario.check_results();
+}
+
+#[test]
+fn delete_replaced_rows_after_a_crash_at_the_end_of_a_reload() {
+    // The interval delays the first record after the deploy, so the source has neither a checkpoint nor a delete in the log.
+    let mut script = Script::start(SCHEMA_SQL, QUERY_SQL, &["--primary-arg=--commit-interval=2s"]);
+    script.check_reloaded_after(|script| {
+        let source = script.cluster.wait_for_source("streaming");
+        let lsn = script.commit_transaction("ALTER TABLE users ALTER score TYPE bigint USING 1");
+        script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+        send_signal(&source, Signal::KILL);
+        lsn
+    });
+    script.check_followed("INSERT INTO archive VALUES (1)");
+    wait_for_cleanup(&script.cluster);
+    script.check_results();
 }

@@ -8,4 +8,5 @@ mod recorder;
 mod schema_races;
 mod script;
 mod setup;
+mod stored_rows;
 mod workload;

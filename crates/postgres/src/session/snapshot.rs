@@ -32,7 +32,7 @@ impl Session<'_> {
         publish_tables(&mut self.control, mapping, &self.config.slot_name).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
         self.link.call(move |ingest| ingest.start_reload(&reload)).await?;
-        self.link.wait_until(|ingest| ingest.retire_rows() && ingest.is_flushed()).await?;
+        self.link.wait_until(|ingest| ingest.is_flushed()).await?;
         let slot_name = self.config.slot_name.clone();
         self.link.call(move |ingest| ingest.claim_slot(&slot_name)).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await
@@ -55,8 +55,8 @@ impl Session<'_> {
         // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
         guard.prepare_statements(&mut self.control).await?;
         guard.check_catalog(&mut self.control).await?;
-        let schema = mapping.application.get_schema().clone();
-        self.link.call(move |ingest| ingest.start_staging(schema)).await?;
+        let staged_mapping = mapping.clone();
+        self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
         *started_at = Some(Instant::now());
         let mut progress = Progress::new(mapping.tables.iter().map(|it| it.upstream.estimated_row_count).sum());

@@ -36,6 +36,41 @@ pub(super) struct Origin {
     pub slot_name: Option<String>,
     /// `None` from the start of a reload to its end.
     pub snapshot: Option<Snapshot>,
+    /// Every table that may have rows in the log.
+    pub stored_tables: Vec<StoredTable>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StoredTable {
+    pub id: TableId,
+    pub stream_count: u32,
+    pub state: TableState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum TableState {
+    /// Queries read it, or may do so after a deploy or a fork.
+    Live,
+    /// No query will read it again.
+    Obsolete,
+    /// Its rows are deleted, which a fork can undo.
+    Deleted,
+}
+
+impl Origin {
+    /// Marks the tables that satisfy `is_obsolete`, and forgets the deleted ones. No later fork may precede this call.
+    pub fn retire_tables(&mut self, is_obsolete: impl Fn(TableId) -> bool) {
+        self.stored_tables.retain(|table| table.state != TableState::Deleted);
+        for table in self.stored_tables.iter_mut().filter(|table| is_obsolete(table.id)) {
+            table.state = TableState::Obsolete;
+        }
+    }
+}
+
+impl StoredTable {
+    pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
+        (0..self.stream_count).map(|partition| StreamId { table: self.id, partition: PartitionId(partition) })
+    }
 }
 
 /// The snapshot from which the log's current tables descend.
@@ -65,7 +100,7 @@ pub(super) struct Cursor {
 }
 
 impl SystemRow for Origin {
-    const KEY: &[u8] = b"postgres-origin-1";
+    const KEY: &[u8] = b"postgres-origin-2";
 }
 
 impl SystemRow for Cursor {

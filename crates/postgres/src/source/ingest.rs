@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::SourceConfig;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow};
-use super::reload::Staging;
+use super::cleanup::Cleanup;
 use crate::decoder::{Commit, Decoder, Event, Proof};
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
@@ -27,7 +27,8 @@ pub(super) struct Active {
     pub is_origin_changed: bool,
     /// The newest commit in the log, durable or not.
     pub anchor: Option<Commit>,
-    pub staging: Staging,
+    /// Whether the log has forked for the current reload.
+    pub has_forked: bool,
     pub last_error: Option<String>,
     /// True if the log has an application that no source deployed.
     is_foreign_log: bool,
@@ -66,17 +67,17 @@ impl Active {
     /// Reads the checkpoint from `replica`, which is at `head`.
     pub fn restore(replica: &Replica, head: Version) -> Self {
         let (origin, cursor) = (Origin::read_row(replica.get_store()), Cursor::read_row(replica.get_store()));
-        let schema = replica.get_application().map(|application| application.get_schema().clone());
         Self {
-            is_foreign_log: origin.is_none() && schema.is_some(),
+            is_foreign_log: origin.is_none() && replica.get_application().is_some(),
             origin: origin.unwrap_or(Origin {
                 next_table_id: Schema::default().next_table_id,
                 slot_name: None,
                 snapshot: None,
+                stored_tables: Vec::new(),
             }),
             is_origin_changed: false,
             anchor: cursor.filter(|cursor| cursor.version == head).and_then(|cursor| cursor.anchor),
-            staging: Staging::new(schema),
+            has_forked: false,
             last_error: None,
             stream: None,
             is_marker_requested: false,
@@ -126,6 +127,7 @@ pub(crate) struct Ingest<'a> {
     pub(super) writer: &'a mut LogWriter,
     pub(super) replica: &'a mut Replica,
     pub(super) active: &'a mut Active,
+    pub(super) cleanup: Option<&'a mut Cleanup>,
     pub(super) metrics: &'a SourceMetrics,
 }
 
@@ -191,7 +193,9 @@ impl Ingest<'_> {
         let is_requested = std::mem::take(&mut self.active.is_marker_requested);
         Feedback {
             confirmed_lsn: self.active.get_stream_mut().confirmed_lsn,
-            needs_marker: is_requested || is_anchor_behind || self.active.staging.has_tombstones(),
+            needs_marker: is_requested
+                || is_anchor_behind
+                || self.cleanup.as_deref().is_some_and(Cleanup::needs_commit),
         }
     }
 
@@ -265,10 +269,13 @@ impl Ingest<'_> {
 
     /// Completes the writer's newest commit. Every record with changes ends with it.
     pub(super) fn write_checkpoint(&mut self) {
+        if let Some(cleanup) = &mut self.cleanup {
+            self.active.is_origin_changed |=
+                cleanup.write_tombstones(self.writer, &mut self.active.origin.stored_tables);
+        }
         if std::mem::take(&mut self.active.is_origin_changed) {
             self.active.origin.write_row(self.writer);
         }
         Cursor { version: self.writer.get_version(), anchor: self.active.anchor }.write_row(self.writer);
-        self.active.staging.write_tombstones(self.writer);
     }
 }

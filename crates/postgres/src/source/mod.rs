@@ -5,6 +5,7 @@
 //! [`Ingest`]. When the epoch ends, it discards its rows and loads them again. It keeps no local state.
 
 mod checkpoint;
+mod cleanup;
 mod ingest;
 mod reload;
 
@@ -14,11 +15,12 @@ use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
-use livejoin_reader::ReaderConfig;
+use livejoin_reader::{LogReader, ReaderConfig};
 use livejoin_writer::{LogWriter, Replica, WriterConfig, WriterEvent};
 use serde_json::json;
 
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot};
+use self::cleanup::Cleanup;
 use self::ingest::Active;
 pub(crate) use self::ingest::{Ingest, ResumePoint};
 pub(crate) use self::reload::SnapshotRow;
@@ -44,6 +46,7 @@ pub(crate) struct Source {
     writer: LogWriter,
     replica: Replica,
     active: Option<Active>,
+    cleanup: Option<Cleanup>,
     /// Counts activations, so that the session of an earlier one is refused.
     generation: u64,
     /// When to start requesting the epoch. `None` until the replica has been loaded once.
@@ -62,7 +65,17 @@ impl Source {
             buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
         });
         let replica = create_replica(&config, &metrics);
-        Self { config, writer, replica, active: None, generation: 0, candidacy_at: None, is_draining: false, metrics }
+        Self {
+            config,
+            writer,
+            replica,
+            active: None,
+            cleanup: None,
+            generation: 0,
+            candidacy_at: None,
+            is_draining: false,
+            metrics,
+        }
     }
 
     /// Returns the value for `get_ingest` while the source is active.
@@ -73,9 +86,9 @@ impl Source {
     /// Returns `None` once the activation `generation` has ended.
     pub fn get_ingest<'a>(&'a mut self, environment: &'a dyn Environment, generation: u64) -> Option<Ingest<'a>> {
         let is_current = self.get_generation() == Some(generation);
-        let Self { config, writer, replica, active, metrics, .. } = self;
+        let Self { config, writer, replica, active, cleanup, metrics, .. } = self;
         let active = active.as_mut().filter(|_| is_current)?;
-        Some(Ingest { environment, config, writer, replica, active, metrics })
+        Some(Ingest { environment, config, writer, replica, active, cleanup: cleanup.as_mut(), metrics })
     }
 
     /// Returns the log's committed state and its snapshot, while the source follows the replication stream.
@@ -120,6 +133,20 @@ impl Source {
         }
     }
 
+    /// Must precede `poll_standby`, so that a cleanup ends with its activation. Returns the next deadline.
+    fn poll_cleanup(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
+        if let Some(mut cleanup) = self.cleanup.take_if(|it| self.active.is_none() || !it.is_in_progress(&self.writer))
+        {
+            cleanup.reader.close_links(environment);
+        }
+        let tables = &self.active.as_ref()?.origin.stored_tables;
+        if self.cleanup.is_none() {
+            let create_reader = || LogReader::new(create_reader_config(&self.config), self.metrics.reader.clone());
+            self.cleanup = Cleanup::start(tables, self.writer.get_version(), create_reader);
+        }
+        Some(self.cleanup.as_mut()?.poll(environment))
+    }
+
     fn poll_standby(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
         let is_candidate = self.replica.is_eligible_for_epoch()
@@ -139,18 +166,25 @@ impl Source {
     }
 }
 
+fn create_reader_config(config: &SourceConfig) -> ReaderConfig {
+    ReaderConfig {
+        log_servers: config.log_servers.clone(),
+        seed: config.seed,
+        pending_bytes_max: READER_PENDING_BYTES_MAX,
+    }
+}
+
 fn create_replica(config: &SourceConfig, metrics: &SourceMetrics) -> Replica {
-    let (log_servers, seed) = (config.log_servers.clone(), config.seed);
-    Replica::new(
-        ReaderConfig { log_servers, seed, pending_bytes_max: READER_PENDING_BYTES_MAX },
-        metrics.reader.clone(),
-    )
+    Replica::new(create_reader_config(config), metrics.reader.clone())
 }
 
 impl Node for Source {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
-            Message::ReaderResponse(response) => self.replica.handle_response(environment, link, response),
+            Message::ReaderResponse(response) => match self.cleanup.as_mut().filter(|_| self.active.is_some()) {
+                Some(cleanup) => cleanup.reader.handle_response(environment, link, response),
+                None => self.replica.handle_response(environment, link, response),
+            },
             Message::WriterResponse(response) => {
                 self.writer.handle_response(environment, link, response);
                 self.handle_writer_events(environment);
@@ -162,10 +196,13 @@ impl Node for Source {
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
         self.writer.handle_link_closed(link);
         self.replica.handle_link_closed(environment, link);
+        if let Some(cleanup) = &mut self.cleanup {
+            cleanup.reader.handle_link_closed(environment, link);
+        }
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        let replica_deadline = self.replica.poll(environment);
+        let reader_deadlines = [self.replica.poll(environment), self.poll_cleanup(environment)];
         match &mut self.active {
             Some(active) => active.apply_log_progress(&self.writer),
             None => self.poll_standby(environment),
@@ -176,7 +213,7 @@ impl Node for Source {
         if let Some(version) = self.get_committed_version() {
             self.metrics.committed_position.set(version.position as i64);
         }
-        replica_deadline.map_or(writer_deadline, |deadline| deadline.min(writer_deadline))
+        reader_deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
     }
 
     fn is_ready(&self) -> bool {

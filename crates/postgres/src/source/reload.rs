@@ -4,27 +4,18 @@
 //! 2. The snapshot is staged at the next positions, under table ids that no application names. Queries keep reading the
 //!    old tables, which is the database at the fork. An interruption leaves only rows that nothing reads.
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
-//! 4. Later records delete the old tables' rows from the log.
+//! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-
-use livejoin_data::{Change, ChangeReader, Schema, StreamId, append_change};
+use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, SYSTEM_TABLE};
+use livejoin_writer::SYSTEM_TABLE;
 use pg_walstream::format_lsn;
 
-use super::checkpoint::{ServerIdentity, Snapshot};
+use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
-
-/// One call retires whole streams until it has done this many rows and streams, so that heartbeats are sent in between.
-const RETIRED_COUNT_TARGET: usize = 100_000;
-const TOMBSTONE_CHUNK_BYTES: usize = 64 << 10;
-/// One record takes chunks of tombstones until it has this many bytes of them.
-const RECORD_TOMBSTONE_BYTES_TARGET: usize = 1 << 20;
 
 pub(crate) struct SnapshotRow {
     pub stream: StreamId,
@@ -32,60 +23,14 @@ pub(crate) struct SnapshotRow {
     pub row: Vec<u8>,
 }
 
-/// Encoded deletes. They take less memory than the rows that were freed for them.
-type Tombstones = VecDeque<(StreamId, Vec<u8>)>;
-
-pub(super) struct Staging {
-    /// Whether the log has forked for the current reload. If so, the row store holds no visible table.
-    has_forked: bool,
-    /// The tables that the row store holds.
-    stored_schema: Option<Arc<Schema>>,
-    is_stored_schema_deployed: bool,
-    retiring_streams: Vec<StreamId>,
-    /// Rows that no query reads.
-    tombstones: Tombstones,
-    /// Rows that queries read until the reload ends.
-    deferred_tombstones: Tombstones,
-}
-
-impl Staging {
-    pub fn new(deployed_schema: Option<Arc<Schema>>) -> Self {
-        Self {
-            has_forked: false,
-            stored_schema: deployed_schema,
-            is_stored_schema_deployed: true,
-            retiring_streams: Vec::new(),
-            tombstones: Tombstones::new(),
-            deferred_tombstones: Tombstones::new(),
-        }
-    }
-
-    pub fn has_tombstones(&self) -> bool {
-        !self.tombstones.is_empty()
-    }
-
-    /// Adds a bounded number of deletes to the writer's newest commit.
-    pub fn write_tombstones(&mut self, writer: &mut LogWriter) {
-        let (position, mut byte_count) = (writer.get_version().position, 0);
-        while let Some((stream, chunk)) = self.tombstones.pop_front_if(|_| byte_count < RECORD_TOMBSTONE_BYTES_TARGET) {
-            ChangeReader::new(&chunk).for_each(|change| writer.add_change(stream, Change { position, ..change }));
-            byte_count += chunk.len();
-        }
-    }
-}
-
 impl Ingest<'_> {
-    /// Forks the log. The caller waits for `is_flushed` before and after, and then calls `retire_rows`.
+    /// Forks the log. The caller waits for `is_flushed` before and after.
     pub fn start_reload(&mut self, reload: &Reload) {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         self.active.anchor = None;
         self.active.is_origin_changed = true;
-        let staging = &mut self.active.staging;
-        if let Some(schema) = staging.stored_schema.take() {
-            staging.retiring_streams.extend(schema.tables.iter().flat_map(|table| schema.list_streams(table)));
-        }
-        if std::mem::replace(&mut staging.has_forked, true) || self.replica.get_application().is_none() {
+        if std::mem::replace(&mut self.active.has_forked, true) || self.replica.get_application().is_none() {
             return;
         }
         let position = snapshot.map_or(head.position, |snapshot| {
@@ -94,28 +39,9 @@ impl Ingest<'_> {
         let fork = Version::new(head.timeline + 1, position);
         tracing::warn!(cause = reload.message, from = %head, to = %fork, "forking the log for a reload");
         self.writer.add_fork(self.environment, fork);
-    }
-
-    /// Frees some of the previous rows, and keeps their keys. Returns whether none is left.
-    pub fn retire_rows(&mut self) -> bool {
-        let (staging, store) = (&mut self.active.staging, self.replica.get_store_mut());
-        let tombstones =
-            if staging.is_stored_schema_deployed { &mut staging.deferred_tombstones } else { &mut staging.tombstones };
-        let mut retired_count = 0;
-        while let Some(stream) = staging.retiring_streams.pop_if(|_| retired_count < RETIRED_COUNT_TARGET) {
-            for key in store.iterate_keys(stream) {
-                if tombstones.back().is_none_or(|(last, chunk)| *last != stream || chunk.len() >= TOMBSTONE_CHUNK_BYTES)
-                {
-                    tombstones.push_back((stream, Vec::new()));
-                }
-                let (_, chunk) = tombstones.back_mut().expect("a chunk was just added");
-                append_change(chunk, Change { position: 0, key, row: None });
-                retired_count += 1;
-            }
-            store.clear_stream(stream);
-            retired_count += 1;
+        for table in self.active.origin.stored_tables.iter_mut().filter(|table| table.state == TableState::Deleted) {
+            table.state = TableState::Obsolete;
         }
-        staging.retiring_streams.is_empty()
     }
 
     pub fn owns_slot(&self, name: &SlotName) -> bool {
@@ -129,14 +55,21 @@ impl Ingest<'_> {
         self.stage_rows(&[]);
     }
 
-    /// Reserves the table ids of `schema`, which must all be new.
-    pub fn start_staging(&mut self, schema: Arc<Schema>) {
+    /// Frees the previous rows, and reserves the table ids of `mapping`, which must all be new.
+    pub fn start_staging(&mut self, mapping: &Mapping) {
+        let schema = mapping.application.get_schema();
         let table_ids: Vec<_> = schema.tables.iter().map(|table| table.id).chain([SYSTEM_TABLE]).collect();
         self.replica.get_store_mut().set_tables(&table_ids);
-        self.active.origin.next_table_id = schema.next_table_id;
+        let (origin, deployed) = (&mut self.active.origin, self.replica.get_application());
+        // The tables of interrupted snapshots.
+        origin.retire_tables(|id| deployed.is_none_or(|application| id >= application.get_schema().next_table_id));
+        origin.stored_tables.extend(mapping.tables.iter().map(|mapping| StoredTable {
+            id: mapping.table.id,
+            stream_count: schema.list_streams(&mapping.table).count() as u32,
+            state: TableState::Live,
+        }));
+        origin.next_table_id = schema.next_table_id;
         self.active.is_origin_changed = true;
-        self.active.staging.stored_schema = Some(schema);
-        self.active.staging.is_stored_schema_deployed = false;
         self.stage_rows(&[]);
     }
 
@@ -160,8 +93,7 @@ impl Ingest<'_> {
         self.deploy_application(mapping, position);
         self.active.origin.snapshot = Some(Snapshot { server, position, lsn_offset, column_checksums });
         self.active.is_origin_changed = true;
-        let staging = &mut self.active.staging;
-        (staging.has_forked, staging.is_stored_schema_deployed) = (false, true);
-        staging.tombstones.append(&mut staging.deferred_tombstones);
+        self.active.origin.retire_tables(|id| mapping.application.get_schema().get_table(id).is_none());
+        self.active.has_forked = false;
     }
 }

@@ -1,0 +1,72 @@
+//! Reads from the log servers which tables have rows, whether or not an application names them.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use livejoin_cluster::{ClientOptions, Environment, LinkId, Node, block_on_local, run_client};
+use livejoin_data::{InputId, TableId};
+use livejoin_protocol::Message;
+use livejoin_reader::{InputSource, LogReader, ReaderConfig, ReaderEvent};
+
+use crate::cluster::PARTITION_COUNT;
+
+/// Above every table id that a test uses.
+const TABLE_ID_MAX: u32 = 200;
+
+struct TableScan {
+    reader: LogReader,
+    unfinished_count: u32,
+    table_ids: BTreeSet<TableId>,
+}
+
+impl Node for TableScan {
+    fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
+        let Message::ReaderResponse(response) = message else { panic!("unexpected message {message:?}") };
+        self.reader.handle_response(environment, link, response);
+    }
+
+    fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        self.reader.handle_link_closed(environment, link);
+    }
+
+    fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        while let Some(event) = self.reader.poll_event() {
+            match event {
+                ReaderEvent::Restarted(_) => {
+                    let inputs = (1..=TABLE_ID_MAX).map(|id| InputId::Table(TableId(id)));
+                    let sources = inputs.map(|input| InputSource { input, partition_count: PARTITION_COUNT });
+                    self.reader.read_snapshot(sources, self.reader.get_log_state().unwrap().head.version);
+                }
+                ReaderEvent::SnapshotRows { input, rows, .. } if !rows.is_empty() => {
+                    self.table_ids.insert(input.get_table());
+                }
+                ReaderEvent::SnapshotEnded { input, is_expired, .. } => {
+                    self.table_ids.extend(is_expired.then_some(input.get_table()));
+                    self.unfinished_count -= 1;
+                }
+                _ => {}
+            }
+        }
+        self.reader.poll(environment)
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+/// A table whose read has expired counts as having rows.
+pub fn count_tables_with_rows(options: &ClientOptions) -> usize {
+    let config = ReaderConfig { log_servers: options.log_servers.clone(), seed: 0, pending_bytes_max: 0 };
+    let reader = LogReader::new(config, Default::default());
+    let scan = TableScan { reader, unfinished_count: TABLE_ID_MAX, table_ids: BTreeSet::new() };
+    let count_tables = async {
+        let handle = run_client(options, scan, |scan| scan.unfinished_count == 0).await;
+        Ok(handle.call(|scan, _| scan.table_ids.len()))
+    };
+    block_on_local(count_tables).unwrap()
+}
