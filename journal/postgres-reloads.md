@@ -35,7 +35,7 @@ one table would need its snapshot aligned with the running stream, and is not bu
 | Option | Outcome |
 | --- | --- |
 | Watch `Relation` messages | They come only with the next change, and are the same after a rewrite that keeps the type |
-| An event trigger that emits a message | Exact and free of per-batch cost, but needs a superuser and objects in the user's database. Not built |
+| An event trigger that emits a message | Exact and free of per-batch cost, but needs a superuser and objects in the user's database. Used only where nothing else works: see below |
 | Poll the catalog | Tried with an interval of 1 s: `never_show_stale_rows_after_a_schema_change` fails with a wrong result, amounts 1 and 2 at a version where they were 100 and 200 |
 | Check after receiving each batch, before applying it | Chosen |
 
@@ -43,32 +43,58 @@ At 1,000 commits/s the source made about 240 checks per second, with a median of
 each of two tables, same loaded machine). That is a tenth of a core of the database, and `--commit-interval` trades it
 for latency. Delivery p50 at 500 commits/s is 5 to 6 ms with it.
 
-A commit is flushed, and so decoded, before other sessions can see it. The check therefore waits for `ACCESS EXCLUSIVE`
-locks on the replicated tables. It cannot tell a committed holder from a running one, so a long migration delays every
-query. We accept the delay over a wrong result. `LOCK TABLE` on all tables could deadlock with a migration and get the
-migration aborted; `pg_relation_size` takes and releases one lock at a time.
-
 The check compares the `xmin` of catalog rows rather than `relfilenode`, which `TRUNCATE` and `VACUUM FULL` change as well.
 Some harmless statements, such as `SET DEFAULT` on a replicated column, then cause a reload. Replicating only the columns
 that queries read keeps the most common migration, a new column, from causing one.
 
 Partitions are published under their own ids. Under the root's id, truncating one partition would send nothing.
 
-## Changes that take weaker locks, and changes that are reverted
+## Changes that are decoded before they are visible
 
-An attach, a concurrent detach, and changes of enums and publications take no lock that the check waited for. With the
-commit held in a wait for a synchronous standby, each of them was delivered without its effect (`schema_races.rs`). The
-options were weighed by reasoning; only the last was built.
+A commit is flushed, and so decoded, before other sessions can see it. Until then it cannot be told from a running
+transaction, so a long migration delays every query. We accept the delay over a wrong result. `schema_races.rs` holds a
+commit in that state, in a wait for a synchronous standby.
 
-| Option | Assessment |
+| Option | Outcome |
 | --- | --- |
-| Wait for all transactions in progress | An ordinary open write would stall every query |
-| Take `SHARE UPDATE EXCLUSIVE` | Needs more than `SELECT`, waits for `VACUUM` and `ANALYZE`, and misses enums |
-| Wait for the `xmax` of the compared catalog rows, and find inserts through `pg_locks` | Chosen. No privilege and no further round trip. `pg_locks` is read only if a replicated table is partitioned |
+| Wait for all transactions in progress | Not built. An ordinary open write would stall every query |
+| Take and release a share lock on each table | The first version. An attach, a concurrent detach, and changes of enums and publications take no conflicting lock, and each was delivered without its effect. It also queued behind a lock that was only awaited |
+| Also wait for the `xmax` of some catalog rows, and find inserts through `pg_locks` | The second version (291e524). Right, but with a partitioned table each batch read `pg_locks` and all of `pg_class` |
+| Wait for the `xmax` of every compared row, and take no lock | Chosen. `LOCK TABLE`, and a migration that queues behind a long query, no longer delay anything |
 
-An attach that is reverted leaves no trace in the parent's catalog rows, so the revision includes every table that has the
-parent's column names. The price is a reload when such a table is created or dropped. Each batch only hashes the tables'
-rows in `pg_class`, and the list is read when that hash changes. The added time per check has not been measured.
+Repeating the search until it finds nothing could starve, since the lock queue's fairness is gone. The check waits only for
+the transactions that it found first: later ones commit above the batch.
 
-The revision also lacked the `xmin` of enum labels and the publication entries of partitions, and it counted a partition
-whose detach was pending. A change that leaves no catalog row behind is still missed; `docs/postgres.md` lists the known ones.
+## Changes that leave no trace
+
+Most changes that are undone leave a new `xmin` or object id. These did not, and each now has a test that failed before:
+
+| Change | Effect | Remedy |
+| --- | --- | --- |
+| A table leaves a published schema and returns | Writes lost | The `xmin` of its row type, which `TRUNCATE` and `ADD COLUMN` leave alone |
+| Two schemas swap names, or a new table shadows the old one | The old table was followed until the next connect | `pg_table_is_visible` |
+| `SET UNLOGGED` and back | Writes lost | PostgreSQL refuses it for a table that is published by name. For others, `relfilenode`, so their `TRUNCATE` reloads too |
+| A row filter on a partition, added and removed | Writes lost | The event trigger |
+| A partition or inheritance child is created, filled and dropped | The versions in between lacked its rows | The event trigger. A first child sets `relhassubclass` |
+
+The second version put every table with the parent's column names into the revision. That caused reloads for unrelated
+tables, and still missed one that was created and dropped. Statistics counters are flushed late, and relation cache
+invalidations are not seen while no source runs. Only the event trigger is exact, and it needs a superuser, so only
+partitioned tables and former inheritance parents require it.
+
+One case is left to the definition of a table. If a first inheritance child comes and goes, and `ANALYZE` clears
+`relhassubclass` before the next check, the versions in between show the parent's own rows. The only trace is the `xmin` in
+`pg_class`, and comparing it would turn every `ADD COLUMN`, `GRANT` and `TRUNCATE` into a reload.
+
+## Deleting replaced rows
+
+The first version turned the row store's keys into deletes, and kept those in memory. A test that reads every table id from
+the log servers showed rows left for good in two cases: an interrupted snapshot, and, unexpectedly, every rewind, which
+restores rows that the store no longer has. Now the checkpoint lists the tables, and the keys are read from the log. That
+costs one read of the old rows. A record type that drops a table would avoid it, but needs undo in the log's forks.
+
+## PostgreSQL 18
+
+The 31 tests of the time passed unchanged on 18.6. Two new features broke assumptions, and were confirmed by tests. A
+`NOT NULL` constraint can be `NOT VALID`, and a column wrongly taken as not nullable gave a wrong result. And with replica
+identity `FULL` and a generated column, creating the publication made the application's own updates fail.

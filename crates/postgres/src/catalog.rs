@@ -8,9 +8,8 @@ use serde::Deserialize;
 
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
+use crate::event_trigger::TRIGGER_NAME;
 use crate::setup::SlotName;
-
-pub(crate) const ATTACHABLE_TABLES_SQL: &str = include_str!("attachable_tables.sql");
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Catalog {
@@ -20,6 +19,7 @@ pub(crate) struct Catalog {
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Publication {
+    pub name: String,
     /// Whether it sends every change, unfiltered, and under the id of the partition that holds the row.
     pub is_complete: bool,
     pub relation_ids: BTreeSet<u32>,
@@ -30,7 +30,8 @@ pub(crate) struct CatalogTable {
     pub name: String,
     /// Quoted for use in SQL.
     pub qualified_name: String,
-    pub is_partitioned: bool,
+    /// Whether it is partitioned or has had children, and the event trigger is missing or disabled.
+    pub lacks_event_trigger: bool,
     pub has_inheritance: bool,
     pub has_row_security: bool,
     pub estimated_row_count: u64,
@@ -48,8 +49,8 @@ pub(crate) struct Relation {
     pub name: String,
     pub has_storage: bool,
     pub is_logged: bool,
-    /// Whether the replica identity includes the primary key.
-    pub has_key_identity: bool,
+    /// Whether the replica identity includes the primary key, and no column that PostgreSQL refuses to publish.
+    pub has_usable_identity: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -76,12 +77,16 @@ pub(crate) struct CatalogType {
     pub revision: Option<String>,
 }
 
+/// Replaces the placeholders `:relation_revision`, `:event_trigger` and `:publication` in `sql`.
+pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
+    sql.replace(":relation_revision", include_str!("relation_revision.sql"))
+        .replace(":event_trigger", &quote_literal(TRIGGER_NAME))
+        .replace(":publication", &quote_literal(publication.as_str()))
+}
+
 impl Catalog {
     pub async fn read(connection: &mut Connection, publication: &SlotName) -> Result<Self> {
-        let sql = include_str!("catalog.sql")
-            .replace(":attachable_tables", ATTACHABLE_TABLES_SQL)
-            .replace(":publication", &quote_literal(publication.as_str()));
-        connection.query_json(&sql).await
+        connection.query_json(&expand_sql(include_str!("catalog.sql"), publication)).await
     }
 }
 

@@ -4,10 +4,14 @@
 -- the `xmin` of catalog rows, so that a change is noticed even after it has been reverted.
 WITH publication AS (
     SELECT p.xmin, p.* FROM pg_publication p WHERE pubname = :publication
+), event_trigger (revision) AS (
+    SELECT concat_ws(' ', e.oid, e.xmin, f.xmin) FROM pg_event_trigger e JOIN pg_proc f ON f.oid = evtfoid
+    WHERE evtname = :event_trigger AND evtenabled = 'A'
 )
 SELECT json_build_object(
     'publication', (
         SELECT json_build_object(
+            'name', pubname,
             'is_complete', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND NOT EXISTS (
                 SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL)),
             'relation_ids', ARRAY(SELECT relid::bigint FROM pg_get_publication_tables(pubname::text)))
@@ -16,22 +20,22 @@ SELECT json_build_object(
         SELECT json_build_object(
             'name', c.relname,
             'qualified_name', format('%I.%I', n.nspname, c.relname),
-            'is_partitioned', c.relkind = 'p',
+            'lacks_event_trigger', needs_event_trigger AND NOT EXISTS (TABLE event_trigger),
             'has_inheritance', c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
             'has_row_security', row_security_active(c.oid),
             'estimated_row_count', tree.estimated_row_count,
             'relations', tree.relations,
             'primary_key', CASE WHEN NOT k.condeferrable THEN k.conkey END,
-            'revision', concat_ws(' ', c.oid, k.oid, tree.revision, :attachable_tables, (
-                SELECT concat_ws(' ', p.oid, p.xmin,
-                    (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid),
-                    (SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = n.oid))
-                FROM publication p)),
+            'revision', concat_ws(' ', k.oid, tree.revision, (SELECT concat_ws(' ', oid, xmin) FROM publication),
+                (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
             'columns', ARRAY(
                 SELECT json_build_object(
                     'number', a.attnum,
                     'name', a.attname,
-                    'is_nullable', NOT a.attnotnull,
+                    -- From PostgreSQL 18 on, a NOT NULL constraint can be NOT VALID.
+                    'is_nullable', NOT a.attnotnull OR EXISTS (
+                        SELECT FROM pg_constraint
+                        WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated AND a.attnum = ANY(conkey)),
                     'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT'),
                     'generation_expression', pg_get_expr(d.adbin, d.adrelid),
                     'has_c_collation', a.attcollation = 0 OR (
@@ -67,25 +71,28 @@ SELECT json_build_object(
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = c.relnamespace
         LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
+        CROSS JOIN LATERAL (SELECT c.relkind = 'p' OR c.relhassubclass AS needs_event_trigger) requirement
         CROSS JOIN LATERAL (
-            WITH RECURSIVE member (oid, revision) AS (
-                SELECT c.oid, ''
+            WITH RECURSIVE member (oid, attachment_xid) AS (
+                SELECT c.oid, NULL::xid
                 UNION ALL
-                SELECT inhrelid, concat_ws(' ', inhrelid, i.xmin, (
-                    SELECT r.oid FROM pg_publication_rel r JOIN publication p ON p.oid = prpubid WHERE prrelid = inhrelid))
-                FROM member JOIN pg_inherits i ON inhparent = member.oid
+                SELECT inhrelid, i.xmin FROM member JOIN pg_inherits i ON inhparent = member.oid
                 -- Queries omit a partition from the first commit of a concurrent detach on.
                 WHERE NOT inhdetachpending)
             SELECT
                 json_agg(json_build_object(
-                    'id', oid::bigint,
-                    'name', oid::regclass,
+                    'id', m.oid::bigint,
+                    'name', m.oid::regclass,
                     'has_storage', relkind <> 'p',
                     'is_logged', relpersistence = 'p' AND relkind <> 'f',
-                    'has_key_identity', relreplident IN ('d', 'f')) ORDER BY oid) AS relations,
-                string_agg(revision, ' ' ORDER BY oid) AS revision,
+                    -- From PostgreSQL 18 on, updates fail if the identity has a generated column that is not published.
+                    'has_usable_identity', relreplident = 'd' OR relreplident = 'f' AND NOT (
+                        current_setting('server_version_num')::int >= 180000 AND EXISTS (
+                            SELECT FROM pg_attribute WHERE attrelid = m.oid AND attgenerated <> '' AND NOT attisdropped)))
+                    ORDER BY m.oid) AS relations,
+                string_agg(concat_ws(' ', attachment_xid, :relation_revision), ' ' ORDER BY m.oid) AS revision,
                 coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count
-            FROM member JOIN pg_class USING (oid)) tree
+            FROM member JOIN pg_class m ON m.oid = member.oid) tree
         WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
             AND n.nspname NOT IN ('pg_catalog', 'information_schema')
         ORDER BY c.relname))

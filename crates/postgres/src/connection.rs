@@ -12,10 +12,12 @@ use crate::error::{Result, SourceError};
 const DEFAULT_PARAMETERS: &str =
     "connect_timeout=10&keepalives_idle=5&keepalives_interval=2&keepalives_count=5&tcp_user_timeout=15000";
 
+/// `transaction_timeout` exists from PostgreSQL 17 on.
 const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
     SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-    SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local";
+    SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
 /// A connection URL. It may hold a password, so it is never formatted.
 #[derive(Clone)]

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Reload, Result, SourceError};
+use crate::event_trigger;
 use crate::mapping::{Mapping, TableMapping};
 use crate::rows::Cell;
 use crate::transaction::Transaction;
@@ -108,6 +109,9 @@ impl Decoder {
                 self.write_row(store, *relation_id, Some(old_tuple), None)?
             }
             Message::Truncate { relation_ids, .. } => self.truncate_relations(store, relation_ids)?,
+            Message::Message { prefix, content, .. } if prefix == event_trigger::MESSAGE_PREFIX => {
+                event_trigger::check_message(&self.mapping, content)?;
+            }
             _ => {}
         }
         Ok(None)
@@ -131,16 +135,8 @@ impl Decoder {
     }
 
     fn describe_relation(&mut self, relation_id: u32, columns: &[ColumnInfo]) -> Result<(), Reload> {
-        let Mapping { tables, publication, .. } = &*self.mapping;
-        let has_relation = |mapping: &TableMapping| mapping.upstream.relations.iter().any(|it| it.id == relation_id);
-        let Some(table_index) = tables.iter().position(has_relation) else {
-            let is_listed = publication.as_ref().is_some_and(|it| it.relation_ids.contains(&relation_id));
-            if is_listed || tables.iter().all(|mapping| !mapping.upstream.is_partitioned) {
-                return Ok(());
-            }
-            return Err(Reload::new(format!("relation {relation_id} may have been a partition of a replicated table")));
-        };
-        let TableMapping { table, copied_columns, .. } = &tables[table_index];
+        let Some(table_index) = self.mapping.find_table_index(relation_id) else { return Ok(()) };
+        let TableMapping { table, copied_columns, .. } = &self.mapping.tables[table_index];
         let find_tuple_index = |index: &usize| {
             let name = &table.columns[*index].name;
             let is_key = table.primary_key.contains(index);

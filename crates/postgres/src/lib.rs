@@ -7,7 +7,7 @@
 //! | Module | Responsibility |
 //! | --- | --- |
 //! | `catalog`, `mapping`, `generated`, `rows` | From PostgreSQL's tables and values to the log's |
-//! | `decoder`, `transaction` | From replication messages to net changes; the proof of continuity. No I/O |
+//! | `decoder`, `event_trigger`, `transaction` | From replication messages to net changes; the proof of continuity. No I/O |
 //! | `source` | The state machine: epochs, standby, positions, the checkpoint. No I/O |
 //! | `connection`, `setup`, `session` | Everything that is sent to PostgreSQL |
 //! | `server` | Options, threads and HTTP |
@@ -16,6 +16,7 @@ mod catalog;
 mod connection;
 mod decoder;
 mod error;
+mod event_trigger;
 mod generated;
 mod mapping;
 mod metrics;

@@ -76,9 +76,20 @@ impl Mapping {
         })
     }
 
+    /// Returns the index in `tables` of the table that is the relation `id`, or has it as a partition.
+    pub fn find_table_index(&self, id: u32) -> Option<usize> {
+        self.tables.iter().position(|mapping| mapping.upstream.relations.iter().any(|relation| relation.id == id))
+    }
+
+    pub fn find_table_without_event_trigger(&self) -> Option<&CatalogTable> {
+        self.tables.iter().map(|mapping| &mapping.upstream).find(|table| table.lacks_event_trigger)
+    }
+
+    /// Returns whether the replication stream has every change of the tables.
     pub fn is_published(&self) -> bool {
         self.publication.as_ref().is_some_and(|publication| publication.is_complete)
             && self.list_unpublished_tables().next().is_none()
+            && self.find_table_without_event_trigger().is_none()
     }
 }
 
@@ -125,8 +136,11 @@ fn find_table_problem(table: &CatalogTable, copied_columns: &[usize]) -> Option<
     } else if let Some(relation) = table.list_storage_relations().find(|relation| !relation.is_logged) {
         Some(format!("{} is unlogged or foreign, so its changes are not in the WAL", relation.name))
     } else {
-        let name = &table.list_storage_relations().find(|relation| !relation.has_key_identity)?.name;
-        Some(format!("its changes would lack the primary key; run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"))
+        let name = &table.list_storage_relations().find(|relation| !relation.has_usable_identity)?.name;
+        Some(format!(
+            "its replica identity lacks the primary key or has a generated column; \
+             run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"
+        ))
     }
 }
 

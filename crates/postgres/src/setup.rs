@@ -1,4 +1,5 @@
-//! What PostgreSQL must provide: settings, a publication and a slot. Every refusal names its remedy.
+//! What PostgreSQL must provide: settings, a publication, a slot and, for partitioned tables, an event trigger.
+//! Every refusal names its remedy.
 
 use std::str::FromStr;
 
@@ -9,6 +10,7 @@ use serde::Deserialize;
 use crate::catalog::Catalog;
 use crate::connection::{Connection, PostgresUrl, quote_identifier};
 use crate::error::{Result, SourceError};
+use crate::event_trigger::INSTALL_SQL;
 use crate::mapping::Mapping;
 
 const SERVER_VERSION_MIN: i32 = 150_000;
@@ -101,8 +103,21 @@ pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotNa
     Err(SourceError::Setup(message))
 }
 
-/// Creates the publication, or adds the tables that it lacks. It is never narrowed.
+/// Makes `Mapping::is_published` true for the next reading of the catalog.
 pub(crate) async fn publish_tables(connection: &mut Connection, mapping: &Mapping, name: &SlotName) -> Result<()> {
+    extend_publication(connection, mapping, name).await?;
+    let Some(table) = mapping.find_table_without_event_trigger() else { return Ok(()) };
+    connection.execute(INSTALL_SQL).await.map(drop).map_err(|error| {
+        SourceError::Setup(format!(
+            "table \"{}\" is partitioned or has had children, which requires an event trigger: {error}\n\
+             As a superuser, run:\n{INSTALL_SQL}",
+            table.name
+        ))
+    })
+}
+
+/// Creates the publication, or adds the tables that it lacks. It is never narrowed.
+async fn extend_publication(connection: &mut Connection, mapping: &Mapping, name: &SlotName) -> Result<()> {
     let name = quote_identifier(name.as_str());
     let tables: Vec<_> = mapping.list_unpublished_tables().map(|table| table.qualified_name.as_str()).collect();
     let sql = match (&mapping.publication, tables.join(", ")) {

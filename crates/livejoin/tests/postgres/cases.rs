@@ -56,6 +56,27 @@ fn keep_toast_values_and_compute_generated_columns() {
 }
 
 #[test]
+fn follow_virtual_columns_and_unvalidated_constraints() {
+    let database = Database::start(ITEMS_SCHEMA);
+    database.execute("INSERT INTO items VALUES (4, 1, NULL)");
+    // Older versions have only these equivalents.
+    let (storage, constraint) = match query_integer(&mut database.server.connect(), "SHOW server_version_num") {
+        180_000.. => ("VIRTUAL", "NOT NULL amount"),
+        _ => ("STORED", "CHECK (amount IS NOT NULL)"),
+    };
+    database.execute(&format!(
+        "ALTER TABLE items ADD doubled integer GENERATED ALWAYS AS (amount * 2) {storage}, ADD {constraint} NOT VALID"
+    ));
+    let query_sql = "SELECT count(amount) AS amount_count, sum(doubled) AS total,
+        count(*) FILTER (WHERE id NOT IN (SELECT amount FROM items)) AS unmatched_count FROM items";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, query_sql);
+    script.check_followed("UPDATE items SET amount = 2 WHERE id = 1");
+    script.check_followed("DELETE FROM items WHERE amount IS NULL");
+    script.check_results();
+}
+
+#[test]
 fn deliver_the_same_values_from_the_snapshot_and_the_stream() {
     let schema_sql = r#"
         CREATE TYPE status AS ENUM ('open', 'done');

@@ -20,7 +20,10 @@ pub struct Database {
 impl Database {
     pub fn start(schema_sql: &str) -> Self {
         let (mut server, port) = (TestPostgres::start_with_settings(&SETTINGS), ReservedPort::reserve(0).unwrap());
-        server.connect().batch_execute(&format!("CREATE EXTENSION pg_walinspect; {schema_sql}")).unwrap();
+        server
+            .connect()
+            .batch_execute(&format!("CREATE EXTENSION pg_walinspect SCHEMA pg_catalog; {schema_sql}"))
+            .unwrap();
         server.stop("fast");
         server.resume_on_port(port.get_address().port());
         Self { server, port }

@@ -1,11 +1,13 @@
 //! Schema changes that a catalog check can miss: those that are decoded before they are visible, and those that are
 //! reverted before the next check.
 
+use livejoin_progress::Version;
 use livejoin_test_postgres::query_text_rows;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
-use crate::database::{Database, query_flush_lsn, query_rows, read_commit_lsns};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
+use crate::recorder::sync_to_version;
 use crate::script::Script;
 
 const SCHEMA: &str = "
@@ -16,8 +18,19 @@ const SCHEMA: &str = "
     CREATE TABLE spare (LIKE items);
     INSERT INTO items VALUES (1, 1, 'open'), (101, 1, 'done');
     INSERT INTO spare VALUES (201, 1, 'open');";
+const UNPARTITIONED_SCHEMA: &str = "
+    CREATE SCHEMA other;
+    CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status text);
+    CREATE TABLE other.items (LIKE items INCLUDING ALL);
+    INSERT INTO items VALUES (1, 1, 'open');
+    INSERT INTO other.items VALUES (2, 1, 'done');";
 const QUERY: &str = "SELECT id, status FROM items WHERE team_id = 1 ORDER BY id";
 const ATTACH_SQL: &str = "ALTER TABLE items ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)";
+const TEMPORARY_PARTITION_STATEMENTS: [&str; 3] = [
+    "CREATE TABLE brief (LIKE items); INSERT INTO brief VALUES (301, 1, 'open')",
+    "ALTER TABLE items ATTACH PARTITION brief FOR VALUES FROM (300) TO (400)",
+    "DROP TABLE brief",
+];
 const DETACH_SQL: &str = "ALTER TABLE items DETACH PARTITION spare";
 const WAIT_MESSAGE: &str = "waiting for a transaction that changes";
 
@@ -31,11 +44,15 @@ fn start_script(publication_sql: &str) -> Script {
     Script::attach(database, cluster, QUERY)
 }
 
-/// Keeps the first commit of `sql` invisible until the source has reacted, and returns its end LSN.
-fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str) -> u64 {
+fn start_unpartitioned_script(publication_sql: &str) -> Script {
+    Script::start(&format!("{UNPARTITIONED_SCHEMA} {publication_sql}"), QUERY, &[])
+}
+
+/// Keeps the first commit of `sql` invisible until the source has logged `message`, and returns its end LSN.
+fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, message: &str) -> u64 {
     let Script { cluster, client, database, .. } = script;
-    let count_waits = || cluster.read_file("up.log").matches(WAIT_MESSAGE).count();
-    let (start_lsn, wait_count) = (query_flush_lsn(client), count_waits());
+    let count_messages = || cluster.read_file("up.log").matches(message).count();
+    let (start_lsn, message_count) = (query_flush_lsn(client), count_messages());
     let mut session = database.server.connect();
     session.batch_execute("SET synchronous_commit = on").unwrap();
     let thread = std::thread::spawn(move || session.batch_execute(sql));
@@ -44,10 +61,10 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str) -> u64
         rows.unwrap().pop()?.remove(0)?.parse().ok()
     });
     let lsn = read_commit_lsns(client, start_lsn)[&xid];
-    cluster.wait_until("the source waits", || {
-        let version = cluster.wait_for_status("").version;
-        assert!(version.position < lsn, "version {version} was delivered without the effect of: {sql}");
-        count_waits() > wait_count
+    cluster.wait_until(message, || {
+        let position = cluster.find_status("").map(|status| status.version.position);
+        assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
+        count_messages() > message_count
     });
     let terminate_sql = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     client.batch_execute(terminate_sql).unwrap();
@@ -58,24 +75,46 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str) -> u64
 
 fn check_invisible_commit(publication_sql: &str, sql: &'static str) -> Script {
     let mut script = start_script(publication_sql);
-    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql));
+    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
     script
 }
 
-/// Commits `statements` as one transaction each between two catalog checks, which must lead to a reset.
+/// Commits `statements` as one transaction each between two catalog checks. Returns the end LSN of the last.
+fn commit_between_checks(script: &mut Script, statements: &[&str]) -> u64 {
+    let source = script.cluster.wait_for_source("streaming");
+    send_signal(&source, Signal::STOP);
+    let lsn = statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap();
+    send_signal(&source, Signal::CONT);
+    lsn
+}
+
+#[track_caller]
 fn check_reverted_change(script: &mut Script, statements: &[&str]) {
-    script.check_reloaded_after(|script| {
-        let source = script.cluster.wait_for_source("streaming");
-        send_signal(&source, Signal::STOP);
-        let lsn = statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap();
-        send_signal(&source, Signal::CONT);
-        lsn
-    });
+    script.check_reloaded_after(|script| commit_between_checks(script, statements));
 }
 
 #[test]
-fn wait_for_an_invisible_attach() {
-    check_invisible_commit("", ATTACH_SQL).check_results();
+fn reload_before_an_invisible_attach() {
+    let mut script = start_script("");
+    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, ATTACH_SQL, "became a child"));
+    script.check_results();
+}
+
+#[test]
+fn wait_for_invisible_changes_of_tables_and_columns() {
+    let mut script = start_script("");
+    for sql in [
+        "ALTER TABLE items ALTER status TYPE status USING 'done'",
+        "ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, team_id)",
+        "ALTER TABLE items DETACH PARTITION high",
+        "DROP TABLE low",
+        "ALTER TABLE items RENAME TO old; ALTER TABLE high RENAME TO items",
+        "CREATE SCHEMA new; CREATE TABLE new.items (LIKE items INCLUDING ALL); ALTER SCHEMA public RENAME TO old;
+            ALTER SCHEMA new RENAME TO public",
+    ] {
+        script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+    }
+    script.check_results();
 }
 
 #[test]
@@ -99,16 +138,16 @@ fn wait_for_an_invisible_publication_change() {
         ALTER PUBLICATION livejoin SET (publish = 'insert, update, delete, truncate')";
     let mut script = check_invisible_commit("", sql);
     let sql = "ALTER PUBLICATION livejoin DROP TABLE items; UPDATE items SET status = 'open'";
-    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql));
+    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
     script.check_results();
 }
 
 #[test]
-fn wait_for_an_invisible_row_filter_on_a_partition() {
+fn reload_before_an_invisible_row_filter_on_a_partition() {
     let mut script = start_script("");
     script.check_reloaded_after(|script| {
         let sql = "ALTER PUBLICATION livejoin ADD TABLE low WHERE (id < 0); UPDATE items SET status = 'done'";
-        commit_with_delayed_visibility(script, sql);
+        commit_with_delayed_visibility(script, sql, "got a row filter");
         script.cluster.wait_for_log_message("with no row filter");
         script.commit_transaction("DROP PUBLICATION livejoin")
     });
@@ -122,6 +161,85 @@ fn reload_after_a_reverted_attach() {
     check_reverted_change(&mut script, &[ATTACH_SQL, "DROP TABLE spare"]);
     let create_sql = "CREATE TABLE spare (LIKE items); INSERT INTO spare VALUES (202, 1, 'done')";
     check_reverted_change(&mut script, &[create_sql, ATTACH_SQL, DETACH_SQL]);
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_partition_that_left_no_catalog_row() {
+    let mut script = start_script("CREATE PUBLICATION livejoin FOR TABLE low, high");
+    check_reverted_change(&mut script, &TEMPORARY_PARTITION_STATEMENTS);
+    let create_sql = "CREATE TABLE brief PARTITION OF items DEFAULT; INSERT INTO items VALUES (301, 1, 'open')";
+    check_reverted_change(&mut script, &[create_sql, "DROP TABLE brief"]);
+    let statements = [
+        &["ALTER EVENT TRIGGER livejoin_report_ddl DISABLE"][..],
+        &TEMPORARY_PARTITION_STATEMENTS,
+        &["ALTER EVENT TRIGGER livejoin_report_ddl ENABLE ALWAYS"],
+    ];
+    check_reverted_change(&mut script, &statements.concat());
+
+    let (database, mut cluster) = script.check_results();
+    let timeline = cluster.get_timeline();
+    cluster.restart(QUERY, || TEMPORARY_PARTITION_STATEMENTS.into_iter().for_each(|sql| database.execute(sql)));
+    cluster.wait_for_timeline_above(timeline);
+}
+
+#[test]
+fn reload_after_a_reverted_row_filter_on_a_partition() {
+    let mut script = start_script("");
+    for (sql, status) in [("ADD TABLE low WHERE (id < 0)", "done"), ("SET TABLE items, low WHERE (id < 0)", "open")] {
+        let filter_sql = format!("ALTER PUBLICATION livejoin {sql}; UPDATE items SET status = '{status}'");
+        check_reverted_change(&mut script, &[&filter_sql, "ALTER PUBLICATION livejoin DROP TABLE low"]);
+    }
+    script.check_results();
+}
+
+/// PostgreSQL ignores the row filter of a table whose schema is published.
+#[test]
+fn follow_a_reverted_row_filter_in_a_published_schema() {
+    let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR TABLES IN SCHEMA public");
+    script.check_followed(
+        "ALTER PUBLICATION livejoin ADD TABLE items WHERE (id < 0); UPDATE items SET status = 'done';
+        ALTER PUBLICATION livejoin DROP TABLE items",
+    );
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_table_was_temporarily_outside_its_published_schema() {
+    let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR TABLES IN SCHEMA public");
+    script.check_reloaded(&["CREATE SCHEMA third; ALTER TABLE items SET SCHEMA third;
+        UPDATE third.items SET status = 'done'; ALTER TABLE third.items SET SCHEMA public"]);
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_table_or_partition_was_temporarily_unlogged() {
+    let unpartitioned_script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+    for (mut script, name) in [(unpartitioned_script, "items"), (start_script(""), "low")] {
+        let sql = format!("ALTER TABLE {name} SET UNLOGGED; UPDATE items SET status = 'done'");
+        check_reverted_change(&mut script, &[&sql, &format!("ALTER TABLE {name} SET LOGGED")]);
+        script.check_results();
+    }
+}
+
+#[test]
+fn reload_when_a_name_refers_to_another_table() {
+    let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+    let swap_sql =
+        "ALTER SCHEMA public RENAME TO t; ALTER SCHEMA other RENAME TO public; ALTER SCHEMA t RENAME TO other";
+    script.check_reloaded(&[swap_sql]);
+    script.check_reloaded(&["CREATE SCHEMA postgres; CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"]);
+    let replace_sql = "ALTER TABLE postgres.items RENAME TO old";
+    check_reverted_change(&mut script, &[replace_sql, "ALTER TABLE old RENAME TO items"]);
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_temporary_inheritance_child() {
+    let mut script = start_unpartitioned_script("");
+    let create_sql = "CREATE TABLE child () INHERITS (items); INSERT INTO child VALUES (3, 1, 'open')";
+    // Only the first child changes the parent's catalog row.
+    (0..2).for_each(|_| check_reverted_change(&mut script, &[create_sql, "DROP TABLE child"]));
     script.check_results();
 }
 
@@ -151,5 +269,50 @@ fn do_not_wait_for_writes_maintenance_or_aborted_changes() {
     session.batch_execute(&format!("{aborted_sql}; ROLLBACK")).unwrap();
     session.batch_execute("BEGIN; INSERT INTO items VALUES (3, 1, 'open'); ANALYZE items").unwrap();
     script.check_followed("CREATE TABLE unrelated (id bigint); INSERT INTO items VALUES (4, 1, 'open')");
+    script.check_results();
+}
+
+#[test]
+fn do_not_wait_for_a_table_lock_or_for_a_change_that_awaits_it() {
+    let mut script = start_unpartitioned_script("");
+    let (mut holder, mut waiter) = (script.database.server.connect(), script.database.server.connect());
+    holder.batch_execute("BEGIN; LOCK items").unwrap();
+    let thread = std::thread::spawn(move || waiter.batch_execute("ALTER TABLE items ADD extra integer"));
+    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'";
+    script.cluster.wait_until("the change awaits the lock", || query_integer(&mut script.client, waiter_count_sql) > 0);
+    script.database.execute("INSERT INTO other.items VALUES (3)");
+    let version = Version::new(1, query_flush_lsn(&mut script.client));
+    assert_ne!(sync_to_version(&script.cluster, version)["type"], "rewound");
+    holder.batch_execute("COMMIT").unwrap();
+    thread.join().unwrap().unwrap();
+    script.check_results();
+}
+
+#[test]
+fn make_progress_during_consecutive_changes_of_a_table() {
+    let mut script = start_unpartitioned_script("");
+    let mut session = script.database.server.connect();
+    let sql =
+        "DO $$ BEGIN LOOP ALTER TABLE items SET (fillfactor = 90); PERFORM pg_sleep(0.5); COMMIT; END LOOP; END $$";
+    let thread = std::thread::spawn(move || session.batch_execute(sql));
+    script.cluster.wait_for_log_message(WAIT_MESSAGE);
+    (0..5).for_each(|_| script.check_followed("UPDATE items SET id = id + 1"));
+    script.database.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DO %'");
+    thread.join().unwrap().unwrap_err();
+    script.check_results();
+}
+
+#[test]
+fn do_not_reload_for_changes_of_other_tables_and_publications() {
+    let mut script = start_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+    for sql in [
+        "CREATE TABLE similar_items (LIKE items) PARTITION BY RANGE (id)",
+        "CREATE UNLOGGED TABLE part PARTITION OF similar_items DEFAULT; ALTER TABLE part SET LOGGED",
+        "INSERT INTO similar_items VALUES (1); DROP TABLE similar_items",
+        "CREATE PUBLICATION other; ALTER PUBLICATION other ADD TABLE low WHERE (id < 0)",
+        "CREATE TEMPORARY TABLE scratch (LIKE items); ALTER TABLE items ADD extra integer",
+    ] {
+        script.check_followed(&format!("{sql}; UPDATE items SET id = id + 1"));
+    }
     script.check_results();
 }

@@ -71,6 +71,35 @@ fn name_each_missing_setting_and_privilege() {
 }
 
 #[test]
+fn print_the_event_trigger_that_a_partitioned_table_requires() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint) PARTITION BY RANGE (id);
+        CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON items TO reader; GRANT CREATE ON SCHEMA public TO reader;
+        CREATE PUBLICATION livejoin FOR TABLE items",
+    );
+    let url = database.server.get_url().replacen("//postgres@", "//reader@", 1);
+    let directory = create_application("SELECT id FROM items");
+    let (is_successful, output) = run_check(directory.path(), &url);
+    assert!(!is_successful, "{output}");
+    database.execute(output.split_once("As a superuser, run:").expect(&output).1);
+    let (is_successful, output) = run_check(directory.path(), &url);
+    assert!(is_successful, "{output}");
+    database.execute("SET ROLE reader; CREATE TABLE unprivileged (id bigint); ALTER TABLE unprivileged ADD name text");
+    database.execute("ALTER EVENT TRIGGER livejoin_report_ddl DISABLE");
+    check_refusal("SELECT id FROM items", &url, "requires an event trigger");
+}
+
+#[test]
+fn never_publish_a_table_whose_updates_would_then_fail() {
+    let database = Database::start(&format!("{SCHEMA_SQL} ALTER TABLE items REPLICA IDENTITY FULL"));
+    let (is_successful, output) =
+        run_check(create_application("SELECT id FROM items").path(), &database.server.get_url());
+    database.execute("CREATE PUBLICATION livejoin FOR TABLE items");
+    let update_result = database.server.connect().batch_execute("UPDATE items SET team_id = 2");
+    assert_eq!(is_successful, update_result.is_ok(), "{output} {update_result:?}");
+}
+
+#[test]
 fn connect_with_tls_and_scram_and_never_reveal_the_password() {
     const PASSWORD: &str = "uncommon-passphrase";
     let Database { server, port } = &Database::start(&format!(

@@ -112,7 +112,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, mapping: &mapping };
     let proof = continuity::check_continuity(&mut session.replication, &upstream, resume_point).await?;
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
-    let (mapping, mut guard, proof) = match proof {
+    let (mapping, guard, proof) = match proof {
         Ok(proof) => {
             guard.prepare_statements(&mut session.control).await?;
             (mapping, guard, Some(proof))
@@ -127,7 +127,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     };
     let start_lsn = proof.as_ref().map_or(0, |proof: &Proof| proof.anchor.start_lsn);
     link.call(move |ingest| ingest.start_stream(mapping, server, proof)).await?;
-    session.follow_stream(&mut guard, start_lsn).await
+    session.follow_stream(&guard, start_lsn).await
 }
 
 /// Must run in a transaction with one snapshot, so that the guard describes the same catalog as the mapping.

@@ -48,7 +48,7 @@ impl Session<'_> {
         let lsn = self.create_slot(has_slot).await?;
         let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
         let unused_ids = Schema { next_table_id, ..Schema::default() };
-        let (mapping, mut guard) = read_mapping(&mut self.replication, self.config, &unused_ids).await?;
+        let (mapping, guard) = read_mapping(&mut self.replication, self.config, &unused_ids).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }

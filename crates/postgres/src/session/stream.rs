@@ -119,7 +119,7 @@ impl Stream<'_> {
 }
 
 impl Session<'_> {
-    pub(super) async fn follow_stream(&mut self, guard: &mut SchemaGuard, start_lsn: u64) -> Result<Infallible> {
+    pub(super) async fn follow_stream(&mut self, guard: &SchemaGuard, start_lsn: u64) -> Result<Infallible> {
         let Self { link, config, control, replication } = self;
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
         let options = [("proto_version", &*protocol_version), ("publication_names", name), ("messages", "true")];
