@@ -47,7 +47,7 @@ pub fn fuzz_clients(random: &mut StdRng) -> usize {
         clients.push(client);
     }
     simulation.verify_convergence();
-    simulation.run_until_clear(|simulation| {
+    simulation.run_until_satisfied(|simulation| {
         clients.retain_mut(|it| it.read_messages(simulation, &mut resume_tokens) && !it.unanswered_ids.is_empty());
         clients.first().map(|client| format!("subscriptions {:?} are not answered", client.unanswered_ids))
     });

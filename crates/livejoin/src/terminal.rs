@@ -95,8 +95,8 @@ fn format_value(value: &Value) -> String {
     }
 }
 
-/// Stored text must not be able to send escape sequences to the terminal.
-fn escape_control_characters(text: &str) -> String {
+/// Keeps stored text and names from sending escape sequences to the terminal.
+pub fn escape_control_characters(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }
 

@@ -10,6 +10,7 @@ mod snapshot;
 mod summary;
 
 pub use collector::{Collector, Round};
+pub use problems::LAG_WARNING_MS;
 pub use report::{Answer, NodeReport};
 pub use snapshot::{
     DelayCause, DelayedStream, Figures, NodeState, NodeSummary, Percentiles, Problem, QueryCost, Severity, Snapshot,

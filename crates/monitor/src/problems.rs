@@ -3,7 +3,8 @@
 use crate::summary::Reports;
 use crate::{NodeState, NodeSummary, Problem, Severity, Snapshot};
 
-const LAG_WARNING_MS: u64 = 1000;
+/// A node, a stream or a query that lags by this much is reported.
+pub const LAG_WARNING_MS: u64 = 1000;
 const LISTED_NAME_COUNT_MAX: usize = 5;
 
 #[derive(Default)]

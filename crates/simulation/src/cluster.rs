@@ -11,13 +11,13 @@ use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
 use livejoin_primary::{Primary, PrimaryConfig, PrimaryMetrics};
 use livejoin_protocol::Address;
 use livejoin_protocol::record::LogTopology;
+use livejoin_test_network::{Endpoint, Network, get_address};
 use prometheus_client::registry::Registry;
 use rand::Rng;
 
 use crate::SimulationConfig;
 use crate::client::{JWT_SECRET, Sockets};
 use crate::model::Variant;
-use livejoin_test_network::{Endpoint, Network, get_address};
 
 const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -73,14 +73,16 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(config: SimulationConfig, seed: u64) -> Self {
         let roles = [
-            (Role::Log, "log", config.log_server_count),
-            (Role::Primary, "primary", config.primary_count),
-            (Role::Engine, "engine", config.engine_count),
-            (Role::Gateway, "gateway", config.gateway_count),
+            (Role::Log, config.log_server_count),
+            (Role::Primary, config.primary_count),
+            (Role::Engine, config.engine_count),
+            (Role::Gateway, config.gateway_count),
         ];
         let hosts: Vec<_> = roles
             .into_iter()
-            .flat_map(|(role, name, count)| (0..count).map(move |index| Host::new(format!("{name}-{index}"), role)))
+            .flat_map(|(role, count)| {
+                (0..count).map(move |index| Host::new(format!("{}-{index}", role.get_name()), role))
+            })
             .collect();
         let mut network = Network::new(seed, hosts.len(), config.conditions);
         network.sent_messages = Some(Vec::new());

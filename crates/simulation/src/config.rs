@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use livejoin_gateway::GatewayConfig;
+use livejoin_test_network::Conditions;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-
-use livejoin_test_network::Conditions;
 
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {

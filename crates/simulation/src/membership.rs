@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use livejoin_cluster::{Member, MemberState, Role};
+use livejoin_test_network::get_address;
 use rand::Rng;
 
 use crate::cluster::{Cluster, Host};
-use livejoin_test_network::get_address;
 
 /// The probability that a node's list is refreshed in one tick.
 const REFRESH_PROBABILITY: f64 = 0.1;

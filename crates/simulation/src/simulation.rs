@@ -88,17 +88,17 @@ impl Simulation {
         }
     }
 
-    /// Runs until `find_obstacle` returns `None`, and panics with its last answer after `RECOVERY_TIMEOUT`.
-    pub fn run_until_clear(&mut self, mut find_obstacle: impl FnMut(&mut Self) -> Option<String>) {
+    /// Runs until `find_unmet_condition` returns `None`, and panics with its last answer after `RECOVERY_TIMEOUT`.
+    pub fn run_until_satisfied(&mut self, mut find_unmet_condition: impl FnMut(&mut Self) -> Option<String>) {
         let deadline = self.get_time() + RECOVERY_TIMEOUT;
-        while let Some(obstacle) = find_obstacle(self) {
-            assert!(self.get_time() < deadline, "no recovery: {obstacle}\n{}", self.cluster.describe_hosts());
+        while let Some(condition) = find_unmet_condition(self) {
+            assert!(self.get_time() < deadline, "no recovery: {condition}\n{}", self.cluster.describe_hosts());
             self.run_for(5 * TICK_INTERVAL);
         }
     }
 
     pub fn wait_until_ready(&mut self) {
-        self.run_until_clear(|Self { cluster, .. }| {
+        self.run_until_satisfied(|Self { cluster, .. }| {
             let node = (0..cluster.hosts.len()).find(|&node| !cluster.is_ready(node))?;
             Some(format!("{} is not ready", cluster.hosts[node].name))
         });
@@ -110,12 +110,14 @@ impl Simulation {
         self.writers.is_generating = false;
         self.cluster.config.tab_actions_per_second = 0.0;
         self.writers.generate_transaction(&mut self.cluster, &mut self.history);
-        self.run_until_clear(|it| (it.writers.get_pending_count() > 0).then(|| "transactions are pending".to_owned()));
+        self.run_until_satisfied(|it| {
+            (it.writers.get_pending_count() > 0).then(|| "transactions are pending".to_owned())
+        });
         self.wait_until_ready();
-        self.run_until_clear(Self::find_stale_tab);
+        self.run_until_satisfied(Self::find_stale_tab);
         let version = self.history.get_head().point.version;
         self.tabs.iter_mut().for_each(|tab| tab.request_sync(version));
-        self.run_until_clear(Self::find_stale_tab);
+        self.run_until_satisfied(Self::find_stale_tab);
     }
 
     /// Returns why tab `index` does not show the log's head, if it does not.

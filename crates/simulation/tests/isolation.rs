@@ -23,7 +23,7 @@ fn subscribe_to_board(simulation: &mut Simulation, resume_tokens: impl Iterator<
 
 fn wait_for_message(simulation: &mut Simulation, id: ConnectionId) -> Value {
     let (node, mut message) = (simulation.cluster.choose_node(Role::Gateway), None);
-    simulation.run_until_clear(|simulation| {
+    simulation.run_until_satisfied(|simulation| {
         let Some((Process::Gateway(gateway), _)) = simulation.cluster.access_process(node) else { unreachable!() };
         message = gateway.get_transport_mut().get_socket_mut(id).messages.pop();
         message.is_none().then(|| "no message has arrived".to_owned())

@@ -69,7 +69,7 @@ fn fork_a_restored_log_while_the_only_primary_is_loading() {
     injector.take_backup(&mut simulation);
     rewind_log(&mut simulation, 20);
     let primary = simulation.cluster.list_nodes(Role::Primary).start;
-    simulation.run_until_clear(|simulation| {
+    simulation.run_until_satisfied(|simulation| {
         (simulation.cluster.get_status(primary)["unloaded_stream_count"] == 0).then(|| "no reload".to_owned())
     });
     injector.inject_fault(&mut simulation, Fault::RestoreBackup);

@@ -23,7 +23,6 @@ mod type_name;
 
 pub use application::{Application, DecodeError, UnknownQuery};
 pub use error::CompileError;
-pub use limits::{EXPRESSION_SIZE_MAX, NESTING_DEPTH_MAX, RELATION_COUNT_MAX, TOKEN_COUNT_MAX};
 pub use plan::*;
 pub use query::{JsonObject, Parameter, ParameterError, Query, ResultColumn};
 pub use source::ApplicationSource;

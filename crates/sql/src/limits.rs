@@ -5,15 +5,15 @@ use sqlparser::tokenizer::Location;
 use crate::error::SqlError;
 
 /// Levels of nested expressions and queries. A chain of `AND`, `OR` or `UNION` is one level.
-pub const NESTING_DEPTH_MAX: usize = 50;
+pub(crate) const NESTING_DEPTH_MAX: usize = 50;
 
-pub const TOKEN_COUNT_MAX: usize = 10_000;
+pub(crate) const TOKEN_COUNT_MAX: usize = 10_000;
 
 /// Table references plus `SELECT` blocks, with each use of a `WITH` query counted separately.
-pub const RELATION_COUNT_MAX: usize = 100;
+pub(crate) const RELATION_COUNT_MAX: usize = 100;
 
 /// Nodes of one expression, after `BETWEEN`, `IN` and `CASE` have copied their operands.
-pub const EXPRESSION_SIZE_MAX: usize = 20_000;
+pub(crate) const EXPRESSION_SIZE_MAX: usize = 20_000;
 
 pub(crate) fn create_nesting_error(location: Location) -> SqlError {
     SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
 use console::{Alignment, measure_text_width, pad_str, style};
-use livejoin_monitor::{DelayCause, NodeState, NodeSummary, Percentiles, Severity, Snapshot};
+use livejoin_monitor::{DelayCause, LAG_WARNING_MS, NodeState, NodeSummary, Percentiles, Severity, Snapshot};
+
+use crate::terminal::escape_control_characters;
 
 pub const ROW_COUNT_DEFAULT: usize = 20;
 
@@ -41,7 +43,7 @@ fn format_problems(snapshot: &Snapshot) -> String {
             Severity::Critical => style("critical").red(),
             Severity::Warning => style("warning ").yellow(),
         };
-        text += &format!("  {severity}  {}\n", escape_controls(&problem.message));
+        text += &format!("  {severity}  {}\n", escape_control_characters(&problem.message));
     }
     text
 }
@@ -97,7 +99,7 @@ fn list_shards(snapshot: &Snapshot) -> Table {
 
 fn list_nodes(snapshot: &Snapshot) -> Table {
     let mut nodes: Vec<_> = snapshot.nodes.iter().collect();
-    nodes.sort_by_key(|node| node.state == NodeState::Ready && node.lag_ms < Some(1000));
+    nodes.sort_by_key(|node| node.state == NodeState::Ready && node.lag_ms < Some(LAG_WARNING_MS));
     let rows = nodes.into_iter().map(|node| {
         [
             node.name.clone(),
@@ -153,7 +155,7 @@ fn list_queries(snapshot: &Snapshot) -> Table {
 fn format_table(mut rows: Table, row_count_max: usize) -> String {
     let omitted_count = (rows.len() - 1).saturating_sub(row_count_max);
     rows.truncate(rows.len() - omitted_count);
-    rows.iter_mut().flatten().for_each(|cell| *cell = escape_controls(cell));
+    rows.iter_mut().flatten().for_each(|cell| *cell = escape_control_characters(cell));
     let get_width = |column: usize| rows.iter().map(|row| measure_text_width(&row[column])).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(get_width).collect();
     let mut text = String::new();
@@ -167,11 +169,6 @@ fn format_table(mut rows: Table, row_count_max: usize) -> String {
         text += &format!("and {omitted_count} more; --all lists them\n");
     }
     text
-}
-
-/// Keeps a name from sending escape sequences to the terminal.
-fn escape_controls(text: &str) -> String {
-    text.replace(char::is_control, "\u{fffd}")
 }
 
 fn format_option<T>(value: Option<T>, format_value: impl FnOnce(T) -> String) -> String {
