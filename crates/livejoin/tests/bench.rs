@@ -2,39 +2,24 @@
 //!
 //! The wrong output comes from a proxy in front of the gateways, so the product needs no fault switch.
 
+mod support;
+
 use std::path::Path;
-use std::process::Stdio;
-use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
-const SECRET: &str = "a-test-secret-of-at-least-32-bytes";
-const START_TIMEOUT: Duration = Duration::from_secs(60);
+use self::support::{SECRET, Supervisor};
+
 /// The bulk load ends at about position 8. A tab may follow its end while it opens, and the benchmark stops without a
 /// report if that goes wrong, so the proxy rewrites only later updates.
 const REWRITTEN_POSITION_MIN: u64 = 20;
 
 /// Replaces one `update` that has results. The second argument is the position of the connection's previous message.
 type UpdateRewriter = fn(Value, u64) -> Vec<Value>;
-
-/// Stops the cluster when dropped.
-struct Supervisor(Child);
-
-impl Drop for Supervisor {
-    fn drop(&mut self) {
-        if let Some(pid) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) {
-            kill_process(pid, Signal::TERM).unwrap();
-        }
-        while self.0.try_wait().unwrap().is_none() {
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    }
-}
 
 fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
@@ -56,18 +41,9 @@ async fn run_bench(directory: &Path, arguments: &str) -> Value {
 async fn run_bench_through_proxy(rewrite_update: UpdateRewriter) -> Value {
     let directory = tempfile::tempdir().unwrap();
     livejoin_load::write_boards_application(&directory.path().join("app"), 10).unwrap();
-    let mut command =
-        create_command(directory.path(), "up --app=app --data-dir=state --port=0 --engines=1 --gateways=1");
-    let _supervisor = Supervisor(command.stderr(Stdio::null()).spawn().unwrap());
-    let read_manifest = async {
-        loop {
-            match std::fs::read(directory.path().join("state/cluster.json")) {
-                Ok(bytes) => return serde_json::from_slice::<Value>(&bytes).unwrap(),
-                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
-            }
-        }
-    };
-    let mut manifest = tokio::time::timeout(START_TIMEOUT, read_manifest).await.expect("the cluster is not ready");
+    let mut command = create_command(directory.path(), "up --app=app --engines=1 --gateways=1");
+    let supervisor = Supervisor::start_cluster(command.as_std_mut(), directory.path()).await;
+    let mut manifest = supervisor.read_manifest();
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let gateway_url = format!("{}/v1/live", manifest["gateway_urls"][0].as_str().unwrap().replace("http", "ws"));

@@ -9,7 +9,7 @@ use futures_util::{SinkExt, StreamExt};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use livejoin_sql::ApplicationSource;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -144,8 +144,7 @@ async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
     let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
     client.0.send(Message::Ping("payload".into())).await.unwrap();
     assert_eq!(client.receive_message().await, Message::Pong("payload".into()));
-    let gateway = cluster.manifest["nodes"].as_array().unwrap().iter().find(|node| node["role"] == "gateway").unwrap();
-    kill_process(Pid::from_raw(gateway["pid"].as_i64().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    cluster.supervisor.send_signal(&["gateway-0"], Signal::TERM);
     assert_eq!(client.receive_close_code().await, 1012);
 }
 

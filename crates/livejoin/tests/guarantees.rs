@@ -1,20 +1,21 @@
 //! Records clients of a local cluster during process faults, rewinds and failovers, and checks the history.
 
-use std::fs::{self, File};
+mod support;
+
 use std::path::Path;
-use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Duration;
 
 use livejoin_history::APPLICATION_DIRECTORY;
 use livejoin_history::check::check_history;
 use livejoin_history::event::read_history;
 use livejoin_history::record::{RecordOptions, get_unix_time, record_history};
-use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
-const SECRET: &str = "0123456789abcdef0123456789abcdef";
+use self::support::{SECRET, Supervisor};
+
 const FAULT_INTERVAL: Duration = Duration::from_millis(1500);
 /// Nodes with the same entry fail together. A stopped node continues after `FAULT_INTERVAL`.
 const FAULTS: [(Signal, &[&str]); 8] = [
@@ -28,53 +29,24 @@ const FAULTS: [(Signal, &[&str]); 8] = [
     (Signal::KILL, &["engine-0", "engine-1"]),
 ];
 
-struct Supervisor(Child);
-
-impl Drop for Supervisor {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-fn read_manifest(directory: &Path) -> Option<Value> {
-    serde_json::from_slice(&fs::read(directory.join("cluster.json")).ok()?).ok()
-}
-
-async fn start_cluster(directory: &Path) -> (Supervisor, Value) {
+async fn start_cluster(directory: &Path) -> Supervisor {
     let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
     command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
-    command.args(["up", "--port", "0", "--gateways", "2", "--app", APPLICATION_DIRECTORY, "--data-dir"]).arg(directory);
+    command.args(["up", "--gateways", "2", "--app", APPLICATION_DIRECTORY]);
     command.env_clear().envs([("LIVEJOIN_ADMIN_TOKEN", SECRET), ("LIVEJOIN_JWT_SECRET", SECRET)]);
-    let supervisor = Supervisor(command.stderr(File::create(directory.join("up.log")).unwrap()).spawn().unwrap());
-    let deadline = Instant::now() + Duration::from_secs(60);
-    loop {
-        if let Some(manifest) = read_manifest(directory) {
-            return (supervisor, manifest);
-        }
-        assert!(Instant::now() < deadline, "{}", fs::read_to_string(directory.join("up.log")).unwrap());
-        sleep(Duration::from_millis(50)).await;
-    }
-}
-
-fn send_signal(directory: &Path, names: &[&str], signal: Signal) {
-    let manifest = read_manifest(directory).unwrap();
-    for name in names {
-        let node = manifest["nodes"].as_array().unwrap().iter().find(|node| node["name"] == *name).unwrap();
-        kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
-    }
+    Supervisor::start_cluster(&mut command, directory).await
 }
 
 /// Returns the interval of each fault.
-async fn inject_faults(directory: &Path) -> Vec<(f64, f64)> {
+async fn inject_faults(supervisor: &Supervisor) -> Vec<(f64, f64)> {
     let mut intervals = Vec::new();
     sleep(2 * FAULT_INTERVAL).await;
     for (signal, names) in FAULTS {
         let start_time = get_unix_time();
-        send_signal(directory, names, signal);
+        supervisor.send_signal(names, signal);
         sleep(FAULT_INTERVAL).await;
         if signal == Signal::STOP {
-            send_signal(directory, names, Signal::CONT);
+            supervisor.send_signal(names, Signal::CONT);
         }
         intervals.push((start_time, get_unix_time()));
     }
@@ -84,7 +56,8 @@ async fn inject_faults(directory: &Path) -> Vec<(f64, f64)> {
 #[tokio::test]
 async fn keep_guarantees_during_process_faults() {
     let directory = TempDir::new().unwrap();
-    let (_supervisor, manifest) = start_cluster(directory.path()).await;
+    let supervisor = start_cluster(directory.path()).await;
+    let manifest = supervisor.read_manifest();
     let history_path = directory.path().join("history.jsonl");
     let options = RecordOptions {
         output: history_path.clone(),
@@ -99,7 +72,7 @@ async fn keep_guarantees_during_process_faults() {
         fork_interval: Some(Duration::from_secs(2)),
         seed: 1,
     };
-    let (outcome, fault_intervals) = tokio::join!(record_history(options), inject_faults(directory.path()));
+    let (outcome, fault_intervals) = tokio::join!(record_history(options), inject_faults(&supervisor));
     outcome.unwrap();
 
     let report = check_history(&read_history(&history_path).unwrap(), &fault_intervals).unwrap();

@@ -2,25 +2,28 @@
 
 #![allow(dead_code)]
 
+mod supervisor;
+
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use livejoin_load::client::{ClientEvent, LiveClient, Outcome};
 use livejoin_load::sign_token;
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+
+pub use self::supervisor::Supervisor;
 
 pub const SECRET: &str = "a secret of at least thirty-two bytes";
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub manifest: Value,
-    supervisor: Child,
+    pub supervisor: Supervisor,
     directory: TempDir,
     http_client: reqwest::Client,
 }
@@ -47,24 +50,11 @@ fn create_command(directory: &Path, source: &ApplicationSource) -> Command {
 
 impl Cluster {
     pub async fn start(directory: TempDir, source: &ApplicationSource, gateway_arguments: &[String]) -> Self {
-        let manifest_path = directory.path().join("state/cluster.json");
-        let supervisor = create_command(directory.path(), source)
-            .args(["up", "--app=.", "--data-dir=state", "--port=0", "--log-servers=1", "--primaries=1", "--engines=1"])
-            .args(gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}")))
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
-        let mut cluster = Self { supervisor, manifest: Value::Null, directory, http_client: create_http_client() };
-        let wait_for_manifest = async {
-            while !manifest_path.exists() {
-                assert_eq!(cluster.supervisor.try_wait().unwrap(), None, "the supervisor has exited");
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        };
-        tokio::time::timeout(TIMEOUT, wait_for_manifest).await.unwrap();
-        cluster.manifest = serde_json::from_slice(&std::fs::read(manifest_path).unwrap()).unwrap();
-        cluster
+        let mut command = create_command(directory.path(), source);
+        command.args(["up", "--app=.", "--log-servers=1", "--primaries=1", "--engines=1"]);
+        command.args(gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}")));
+        let supervisor = Supervisor::start_cluster(&mut command, directory.path()).await;
+        Self { manifest: supervisor.read_manifest(), supervisor, directory, http_client: create_http_client() }
     }
 
     pub fn get_gateway_url(&self) -> &str {
@@ -103,15 +93,6 @@ impl Cluster {
     pub fn connect_client(&self, claims: Value) -> Client {
         let live_client = LiveClient::new(vec![self.get_gateway_url().to_owned()], create_token(claims));
         Client { live_client, histories: BTreeMap::new() }
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        if let Ok(None) = self.supervisor.try_wait() {
-            _ = kill_process(Pid::from_child(&self.supervisor), Signal::TERM);
-            _ = self.supervisor.wait();
-        }
     }
 }
 
