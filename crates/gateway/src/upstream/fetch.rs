@@ -1,7 +1,6 @@
 //! Fetches: deduplication, admission control, and the attachment of cursors by their answers.
 //!
-//! A link has a bounded number of fetches in flight. The others wait here, those of active subscriptions first. The
-//! queue needs no bound of its own, because it holds at most one entry per cursor.
+//! A link has a bounded number of fetches in flight. The others wait in its `FetchQueue`.
 
 use std::sync::Arc;
 
@@ -10,17 +9,15 @@ use livejoin_progress::Version;
 use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResetReason, ResultChange, ViewRequest};
 
 use super::cursor::{Answer, CursorState};
+use super::queue::QueueKey;
 use super::{CursorId, Upstream, ViewKey, get_successor};
 
-/// Orders a link's queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct FetchKey {
-    is_first_result: bool,
-    pub request_id: u64,
-}
-
 pub(super) struct PendingFetch {
-    pub key: FetchKey,
+    request_id: u64,
+    /// The highest version of the connections that wait for the answer. `None` for first results.
+    connection_version: Option<Version>,
+    /// Set once the view has a link.
+    queue_key: Option<QueueKey>,
     resume: Option<(Handle, Version)>,
     minimum_version: Version,
     /// The answer is a reset of clients at this version, so the log has to move past it.
@@ -45,31 +42,44 @@ impl Upstream {
         if start.resume.is_none() && self.attach_to_cached_result(id, minimum_version) {
             return;
         }
-        let key = FetchKey { is_first_result: !start.is_active, request_id: self.allocate_id() };
+        let (request_id, connection_version) = (self.allocate_id(), start.is_active.then_some(start.minimum_version));
         let view = &mut self.views[view_key];
         let is_equivalent = |fetch: &&mut PendingFetch| {
-            (fetch.resume, fetch.advance_above, fetch.key.is_first_result)
-                == (resume, advance_above, key.is_first_result)
+            (fetch.resume, fetch.advance_above, fetch.connection_version.is_some())
+                == (resume, advance_above, start.is_active)
                 && (!fetch.is_sent || fetch.minimum_version >= minimum_version)
         };
         if let Some(fetch) = view.fetches.iter_mut().find(is_equivalent) {
             fetch.minimum_version = fetch.minimum_version.max(minimum_version);
+            fetch.connection_version = fetch.connection_version.max(connection_version);
             fetch.cursors.push(id);
-            self.cursors[id].state = CursorState::Fetching { request_id: fetch.key.request_id };
+            self.cursors[id].state = CursorState::Fetching { request_id: fetch.request_id };
             return;
         }
         view.fetches.push(PendingFetch {
-            key,
+            request_id,
+            connection_version,
+            queue_key: None,
             resume,
             minimum_version,
             advance_above,
             is_sent: false,
             cursors: vec![id],
         });
-        self.cursors[id].state = CursorState::Fetching { request_id: key.request_id };
+        self.cursors[id].state = CursorState::Fetching { request_id };
         match &view.opening {
-            Some(opening) => drop(self.links[opening.link].queued_fetches.insert(key, view_key)),
+            Some(_) => self.queue_fetches(view_key),
             None => drop(self.unrouted_views.insert(view_key)),
+        }
+    }
+
+    /// Adds the new fetches of an open view to its link's queue.
+    pub(super) fn queue_fetches(&mut self, view_key: ViewKey) {
+        let view = &mut self.views[view_key];
+        let queue = &mut self.links[view.opening.as_ref().expect("the view has a link").link].queued_fetches;
+        for fetch in view.fetches.iter_mut().rev().take_while(|fetch| fetch.queue_key.is_none()) {
+            let target = (view_key, view.spec.partition);
+            fetch.queue_key = Some(queue.push_fetch(fetch.request_id, target, fetch.connection_version));
         }
     }
 
@@ -90,7 +100,7 @@ impl Upstream {
     pub(super) fn leave_fetch(&mut self, id: CursorId, request_id: u64) {
         let view_key = self.cursors[id].view;
         let mut fetches = self.views[view_key].fetches.iter_mut();
-        let fetch = fetches.find(|fetch| fetch.key.request_id == request_id).expect("a cursor's fetch exists");
+        let fetch = fetches.find(|fetch| fetch.request_id == request_id).expect("a cursor's fetch exists");
         fetch.cursors.retain(|&cursor| cursor != id);
         if fetch.cursors.is_empty() {
             self.remove_fetch(view_key, request_id);
@@ -99,13 +109,13 @@ impl Upstream {
 
     fn remove_fetch(&mut self, view_key: ViewKey, request_id: u64) -> Option<PendingFetch> {
         let view = &mut self.views[view_key];
-        let fetch = view.fetches.remove(view.fetches.iter().position(|fetch| fetch.key.request_id == request_id)?);
+        let fetch = view.fetches.remove(view.fetches.iter().position(|fetch| fetch.request_id == request_id)?);
         if view.fetches.is_empty() {
             view.fetches = Vec::new();
         }
-        if let Some(opening) = &view.opening {
+        if let (Some(opening), Some(queue_key)) = (&view.opening, fetch.queue_key) {
             let link = &mut self.links[opening.link];
-            link.queued_fetches.remove(&fetch.key);
+            link.queued_fetches.remove_fetch(queue_key);
             link.fetches_in_flight.remove(&request_id);
         }
         Some(fetch)
@@ -115,15 +125,19 @@ impl Upstream {
         for link in self.links.values_mut().filter(|link| link.has_context()) {
             let mut fetches = Vec::new();
             while link.fetches_in_flight.len() < self.config.max_fetches_in_flight.into()
-                && let Some((key, view_key)) = link.queued_fetches.pop_first()
+                && let Some((request_id, view_key)) = link.queued_fetches.pop_fetch()
             {
                 let view = &mut self.views[view_key];
-                let fetch = view.fetches.iter_mut().find(|fetch| fetch.key == key).expect("a queued fetch exists");
+                let fetch = view
+                    .fetches
+                    .iter_mut()
+                    .find(|fetch| fetch.request_id == request_id)
+                    .expect("a queued fetch exists");
                 fetch.is_sent = true;
-                link.fetches_in_flight.insert(key.request_id, environment.get_time());
+                link.fetches_in_flight.insert(request_id, environment.get_time());
                 link.request_log_advance(fetch.advance_above);
                 fetches.push(Fetch {
-                    request_id: key.request_id,
+                    request_id,
                     view: view.opening.as_ref().expect("a queued fetch's view has a link").id,
                     query_fingerprint: view.spec.query_fingerprint,
                     parameters: view.spec.parameters.clone(),

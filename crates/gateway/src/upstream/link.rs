@@ -10,7 +10,7 @@ use livejoin_protocol::Address;
 use livejoin_protocol::view::{FrontierException, ViewId, ViewRequest};
 use rustc_hash::FxHashMap;
 
-use super::fetch::FetchKey;
+use super::queue::FetchQueue;
 use super::{VERSION_MAX, ViewKey};
 use crate::ConnectionId;
 use crate::catalog::ViewSpec;
@@ -45,7 +45,7 @@ pub(super) struct Link {
     pub batch_count: u64,
     pub exceptions: FxHashMap<(u64, Option<PartitionId>), Version>,
     pub views: FxHashMap<ViewId, ViewKey>,
-    pub queued_fetches: BTreeMap<FetchKey, ViewKey>,
+    pub queued_fetches: FetchQueue,
     /// The time at which each request was sent.
     pub fetches_in_flight: BTreeMap<u64, Instant>,
     pub heard_at: Instant,
@@ -76,7 +76,7 @@ impl Link {
             batch_count: 0,
             exceptions: FxHashMap::default(),
             views: FxHashMap::default(),
-            queued_fetches: BTreeMap::new(),
+            queued_fetches: FetchQueue::default(),
             fetches_in_flight: BTreeMap::new(),
             heard_at: now,
             followed_log_at: now,

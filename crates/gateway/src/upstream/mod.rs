@@ -12,6 +12,7 @@ mod cursor;
 mod fetch;
 mod link;
 mod prefetch;
+mod queue;
 mod routing;
 mod view;
 
@@ -137,7 +138,7 @@ impl Upstream {
         self.metrics.subscriptions.set(self.cursors.len() as i64);
         self.metrics.views.set(self.views.len() as i64);
         self.metrics.engine_links.set(self.links.len() as i64);
-        self.metrics.queued_fetches.set(self.links.values().map(|link| link.queued_fetches.len() as i64).sum());
+        self.metrics.queued_fetches.set(self.links.values().map(|link| link.queued_fetches.get_length() as i64).sum());
         self.metrics.buffered_bytes.set(self.buffered_bytes as i64);
     }
 
@@ -149,7 +150,7 @@ impl Upstream {
                 "frontier": link.get_complete_version(),
                 "exception_count": link.exceptions.len(),
                 "view_count": link.views.len(),
-                "queued_fetch_count": link.queued_fetches.len(),
+                "queued_fetch_count": link.queued_fetches.get_length(),
             })
         };
         json!({

@@ -34,9 +34,10 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 /// One link tells the application and the frontier. The second one reveals when the first is behind.
 const LINK_COUNT_MIN: usize = 2;
 
-/// A gradual move takes at most this many views per interval: 12,800 per second.
-const MOVE_STEP_VIEW_COUNT: usize = 64;
-const MOVE_STEP_INTERVAL: Duration = Duration::from_millis(5);
+/// A gradual move takes at most this many views per interval, 8,000 per second, and only to a link with fewer
+/// unanswered fetches than that. All gateways move views to a restarted engine at once, and share its queue.
+const MOVE_STEP_VIEW_COUNT: usize = 16;
+const MOVE_STEP_INTERVAL: Duration = Duration::from_millis(2);
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -266,10 +267,9 @@ impl Upstream {
                 && let Some(address) = self.router.get_route(self.views[key].spec.partition).cloned()
             {
                 let (link, id) = (self.get_or_open_link(environment, &address), ViewId(self.allocate_id()));
-                let view = &mut self.views[key];
-                view.opening = Some(Opening { link, id, head: None, cached_result: None });
+                self.views[key].opening = Some(Opening { link, id, head: None, cached_result: None });
                 self.links[link].views.insert(id, key);
-                self.links[link].queued_fetches.extend(view.fetches.iter().map(|fetch| (fetch.key, key)));
+                self.queue_fetches(key);
             }
         }
         self.router.next_move_at.filter(|_| !self.router.misplaced_views.is_empty())
@@ -311,7 +311,8 @@ impl Upstream {
                 && address != self.links[current_link].address
             {
                 let link = self.get_or_open_link(environment, &address);
-                if self.links[link].frontier.is_none() || !self.links[link].queued_fetches.is_empty() {
+                let Link { frontier, queued_fetches, fetches_in_flight, .. } = &self.links[link];
+                if frontier.is_none() || queued_fetches.get_length() + fetches_in_flight.len() >= MOVE_STEP_VIEW_COUNT {
                     return;
                 }
                 self.metrics.moved_views.inc();
