@@ -24,6 +24,8 @@ const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Replace the two above after `LogReader::prefer_throughput`.
 const THROUGHPUT_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const THROUGHPUT_FETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// With this many recent fetches, the reader is itself behind, and asking every replica would multiply its input.
+const HEDGED_FETCH_COUNT_MAX: usize = 1024;
 /// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
@@ -228,8 +230,9 @@ impl LogReader {
             let replicas =
                 topology.get_replicas(shard).filter(|&index| self.servers.get_applied_index(index).is_some());
             // The source has not pushed the part, so it lacks it or its link is congested.
+            let is_hedged = !self.prefers_throughput && awaiting_fetch.len() <= HEDGED_FETCH_COUNT_MAX;
             let only_replica = (replicas.clone().find(|&replica| Some(replica) != shard_sources[shard as usize]))
-                .filter(|_| self.prefers_throughput && index < first_attempt_count);
+                .filter(|_| !is_hedged && index < first_attempt_count);
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
                 if fetches.insert((server_index, id)) {
                     requests.entry(server_index).or_default().push(id);

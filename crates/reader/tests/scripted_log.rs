@@ -244,6 +244,17 @@ fn fetch_from_one_replica_first_when_preferring_throughput() {
 }
 
 #[test]
+fn fetch_from_one_replica_first_while_many_parts_are_missing() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let mut count_fetches = || {
+        let fetch = ReaderRequest::FetchParts { ids: vec![script.commit(&[ISSUES], &[])[0].compute_id()] };
+        script.network.requests.drain(..).filter(|(_, request)| *request == fetch).count()
+    };
+    let fetch_counts: Vec<_> = (0..2000).map(|_| count_fetches()).collect();
+    assert_eq!((fetch_counts[0], fetch_counts[1999]), (3, 1));
+}
+
+#[test]
 fn load_as_of_the_acknowledgement_and_keep_later_records() {
     let mut script = Script::start(usize::MAX);
     script.request_follow();
