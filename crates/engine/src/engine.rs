@@ -1,12 +1,11 @@
 //! The engine's state machine: dispatches messages and the reader's events, and runs one round of work per poll.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Member, Node, Placement};
 use livejoin_data::{ChangeReader, StreamId};
-use livejoin_dataflow::{Limits, ViewId};
+use livejoin_dataflow::Limits;
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
@@ -16,12 +15,11 @@ use crate::fetches::{FetchContext, Fetches};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, Subscriber};
 use crate::metrics::EngineMetrics;
+use crate::releases::Releases;
 use crate::replica::Replica;
 use crate::verification::Verification;
 use crate::views::end_subscription;
 
-/// The views of a closed link stay this long, because its tabs are about to resume through other gateways.
-const CLOSED_LINK_VIEW_DURATION: Duration = Duration::from_secs(10);
 /// Bounds the time that one poll spends dropping views.
 const RELEASED_VIEW_COUNT_MAX: usize = 128;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,9 +49,7 @@ pub struct Engine {
     pub(crate) metrics: EngineMetrics,
     placement: Option<Placement>,
     verification: Verification,
-    /// Subscribers to remove from their views, in time order: closed by their gateway, and on closed links.
-    closed_views: VecDeque<(ViewId, Subscriber)>,
-    orphaned_views: VecDeque<(Instant, ViewId, Subscriber)>,
+    releases: Releases,
     gauges_due_at: Option<Instant>,
 }
 
@@ -70,8 +66,7 @@ impl Engine {
             published: PublishedFrontier::new(),
             placement: None,
             verification: Verification::default(),
-            closed_views: VecDeque::new(),
-            orphaned_views: VecDeque::new(),
+            releases: Releases::default(),
             gauges_due_at: None,
             config,
             metrics,
@@ -96,9 +91,13 @@ impl Engine {
                 fetches.into_iter().for_each(|fetch| self.fetches.add_fetch(&mut self.gateways, link, fetch, now));
             }
             ViewRequest::Close(views) => {
+                let now = environment.get_time();
                 for view in views {
                     let id = gateway.views.remove(&view).and_then(|link_view| link_view.view);
-                    self.closed_views.extend(id.map(|id| (id, Subscriber { link, view })));
+                    if let (Some(id), Some(replica)) = (id, &mut self.replica) {
+                        replica.views.set_receives_deltas(id, Subscriber { link, view }, false);
+                        self.releases.add_closed_subscriber(id, Subscriber { link, view }, now);
+                    }
                 }
             }
             ViewRequest::AwaitFrontier(version) => gateway.await_version(version),
@@ -160,8 +159,7 @@ impl Engine {
         if self.replica.take().is_some() {
             tracing::warn!(?cause, "reloading all inputs");
             self.fetches = Fetches::new(self.config.limits.slice_rows_max);
-            self.closed_views.clear();
-            self.orphaned_views.clear();
+            self.releases = Releases::default();
             if cause == RestartCause::NewLog {
                 // Versions of another log are not comparable with those that the links have carried.
                 self.gateways.links.drain().for_each(|(link, _)| environment.close_link(link));
@@ -196,20 +194,19 @@ impl Engine {
         let (Some(placement), Some(replica)) = (&self.placement, &mut self.replica) else { return };
         let partition_count = replica.application.get_schema().partition_count;
         let partitions = placement.compute_loaded_partitions(&self.config.name, partition_count);
-        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, now);
+        let has_views = replica.views.get_view_count() > 0;
+        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_views, now);
     }
 
     /// Removes a bounded number of closed subscribers, and returns when to call again.
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
-        let orphaned = std::iter::from_fn(|| self.orphaned_views.pop_front_if(|(time, ..)| *time <= now));
-        let closed = std::iter::from_fn(|| self.closed_views.pop_front());
         for (id, subscriber) in
-            closed.chain(orphaned.map(|(_, id, subscriber)| (id, subscriber))).take(RELEASED_VIEW_COUNT_MAX)
+            std::iter::from_fn(|| self.releases.pop_due_subscriber(now)).take(RELEASED_VIEW_COUNT_MAX)
         {
             replica.remove_subscriber(id, subscriber);
         }
-        if self.closed_views.is_empty() { self.orphaned_views.front().map(|(time, ..)| *time) } else { Some(now) }
+        self.releases.get_deadline(now)
     }
 
     /// Processes complete records, then answers fetches. Returns when to call again.
@@ -220,9 +217,10 @@ impl Engine {
         let fetch_deadline = self.fetches.poll(&mut FetchContext { environment, reader, replica, gateways, metrics });
         replica.past_results.start_reads(reader, &replica.application);
         let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, &mut replica.backlog, now);
+        let load_deadline = replica.supply.start_deferred_loads(reader, now);
         let committed = reader.get_committed_frontier().get_complete_version();
         replica.compact_history(now, committed, self.config.history_bytes_max);
-        [step_deadline, fetch_deadline, supply_deadline].into_iter().flatten().min()
+        [step_deadline, fetch_deadline, supply_deadline, load_deadline].into_iter().flatten().min()
     }
 
     /// Sends the batches that are due, and returns when to call again.
@@ -271,9 +269,11 @@ impl Node for Engine {
 
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
         self.reader.handle_link_closed(environment, link);
-        let release_at = environment.get_time() + CLOSED_LINK_VIEW_DURATION;
+        let now = environment.get_time();
         for (view, link_view) in self.gateways.links.remove(&link).into_iter().flat_map(|gateway| gateway.views) {
-            self.orphaned_views.extend(link_view.view.map(|id| (release_at, id, Subscriber { link, view })));
+            if let Some(id) = link_view.view {
+                self.releases.retain_subscriber(id, Subscriber { link, view }, now);
+            }
         }
     }
 

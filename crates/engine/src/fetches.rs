@@ -321,7 +321,7 @@ fn send_answer(
         FetchKind::Reset(_) => metrics.resets.inc(),
     };
     replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
-    replica.views.start_deltas(view, fetch.subscriber);
+    replica.views.set_receives_deltas(view, fetch.subscriber, true);
     let Fetch { view, request_id, .. } = fetch.request;
     gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });
 }

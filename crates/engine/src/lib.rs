@@ -13,6 +13,7 @@ mod frontier;
 mod gateways;
 mod metrics;
 mod past_results;
+mod releases;
 mod replica;
 mod server;
 mod status;

@@ -2,6 +2,9 @@
 //!
 //! The inputs of owned partitions are loaded in the background, so that a failover rebuilds views from memory. Any
 //! other input is loaded when a fetch asks for it, because the gateway's placement may differ from the engine's.
+//!
+//! An engine gains partitions when another one fails, which is also when it has to rebuild that engine's views. So an
+//! engine that has views defers these loads, and then runs only a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -19,6 +22,10 @@ const RELEASE_DELAY: Duration = Duration::from_secs(30);
 const RELEASE_COUNT_MAX: usize = 16;
 /// The number of inputs that are reloaded at a time after a deploy has added columns to them.
 const RELOAD_COUNT_MAX: usize = 4;
+/// An engine with views starts to load new partitions after this time, which exceeds a failover.
+const DEFERRED_LOAD_DELAY: Duration = Duration::from_secs(5);
+/// The number of deferred inputs that start to load at a time, once no other load is active.
+const DEFERRED_LOAD_COUNT_MAX: usize = 4;
 
 pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
     let is_partitioned = schema.get_table(input.get_table()).is_some_and(|table| table.partition_column.is_some());
@@ -43,6 +50,9 @@ pub(crate) struct Supply {
     expirations: VecDeque<(InputId, Instant)>,
     /// The owned inputs that are not loaded.
     loading: BTreeSet<InputId>,
+    /// The owned inputs that the reader does not follow yet, and when to start loading them.
+    deferred: BTreeMap<InputId, InputSource>,
+    deferred_until: Option<Instant>,
     /// Inputs that lack columns of the current application: waiting, needed by a fetch, and being reloaded.
     stale: BTreeSet<InputId>,
     urgently_stale: Vec<InputId>,
@@ -63,17 +73,24 @@ impl Supply {
         reader: &mut LogReader,
         application: &Application,
         partitions: &[PartitionId],
+        has_views: bool,
         now: Instant,
     ) {
         let mut owned = BTreeSet::new();
+        self.deferred.clear();
         for &partition in partitions {
             let queries = application.list_queries().iter().filter(|query| has_views_in(query, partition));
-            for input in queries.flat_map(|query| query.get_inputs(partition)) {
-                if owned.insert(input) && self.followed.insert(input, Tenure::Owned).is_none() {
-                    reader.follow_input(create_source(application.get_schema(), input), Priority::Background);
+            for input in queries.flat_map(|query| query.get_inputs(partition)).filter(|input| owned.insert(*input)) {
+                let source = create_source(application.get_schema(), input);
+                match self.followed.get_mut(&input) {
+                    Some(tenure) => *tenure = Tenure::Owned,
+                    None if has_views => _ = self.deferred.insert(input, source),
+                    None => self.follow_owned_input(reader, source),
                 }
             }
         }
+        self.deferred_until =
+            (!self.deferred.is_empty()).then(|| self.deferred_until.unwrap_or(now + DEFERRED_LOAD_DELAY));
         let is_disowned = |(input, tenure): &(&InputId, &Tenure)| **tenure == Tenure::Owned && !owned.contains(*input);
         for input in self.followed.iter().filter(is_disowned).map(|(input, _)| *input).collect::<Vec<_>>() {
             self.extend_tenure(input, now);
@@ -86,7 +103,9 @@ impl Supply {
         if reader.is_input_loaded(input) {
             return true;
         }
-        if !self.followed.contains_key(&input) {
+        if self.deferred.remove(&input).is_some() {
+            self.followed.insert(input, Tenure::Owned);
+        } else if !self.followed.contains_key(&input) {
             self.extend_tenure(input, now);
         }
         reader.follow_input(create_source(schema, input), Priority::Urgent);
@@ -111,6 +130,21 @@ impl Supply {
 
     pub fn expedite_reload(&mut self, input: InputId) {
         self.urgently_stale.extend(self.stale.take(&input));
+    }
+
+    /// Starts the next deferred loads if they are due and the reader has no other. Returns when to call again.
+    pub fn start_deferred_loads(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
+        if now < self.deferred_until? {
+            return self.deferred_until;
+        }
+        if !reader.has_active_loads() {
+            for _ in 0..DEFERRED_LOAD_COUNT_MAX {
+                let Some((_, source)) = self.deferred.pop_first() else { break };
+                self.follow_owned_input(reader, source);
+            }
+        }
+        self.deferred_until.take_if(|_| self.deferred.is_empty());
+        None
     }
 
     /// Releases expired inputs and reloads stale ones, a few per call. Returns when to call again.
@@ -149,6 +183,11 @@ impl Supply {
             }
         }
         self.expirations.front().map(|(_, time)| *time)
+    }
+
+    fn follow_owned_input(&mut self, reader: &mut LogReader, source: InputSource) {
+        self.followed.insert(source.input, Tenure::Owned);
+        reader.follow_input(source, Priority::Background);
     }
 
     fn start_reload(&mut self, reader: &mut LogReader, input: InputId) {

@@ -14,7 +14,7 @@ use crate::gateways::{Gateways, Subscriber};
 
 struct View {
     fingerprint: u64,
-    /// Each with whether a fetch has been answered for it, from which point it gets deltas.
+    /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// The slices of its next delta.
     partial_change: Option<Box<PartialChange>>,
@@ -103,9 +103,9 @@ impl Views {
         self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
     }
 
-    pub fn start_deltas(&mut self, id: ViewId, subscriber: Subscriber) {
+    pub fn set_receives_deltas(&mut self, id: ViewId, subscriber: Subscriber, receives_deltas: bool) {
         let subscribers = self.views[id.0 as usize].iter_mut().flat_map(|view| &mut view.subscribers);
-        subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|(_, is_started)| *is_started = true);
+        subscribers.filter(|(candidate, _)| *candidate == subscriber).for_each(|entry| entry.1 = receives_deltas);
     }
 
     /// Returns whether that was the view's last subscriber, so that the caller drops the view from the dataflow.
@@ -137,14 +137,15 @@ impl Views {
     ) {
         let view = self.views[id.0 as usize].as_mut().expect("a view without subscribers is dropped");
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
-        let started_count = view.subscribers.iter().filter(|(_, is_started)| *is_started).count();
+        let receiver_count = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas).count();
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
+            None if receiver_count == 0 => return,
             None => state.encode_change(delta),
         };
         state.delta_count += 1;
-        let subscribers = view.subscribers.iter().filter(|(_, is_started)| *is_started);
-        for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, started_count)) {
+        let subscribers = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas);
+        for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, receiver_count)) {
             gateways.add_event(
                 *link,
                 ViewEvent::Delta { view: *view, version, commit_unix_time_us, previous_checksum, change },

@@ -39,6 +39,10 @@ impl Feed {
     pub fn get_open_server(&self) -> Option<usize> {
         self.server_index.filter(|_| self.is_open)
     }
+
+    pub fn has_unstarted_inputs(&self) -> bool {
+        !(self.urgent_queue.is_empty() && self.background_queue.is_empty() && self.requests.is_empty())
+    }
 }
 
 impl LogReader {

@@ -135,6 +135,11 @@ impl LogReader {
         self.inputs.get_input(input).is_some_and(|state| state.phase == Phase::Live)
     }
 
+    /// Returns whether an input is queued or being read. Streams that no server can serve do not count.
+    pub fn has_active_loads(&self) -> bool {
+        self.feed.has_unstarted_inputs() || self.loads.get_active_stream_count() > 0
+    }
+
     /// Starts to follow an input. For one that is followed and still queued, `Priority::Urgent` moves it ahead.
     pub fn follow_input(&mut self, source: InputSource, priority: Priority) {
         match self.inputs.get_input(source.input) {
