@@ -107,7 +107,7 @@ impl Backlog {
     }
 }
 
-fn merge_parts(parts: &[Bytes]) -> Bytes {
+pub(crate) fn merge_parts(parts: &[Bytes]) -> Bytes {
     if let [part] = parts {
         return part.clone();
     }

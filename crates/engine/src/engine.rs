@@ -142,13 +142,11 @@ impl Engine {
                 (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
                     replica.past_results.handle_rows(snapshot, input, &rows);
                 }
-                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired, last_change_position }, Some(replica)) => {
-                    let last_change_position = (!is_expired).then_some(last_change_position);
-                    self.fetches.requeue_fetches(replica.past_results.handle_input_ended(
-                        snapshot,
-                        input,
-                        last_change_position,
-                    ));
+                (ReaderEvent::SnapshotChanges { snapshot, input, changes }, Some(replica)) => {
+                    replica.past_results.handle_changes(snapshot, input, changes);
+                }
+                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired, .. }, Some(replica)) => {
+                    replica.past_results.handle_input_ended(snapshot, input, is_expired);
                 }
             }
         }
@@ -215,7 +213,6 @@ impl Engine {
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
         let step_deadline = (replica.step(reader, gateways) || !replica.backlog.is_empty()).then_some(now);
         let fetch_deadline = self.fetches.poll(&mut FetchContext { environment, reader, replica, gateways, metrics });
-        replica.past_results.start_reads(reader, &replica.application);
         let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, &mut replica.backlog, now);
         let load_deadline = replica.supply.start_deferred_loads(reader, now);
         let committed = reader.get_committed_frontier().get_complete_version();

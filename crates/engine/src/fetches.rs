@@ -46,7 +46,7 @@ pub(crate) struct PendingFetch {
 
 impl PendingFetch {
     /// Returns `None` if the fetch was cancelled, or its view has ended or does not exist yet.
-    fn find_view(&self, gateways: &mut Gateways) -> Option<ViewId> {
+    pub fn find_view(&self, gateways: &mut Gateways) -> Option<ViewId> {
         gateways.get_view(self.subscriber).filter(|view| view.generation == self.generation)?.view
     }
 }
@@ -122,10 +122,6 @@ impl Fetches {
         self.queue.push_back(PendingFetch { request, subscriber, generation, received_at: now, past_result: None });
     }
 
-    pub fn requeue_fetches(&mut self, fetches: Vec<PendingFetch>) {
-        self.queue.extend(fetches);
-    }
-
     pub fn get_waiting_count(&self) -> usize {
         self.queue.len() + self.recently_blocked.len() + self.long_blocked.len() + self.large_fetches.len()
     }
@@ -147,6 +143,7 @@ impl Fetches {
         if self.retry_at.take_if(|time| *time <= now).is_some() {
             candidates.append(&mut self.long_blocked);
         }
+        candidates.append(&mut context.replica.past_results.evaluate_results());
         candidates.into_iter().rev().for_each(|fetch| self.queue.push_front(fetch));
         match self.sliced_answer.take() {
             Some(answer) => self.sliced_answer = self.encode_slice(context, answer),
@@ -170,6 +167,9 @@ impl Fetches {
                 self.block_fetch(blocked, now);
             }
         }
+        let FetchContext { reader, replica, gateways, metrics, .. } = context;
+        metrics.log_reads.inc_by(replica.past_results.start_reads(reader, &replica.application, gateways) as u64);
+        let has_work = has_work || replica.past_results.has_complete_read();
         let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
         if has_work || has_large_results || !self.queue.is_empty() { Some(now) } else { self.retry_at }
     }

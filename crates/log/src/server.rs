@@ -96,8 +96,9 @@ impl LogServer {
             ReaderRequest::FetchParts { ids } => {
                 reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, false)))
             }
-            ReaderRequest::LoadStreams { request_id, streams, as_of, record_index } => {
-                reads.add_task(replica, link, ReadTask::Load(LoadTask::new(request_id, streams, as_of, record_index)));
+            ReaderRequest::LoadStreams { request_id, streams, as_of, changes_through, record_index } => {
+                let task = LoadTask::new(request_id, streams, as_of, changes_through, record_index);
+                reads.add_task(replica, link, ReadTask::Load(task));
             }
             ReaderRequest::ConfirmHead { request_id } => {
                 replica.request_confirmation(link, Waiter::Head { request_id })

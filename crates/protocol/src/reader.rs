@@ -31,7 +31,14 @@ pub enum ReaderRequest {
     FetchParts { ids: Vec<PartId> },
     /// Asks for the rows of `streams` at `as_of`, once the server has applied record `record_index`. Answered by any
     /// number of `Snapshots` and one `LoadEnded`. The server paces them by the link's queue.
-    LoadStreams { request_id: u64, streams: Vec<StreamId>, as_of: Version, record_index: u64 },
+    /// With `changes_through`, `SnapshotChanges` also carry the later changes up to that position of the same timeline.
+    LoadStreams {
+        request_id: u64,
+        streams: Vec<StreamId>,
+        as_of: Version,
+        changes_through: Option<u64>,
+        record_index: u64,
+    },
     /// Answered by `HeadConfirmed` with a head that covers every record committed before this request was sent.
     ConfirmHead { request_id: u64 },
     /// Asks the writer for an empty record, unless the log is already above `version`. May be lost; not answered.
@@ -68,6 +75,12 @@ pub enum ReaderResponse {
     HeadConfirmed {
         request_id: u64,
         head: RecordPoint,
+    },
+    /// Changes encoded by `livejoin_data::append_change`, in commit order. A stream may span several messages.
+    SnapshotChanges {
+        request_id: u64,
+        stream: StreamId,
+        changes: Bytes,
     },
 }
 

@@ -52,13 +52,18 @@ pub enum ReaderEvent {
         input: InputId,
         rows: Bytes,
     },
+    /// Changes above a snapshot's version, if it asked for them. Order them with `livejoin_data::merge_changes`. A
+    /// retried load repeats changes.
+    SnapshotChanges {
+        snapshot: SnapshotId,
+        input: InputId,
+        changes: Bytes,
+    },
     /// One input of a snapshot is complete, or its version is below the retention window.
     SnapshotEnded {
         snapshot: SnapshotId,
         input: InputId,
         is_expired: bool,
-        /// Unless expired, the rows are valid at every position from this one to the snapshot's.
-        last_change_position: u64,
     },
     HeadConfirmed {
         request_id: u64,

@@ -167,7 +167,11 @@ impl LogReader {
     pub(crate) fn start_loading(&mut self, source: InputSource) {
         let head = self.state.as_ref().expect("the feed is open").head;
         self.inputs.reset_input(source, Phase::Loading, head);
-        self.loads.start_load(source, None, LoadPoint { as_of: head.version, record_index: head.index });
+        self.loads.start_load(
+            source,
+            None,
+            LoadPoint { as_of: head.version, changes_through: None, record_index: head.index },
+        );
     }
 
     /// Applies `range`, or returns an error if it does not continue the chain. The feed must then be reopened: the

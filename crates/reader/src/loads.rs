@@ -28,6 +28,8 @@ pub(crate) struct LoadTarget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LoadPoint {
     pub as_of: Version,
+    /// The position up to which later changes are read too.
+    pub changes_through: Option<u64>,
     pub record_index: u64,
 }
 
@@ -135,10 +137,11 @@ impl Loads {
                 None => self.delayed.push(load),
             }
         }
-        for ((server_index, LoadPoint { as_of, record_index }), loads) in groups {
+        for ((server_index, LoadPoint { as_of, changes_through, record_index }), loads) in groups {
             self.next_id += 1;
             let streams = loads.keys().copied().collect();
-            let request = ReaderRequest::LoadStreams { request_id: self.next_id, streams, as_of, record_index };
+            let request =
+                ReaderRequest::LoadStreams { request_id: self.next_id, streams, as_of, changes_through, record_index };
             servers.send_load_request(environment, server_index, request);
             self.requests.insert(self.next_id, Request { server_index, loads });
         }

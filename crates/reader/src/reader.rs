@@ -184,12 +184,18 @@ impl LogReader {
         self.is_undo_enabled = true;
     }
 
-    /// Reads `sources` once as of `as_of`, which must not be above the committed frontier.
-    pub fn read_snapshot(&mut self, sources: impl IntoIterator<Item = InputSource>, as_of: Version) -> SnapshotId {
+    /// Reads `sources` once as of `as_of`, and their later changes up to the position `changes_through` of the same
+    /// timeline. Neither may be above the committed frontier.
+    pub fn read_snapshot(
+        &mut self,
+        sources: impl IntoIterator<Item = InputSource>,
+        as_of: Version,
+        changes_through: Option<u64>,
+    ) -> SnapshotId {
         let snapshot = SnapshotId(self.create_request_id());
         let record_index = self.state.as_ref().map_or(0, |state| state.head.index);
         for source in sources {
-            self.loads.start_load(source, Some(snapshot), LoadPoint { as_of, record_index });
+            self.loads.start_load(source, Some(snapshot), LoadPoint { as_of, changes_through, record_index });
         }
         snapshot
     }
@@ -243,6 +249,13 @@ impl LogReader {
             }
             ReaderResponse::Snapshots { request_id, chunks } => {
                 chunks.into_iter().for_each(|chunk| self.handle_chunk(request_id, chunk));
+            }
+            ReaderResponse::SnapshotChanges { request_id, stream, changes } => {
+                for LoadTarget { input, snapshot } in self.loads.handle_chunk(request_id, stream, 0) {
+                    let create_event =
+                        |snapshot| ReaderEvent::SnapshotChanges { snapshot, input, changes: changes.clone() };
+                    self.events.extend(snapshot.map(create_event));
+                }
             }
             ReaderResponse::LoadEnded { request_id, outcome } => self.handle_load_ended(request_id, outcome),
             ReaderResponse::HeadConfirmed { request_id, head } => {
@@ -366,16 +379,8 @@ impl LogReader {
                 }
                 (None, LoadResult::Expired) => self.reload_input(input, InvalidationCause::Lag),
                 (Some(snapshot), result) => {
-                    let (is_expired, last_change_position) = match result {
-                        LoadResult::Complete { last_change_position } => (false, last_change_position),
-                        LoadResult::Expired => (true, u64::MAX),
-                    };
-                    self.events.push_back(ReaderEvent::SnapshotEnded {
-                        snapshot,
-                        input,
-                        is_expired,
-                        last_change_position,
-                    });
+                    let is_expired = matches!(result, LoadResult::Expired);
+                    self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, is_expired });
                 }
             }
         }

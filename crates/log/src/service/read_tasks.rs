@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_data::{StreamId, append_change};
+use livejoin_data::{Change, StreamId, append_change};
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{LoadOutcome, ReaderResponse, SnapshotChunk};
@@ -68,18 +68,27 @@ pub struct LoadTask {
     /// Taken from the end.
     streams: Vec<StreamId>,
     as_of: Version,
+    /// Above `as_of` if the changes up to this version are requested too, and otherwise equal to it.
+    through: Version,
     record_index: u64,
     missing_since: Option<Instant>,
 }
 
 impl LoadTask {
-    pub fn new(request_id: u64, mut streams: Vec<StreamId>, as_of: Version, record_index: u64) -> Self {
+    pub fn new(
+        request_id: u64,
+        mut streams: Vec<StreamId>,
+        as_of: Version,
+        changes_through: Option<u64>,
+        record_index: u64,
+    ) -> Self {
         streams.reverse();
-        Self { request_id, streams, as_of, record_index, missing_since: None }
+        let through = Version::new(as_of.timeline, changes_through.unwrap_or(0).max(as_of.position));
+        Self { request_id, streams, as_of, through, record_index, missing_since: None }
     }
 
     fn plan_step(&mut self, replica: &Replica, now: Instant) -> (Step, bool) {
-        let (request_id, as_of) = (self.request_id, self.as_of);
+        let Self { request_id, as_of, through, .. } = *self;
         let build_end = move |outcome| Message::from(ReaderResponse::LoadEnded { request_id, outcome });
         if replica.confirmations.is_caught_up() && replica.get_state().head.index < self.record_index {
             return (Step::Wait, false);
@@ -97,8 +106,21 @@ impl LoadTask {
             let chunks = read_chunks(file_system, &histories, &timelines, as_of)?;
             loaded_bytes.inc_by(chunks.iter().map(|chunk| chunk.rows.len() as u64).sum());
             let groups = group_by_size(chunks, |chunk| chunk.rows.len()).into_iter();
-            let messages = groups.map(|chunks| ReaderResponse::Snapshots { request_id, chunks }.into());
-            Ok(messages.chain(is_last.then(|| build_end(LoadOutcome::Complete))).collect())
+            let mut messages: Vec<_> =
+                groups.map(|chunks| ReaderResponse::Snapshots { request_id, chunks }.into()).collect();
+            for history in histories.iter().filter(|_| through > as_of) {
+                let (stream, parts, mut buffers) = (history.stream, history.read_parts(file_system)?, Vec::new());
+                let changes = history.list_visible_changes(&parts, &timelines, through);
+                changes
+                    .filter(|change| change.position > as_of.position)
+                    .for_each(|it| append_to_buffers(&mut buffers, it));
+                for changes in buffers.into_iter().map(Bytes::from) {
+                    loaded_bytes.inc_by(changes.len() as u64);
+                    messages.push(ReaderResponse::SnapshotChanges { request_id, stream, changes }.into());
+                }
+            }
+            messages.extend(is_last.then(|| build_end(LoadOutcome::Complete)));
+            Ok(messages)
         });
         (Step::Run { job, failure: build_end(LoadOutcome::Unavailable) }, is_last)
     }
@@ -107,7 +129,7 @@ impl LoadTask {
     fn take_histories(&mut self, replica: &Replica, now: Instant) -> Result<Vec<StreamHistory>, LoadOutcome> {
         let Replica { config, storage, .. } = replica;
         let state = replica.get_state();
-        if !replica.confirmations.is_caught_up() || self.as_of > state.head.version {
+        if !replica.confirmations.is_caught_up() || self.through > state.head.version {
             return Err(LoadOutcome::Unavailable);
         }
         if !state.timelines.is_visible(state.horizon.version, self.as_of) {
@@ -122,7 +144,7 @@ impl LoadTask {
             if !config.stores_shard(shard) || storage.parts.get_gaps().iter().any(|gap| gap.shard == shard) {
                 return Err(LoadOutcome::Unavailable);
             }
-            if storage.parts.has_missing_part(stream, self.as_of) {
+            if storage.parts.has_missing_part(stream, self.through) {
                 let is_overdue = *self.missing_since.get_or_insert(now) + MISSING_PART_TIMEOUT <= now;
                 return if is_overdue { Err(LoadOutcome::Unavailable) } else { Ok(histories) };
             }
@@ -150,17 +172,25 @@ fn read_chunks(
 ) -> Result<Vec<SnapshotChunk>, JobError> {
     let mut chunks = Vec::new();
     for history in histories {
-        let (mut full_buffers, mut buffer) = (Vec::new(), Vec::new());
-        let ScanSummary { last_change_position, .. } = history.visit_rows(file_system, timelines, as_of, |row| {
-            if buffer.len() >= PART_BYTES_TARGET {
-                full_buffers.push(std::mem::take(&mut buffer));
-            }
-            append_change(&mut buffer, row);
-        })?;
-        let (stream, buffers) = (history.stream, full_buffers.into_iter().chain([buffer]));
-        chunks.extend(buffers.map(|rows| SnapshotChunk { stream, last_change_position, rows: rows.into() }));
+        // A stream without rows still reports its last change.
+        let (stream, mut buffers) = (history.stream, vec![Vec::new()]);
+        let ScanSummary { last_change_position, .. } =
+            history.visit_rows(file_system, timelines, as_of, |row| append_to_buffers(&mut buffers, row))?;
+        chunks.extend(buffers.into_iter().map(|rows| SnapshotChunk {
+            stream,
+            last_change_position,
+            rows: rows.into(),
+        }));
     }
     Ok(chunks)
+}
+
+/// Starts a new buffer once the last one holds `PART_BYTES_TARGET`.
+fn append_to_buffers(buffers: &mut Vec<Vec<u8>>, change: Change<'_>) {
+    if buffers.last().is_none_or(|buffer| buffer.len() >= PART_BYTES_TARGET) {
+        buffers.push(Vec::new());
+    }
+    append_change(buffers.last_mut().expect("a buffer exists"), change);
 }
 
 /// Splits `items` into groups of about `MESSAGE_BYTES_TARGET`.

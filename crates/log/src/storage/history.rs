@@ -54,22 +54,13 @@ impl StreamHistory {
         as_of: Version,
         mut visit_row: impl FnMut(Change<'_>),
     ) -> Result<ScanSummary, JobError> {
-        let (snapshot_index, mut last_position) = match self.snapshot.as_ref().map(|block| block.header.content) {
-            Some(BlockContent::Snapshot { record_index, last_change_position, .. }) => {
-                (record_index, last_change_position)
-            }
-            _ => (0, 0),
-        };
+        let (_, mut last_position) = self.get_snapshot_end();
         let parts = self.read_parts(file_system)?;
         let is_due = |part: &&StoredPart| {
             ChangeReader::new(&part.changes).next().is_some_and(|it| Version::new(part.timeline, it.position) <= as_of)
         };
-        let (mut changes, mut input_bytes) = (Vec::new(), parts.iter().filter(is_due).map(|it| it.changes.len()).sum());
-        for part in parts.iter().filter(|part| part.record_index > snapshot_index && part.timeline <= as_of.timeline) {
-            // A fork or `as_of` may fall inside the part.
-            let bound = timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline);
-            changes.extend(ChangeReader::new(&part.changes).take_while(|change| change.position <= bound));
-        }
+        let mut input_bytes = parts.iter().filter(is_due).map(|part| part.changes.len()).sum();
+        let mut changes: Vec<_> = self.list_visible_changes(&parts, timelines, as_of).collect();
         last_position = changes.iter().map(|change| change.position).fold(last_position, u64::max);
 
         let mut changed_keys = HashSet::with_capacity(changes.len());
@@ -82,6 +73,33 @@ impl StreamHistory {
         }
         changes.into_iter().rev().for_each(|change| visit_row(Change { position: 0, ..change }));
         Ok(ScanSummary { last_change_position: last_position, input_bytes })
+    }
+
+    /// Returns the changes among `parts` that follow the snapshot and that `as_of` contains, in commit order.
+    pub fn list_visible_changes<'a>(
+        &self,
+        parts: &'a [StoredPart],
+        timelines: &TimelineHistory,
+        as_of: Version,
+    ) -> impl Iterator<Item = Change<'a>> {
+        let (snapshot_index, _) = self.get_snapshot_end();
+        let parts =
+            parts.iter().filter(move |part| part.record_index > snapshot_index && part.timeline <= as_of.timeline);
+        parts.flat_map(move |part| {
+            // A fork or `as_of` may fall inside the part.
+            let bound = timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline);
+            ChangeReader::new(&part.changes).take_while(move |change| change.position <= bound)
+        })
+    }
+
+    /// Returns the record index of the snapshot, and the position of its newest change.
+    fn get_snapshot_end(&self) -> (u64, u64) {
+        match self.snapshot.as_ref().map(|block| block.header.content) {
+            Some(BlockContent::Snapshot { record_index, last_change_position, .. }) => {
+                (record_index, last_change_position)
+            }
+            _ => (0, 0),
+        }
     }
 
     pub fn copy_blocks(&self, file_system: &dyn FileSystem, builder: &mut DataFileBuilder) -> Result<(), JobError> {

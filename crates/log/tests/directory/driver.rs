@@ -124,7 +124,10 @@ impl Driver {
     /// Calls `visit_row` with the key and the row of each row of `streams` at the head.
     pub fn load_streams(&mut self, streams: Vec<StreamId>, mut visit_row: impl FnMut(&[u8], &[u8])) {
         let RecordPoint { index: record_index, version: as_of, .. } = self.head;
-        self.send_request(CLIENT_LINK, ReaderRequest::LoadStreams { request_id: 1, streams, as_of, record_index });
+        self.send_request(
+            CLIENT_LINK,
+            ReaderRequest::LoadStreams { request_id: 1, streams, as_of, changes_through: None, record_index },
+        );
         loop {
             match self.receive_response() {
                 Message::ReaderResponse(ReaderResponse::Snapshots { chunks, .. }) => {

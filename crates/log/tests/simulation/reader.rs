@@ -78,7 +78,13 @@ impl Reader {
         let (streams, as_of) =
             (self.list_stored_streams(), Version::new(model.get_point(index).version.timeline, position));
         let expected = Request::Load { streams: streams.clone(), index, position, rows: BTreeMap::new() };
-        let build = |request_id| ReaderRequest::LoadStreams { request_id, streams, as_of, record_index: index };
+        let build = |request_id| ReaderRequest::LoadStreams {
+            request_id,
+            streams,
+            as_of,
+            changes_through: None,
+            record_index: index,
+        };
         self.send_request(endpoint, expected, build);
     }
 
@@ -126,6 +132,7 @@ impl Reader {
             return self.requests.clear();
         };
         match response {
+            ReaderResponse::SnapshotChanges { .. } => unreachable!("no load sets changes_through"),
             ReaderResponse::FeedOpened(start) => {
                 if let FeedStart::Restarted { state } | FeedStart::Diverged { state } = &start {
                     assert!(self.resume.is_none_or(|(log_id, _)| log_id == state.log_id), "the log id changed");
