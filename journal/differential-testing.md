@@ -67,7 +67,7 @@ are sampled; `crates/data/tests/postgres` compares all of them.
 ## What the generator could not see
 
 It parenthesizes every expression, and its names are never keywords, so it did not test the parser. A later review ran
-1,448 statements of unusual syntax, and 9,096 that use each of the parser's keywords as a name, through the same
+1,503 statements of unusual syntax, and 9,096 that use each of the parser's keywords as a name, through the same
 comparison. These were accepted with a wrong result:
 
 | SQL | PostgreSQL | livejoin before | Now |
@@ -77,6 +77,8 @@ comparison. These were accepted with a wrong result:
 | `SELECT t.list[1]` | Column name `list` | `t` | Right |
 | `integer UNION real UNION double` | Rounds to `real` first | Converted directly | Right |
 | `ORDER BY - -2`; `-(-2147483648)` | Column 2; a `bigint` | A constant; an `integer` | Right |
+| `JOIN ... USING` of `integer` and `numeric` | The scale of the `numeric` | That of the left side | Right |
+| A domain with a collation other than `C` | That collation | `C` | Not stored |
 | `-2 ^ 2` | 4 | -4 | Refused |
 | `~a + b` | `~(a + b)` | `(~a) + b` | Refused |
 | `(... LIMIT 4) OFFSET 2` | Rows 3 to 6 | Rows 3 and 4 | Refused |
@@ -85,8 +87,9 @@ comparison. These were accepted with a wrong result:
 The parser's precedence of prefix operators can be changed only by wrapping its dialect and forwarding 64 methods, which
 would break silently when a release adds one. So tokens are rewritten where that suffices, and the rest is refused.
 
-Left as they are: unquoted `current_role` and `current_schema` read a column that has that quoted name. Some valid SQL is
-refused with a syntax error, such as `a>=-1` without a space, or a first result column named `top`.
+Left as they are: `(SELECT * ...)` as a value is named `?column?`, names are not cut to 63 bytes, and unquoted
+`current_role` and `current_schema` read a column that has that quoted name. Some valid SQL is refused, such as
+`a>=-1` without a space, or a first result column named `top`.
 
 ## Limits, tested through the binary
 

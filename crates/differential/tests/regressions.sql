@@ -47,3 +47,8 @@ SELECT id, 'a' AS name FROM items UNION ALL SELECT weight, 'b' FROM items UNION 
 CREATE TABLE items (id integer PRIMARY KEY, amount integer)
 INSERT INTO items VALUES (1, 3), (2, 1), (3, 2)
 SELECT id, amount, -(-2147483648) AS constant FROM items ORDER BY - -2, id
+
+-- The merged column of an inner join comes from the side that needs no cast.
+CREATE TABLE items (id integer PRIMARY KEY, amount numeric)
+INSERT INTO items VALUES (1, 2.00), (2, 1.0)
+SELECT id::text FROM items JOIN (SELECT amount AS id FROM items) o USING (id)

@@ -1,15 +1,15 @@
 //! `FROM` clauses: tables, derived tables and joins.
 
-use livejoin_data::{DataType, UnsupportedObject, resolve_operator};
+use livejoin_data::{DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_operator};
 use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableWithJoins};
 use sqlparser::tokenizer::Location;
 
 use super::query::BoundQuery;
 use super::scope::{NamedColumn, Namespace, Scope, find_column, get_name};
 use super::syntax::{list_name_parts, locate_expression, locate_query, read_object_name};
-use super::{Binder, attach_location, unify_types};
+use super::{Binder, attach_location};
 use crate::error::{Result, bail, format_suggestion};
-use crate::plan::{SortKey, Variable};
+use crate::plan::{Scalar, SortKey, Variable};
 use crate::relation::{Block, Item, TableReference};
 
 #[derive(Default)]
@@ -106,8 +106,7 @@ impl Binder<'_> {
         for pair in &using_pairs {
             let operands = vec![self.read_column(pair[0], location)?, self.read_column(pair[1], location)?];
             other.add_predicate(resolve_operator("=", operands.clone()).map_err(attach_location(location))?);
-            let mut values = unify_types("JOIN/USING", operands).map_err(attach_location(location))?;
-            merged_values.push(values.swap_remove(usize::from(outer_side == OuterSide::Right)));
+            merged_values.push(merge_using_column(operands, outer_side).map_err(attach_location(location))?);
         }
         if outer_side == OuterSide::Neither {
             block.append(other);
@@ -271,6 +270,17 @@ fn list_using_names(
         Some(JoinConstraint::None) => bail!(location, "JOIN needs ON or USING; for all pairs of rows, use CROSS JOIN"),
         Some(_) => bail!(location, "USING takes a list of unqualified column names, without an alias"),
     }
+}
+
+/// Equal numbers can differ in scale, so the side matters. As in PostgreSQL, an inner join prefers one without a cast.
+fn merge_using_column(mut sides: Vec<Scalar>, outer_side: OuterSide) -> Result<Scalar, TypeError> {
+    let data_type = find_common_type("JOIN/USING", sides.iter().map(|side| &side.data_type))?;
+    let index = match outer_side {
+        OuterSide::Neither => sides.iter().position(|side| side.data_type == data_type).unwrap_or(0),
+        OuterSide::Left => 0,
+        OuterSide::Right => 1,
+    };
+    coerce_implicitly(sides.swap_remove(index), &data_type)
 }
 
 fn resolve_using(namespace: &Namespace, name: &Ident) -> Result<Variable> {

@@ -13,10 +13,10 @@ use livejoin_data::{DataType, EnumType, UnsupportedObject};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
-use self::table::{INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn};
+use self::table::{INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, tokenize_text};
-use crate::type_name::{UserTypes, read_type_name};
+use crate::type_name::UserTypes;
 
 #[rustfmt::skip]
 const SKIPPED_COMMANDS: &[&str] = &[
@@ -121,8 +121,8 @@ impl SchemaFile {
         } else if cursor.consume_keywords("domain") {
             let name = cursor.read_qualified_name()?;
             cursor.consume_keywords("as");
-            // A domain over an unsupported type is reported where a column uses it.
-            if let Ok(base_type) = read_type_name(&mut cursor, &self.user_types) {
+            // A domain over an unsupported type or collation is reported where a column uses it.
+            if let Ok(base_type) = read_column_type(&mut cursor, &self.user_types) {
                 self.user_types.insert(name, base_type);
             }
             Ok(())

@@ -263,7 +263,7 @@ fn find_clause<'a>(mut cursor: Cursor<'a>, keywords: &str) -> Option<Cursor<'a>>
 }
 
 /// Fails if livejoin does not implement the type, or the collation among the column's clauses.
-fn read_column_type(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
+pub(super) fn read_column_type(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
     let data_type = read_type_name(cursor, user_types)?;
     if data_type == DataType::Interval && cursor.starts_with_any(&["year", "month", "day", "hour", "minute", "second"])
     {
