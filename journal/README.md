@@ -5,8 +5,10 @@ One entry per key decision, with what was tried and what failed.
 - [Backup and restore](backup.md)
 - [The baseline](baseline.md)
 - [The load generator and its checker](benchmark.md)
+- [Reviewing the code](code-review.md)
 - [The demo's web page](demo-page.md)
 - [Differential testing against PostgreSQL](differential-testing.md)
+- [Fuzzing the decoders](fuzzing.md)
 - [Fan-out in the gateway](gateway-fan-out.md)
 - [One recovery path in the gateway](gateway-recovery.md)
 - [Result rows in the gateway](gateway-result-cache.md)
