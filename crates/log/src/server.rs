@@ -356,7 +356,7 @@ impl Node for LogServer {
             Ok(false) => {}
             Err(error) => self.failure = Some(error),
         }
-        next_tick_at
+        self.reads.get_deadline().map_or(next_tick_at, |deadline| deadline.min(next_tick_at))
     }
 
     fn is_ready(&self) -> bool {

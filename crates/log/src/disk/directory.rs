@@ -14,8 +14,10 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 /// A file is written and synced in pieces of this size, so that a journal write queues behind at most one of them.
 const WRITE_CHUNK_BYTES: usize = 512 << 10;
 
-/// The name and thread count of each lane, in the order of `Lane`.
-const LANES: [(&str, usize); 4] = [("log-journal", 1), ("log-fetch", 2), ("log-load", 4), ("log-maintain", 3)];
+/// The name, thread count and nice increment of each lane, in the order of `Lane`. The jobs of the last two run for
+/// hundreds of milliseconds, and must not keep the event loop or the journal from a core.
+const LANES: [(&str, usize, i32); 4] =
+    [("log-journal", 1, 0), ("log-fetch", 2, 0), ("log-load", 4, 5), ("log-maintain", 3, 5)];
 
 /// Holds an exclusive lock on its directory. Dropping it waits for the submitted jobs.
 pub struct DirectoryDisk {
@@ -30,13 +32,17 @@ impl DirectoryDisk {
         let directory = Arc::new(Directory::open(path)?);
         let on_completion = Arc::new(on_completion);
         let (mut queues, mut workers) = (Vec::new(), Vec::new());
-        for (name, thread_count) in LANES {
+        for (name, thread_count, nice_increment) in LANES {
             let (sender, receiver) = mpsc::channel::<Job>();
             let receiver = Arc::new(Mutex::new(receiver));
             for _ in 0..thread_count {
                 let (receiver, directory, on_completion) = (receiver.clone(), directory.clone(), on_completion.clone());
                 let receive_job = move || receiver.lock().expect("no job runs under the lock").recv();
                 workers.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+                    // Elsewhere the nice value belongs to the whole process.
+                    if cfg!(target_os = "linux") {
+                        _ = rustix::process::nice(nice_increment);
+                    }
                     while let Ok(job) = receive_job() {
                         job(&*directory);
                         on_completion();

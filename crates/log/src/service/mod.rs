@@ -2,6 +2,7 @@
 
 mod feeds;
 mod leader;
+mod pacing;
 mod read_tasks;
 mod reads;
 mod repair;

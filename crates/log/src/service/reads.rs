@@ -2,12 +2,15 @@
 //!
 //! A link has one queue per lane, so fetches never wait for loads. A queue runs one step at a time, starts it only
 //! after the previous result is sent, and rotates among its tasks, so a large load does not block a small one.
+//! The load queues of all links take turns within the budget of one `Pacer`.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Message;
 
+use super::pacing::Pacer;
 use super::read_tasks::{ReadTask, Step};
 use crate::disk::JobHandle;
 use crate::replica::Replica;
@@ -20,6 +23,8 @@ const LINK_QUEUE_BYTES_TARGET: usize = 2 << 20;
 const QUEUED_ITEM_COUNT_MAX: usize = 4_000_000;
 /// The tasks that one queue examines in one poll.
 const STEP_COUNT_MAX: usize = 64;
+/// A load queue sends messages until they reach this size, and then yields to the other links.
+const TURN_BYTES_TARGET: usize = 256 << 10;
 
 #[derive(Default)]
 struct ReadQueue {
@@ -29,11 +34,18 @@ struct ReadQueue {
     /// The running job's failure message, and its task unless this is the last step.
     running: Option<(Message, Option<ReadTask>)>,
     results: VecDeque<Message>,
+    sent_at: Option<Instant>,
+    /// No message is started once `sent_bytes`, which counts the current poll, has reached this.
+    turn_bytes: usize,
+    sent_bytes: usize,
 }
 
 #[derive(Default)]
 pub struct Reads {
     queues: BTreeMap<(LinkId, Lane), ReadQueue>,
+    pacer: Option<Pacer>,
+    /// When the results that wait for the pacer can be sent.
+    resume_at: Option<Instant>,
 }
 
 impl Reads {
@@ -49,13 +61,31 @@ impl Reads {
         self.queues.retain(|(other, _), _| *other != link);
     }
 
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.resume_at
+    }
+
     /// Returns whether a task can make more progress at once.
     pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
-        let mut has_work = false;
-        for (&(link, lane), queue) in &mut self.queues {
+        let now = environment.get_time();
+        let pacer = self.pacer.get_or_insert_with(|| Pacer::new(now));
+        pacer.update_budget(now, replica.storage.parts.get_newest_pending_index(), replica.get_state().head.index);
+        let mut queues: Vec<_> = self.queues.iter_mut().collect();
+        queues.sort_by_key(|(_, queue)| queue.sent_at);
+        let (mut has_work, mut is_paced) = (false, false);
+        for (&(link, lane), queue) in queues {
             queue.finish_job(replica)?;
+            queue.turn_bytes = match lane {
+                Lane::Load if pacer.has_budget() => TURN_BYTES_TARGET,
+                Lane::Load => 0,
+                _ => usize::MAX,
+            };
             has_work |= queue.run_steps(environment, replica, link, lane);
+            let sent_bytes = std::mem::take(&mut queue.sent_bytes);
+            pacer.consume_budget(if lane == Lane::Load { sent_bytes } else { 0 });
+            is_paced |= !queue.results.is_empty() && sent_bytes >= queue.turn_bytes;
         }
+        self.resume_at = is_paced.then(|| pacer.get_refill_time());
         self.queues.retain(|_, queue| queue.job.is_some() || !queue.tasks.is_empty() || !queue.results.is_empty());
         Ok(has_work)
     }
@@ -83,13 +113,22 @@ impl ReadQueue {
         Ok(())
     }
 
+    fn send_results(&mut self, environment: &mut dyn Environment, link: LinkId) {
+        while self.sent_bytes < self.turn_bytes
+            && environment.get_queued_bytes(link) < LINK_QUEUE_BYTES_TARGET
+            && let Some(message) = self.results.pop_front()
+        {
+            self.sent_bytes += postcard::serialized_size(&message).expect("a message can be encoded");
+            self.sent_at = Some(environment.get_time());
+            environment.send_message(link, message);
+        }
+    }
+
     /// Returns whether it stopped at `STEP_COUNT_MAX` while making progress.
     fn run_steps(&mut self, environment: &mut dyn Environment, replica: &Replica, link: LinkId, lane: Lane) -> bool {
         let (mut step_count, mut waiting_count) = (0, 0);
         loop {
-            while !self.results.is_empty() && environment.get_queued_bytes(link) < LINK_QUEUE_BYTES_TARGET {
-                environment.send_message(link, self.results.pop_front().expect("results is not empty"));
-            }
+            self.send_results(environment, link);
             if self.job.is_some() || !self.results.is_empty() || waiting_count >= self.tasks.len() {
                 return false;
             }

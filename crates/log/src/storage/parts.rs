@@ -83,6 +83,10 @@ impl PartStore {
         self.pending_bytes
     }
 
+    pub fn get_newest_pending_index(&self) -> Option<u64> {
+        self.inventory.pending.last_key_value().map(|(id, _)| id.record_index)
+    }
+
     pub fn get_memtable_bytes(&self) -> usize {
         self.memtable_bytes
     }
