@@ -80,18 +80,24 @@ impl<Caller> RequestQueue<Caller> {
     }
 
     /// Prefetches the next transactions of all requests, and their rows. Returns how many they are.
+    ///
+    /// Other cores have written the transactions, and loading one takes two dependent misses. So the two following
+    /// batches each take one of those steps now.
     pub fn prefetch_transactions(&self, store: &RowStore) -> usize {
-        let mut transactions = Vec::with_capacity(PREFETCH_TRANSACTION_COUNT);
-        let requests = self.requests.iter().take(PREFETCH_TRANSACTION_COUNT);
+        let mut transactions = Vec::with_capacity(3 * PREFETCH_TRANSACTION_COUNT);
+        let requests = self.requests.iter().take(3 * PREFETCH_TRANSACTION_COUNT);
         for transaction in
-            requests.flat_map(QueuedRequest::get_unexecuted_transactions).take(PREFETCH_TRANSACTION_COUNT)
+            requests.flat_map(QueuedRequest::get_unexecuted_transactions).take(3 * PREFETCH_TRANSACTION_COUNT)
         {
             prefetch_memory(std::slice::from_ref(transaction));
             transactions.push(transaction);
         }
-        transactions.iter().for_each(|transaction| transaction.prefetch_operations());
-        store.prefetch_rows(transactions.iter().flat_map(|transaction| transaction.iterate_accesses()));
-        transactions.len()
+        let mut batches = transactions.chunks(PREFETCH_TRANSACTION_COUNT);
+        let (batch, next_batch) = (batches.next().unwrap_or_default(), batches.next().unwrap_or_default());
+        batch.iter().for_each(|transaction| transaction.prefetch_operations());
+        store.prefetch_rows(batch.iter().flat_map(|transaction| transaction.iterate_accesses()));
+        next_batch.iter().for_each(|transaction| transaction.prefetch_operations());
+        batch.len()
     }
 
     pub fn hold_response(&mut self, writer: &mut LogWriter, caller: Caller, response: Response, has_read: bool) {

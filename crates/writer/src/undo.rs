@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use livejoin_data::{Change, ChangeReader, StreamId, append_change};
 
 use crate::store::Entry;
-use crate::{RowAccess, RowStore};
+use crate::{RowAccess, RowStore, prefetch_memory};
 
 const CHUNK_BYTES: usize = 256 << 10;
+
+/// A chunk's memory has left the cache since its last use, so it is requested this far ahead of the writes.
+const PREFETCH_DISTANCE_BYTES: usize = 1024;
 
 #[derive(Clone, Copy)]
 struct Origin {
@@ -74,7 +77,12 @@ impl UndoLog {
             self.chunks.push_back(Chunk { changes, origins: Vec::with_capacity(origins * 9 / 8), position_max: 0 });
         }
         let chunk = self.chunks.back_mut().expect("a chunk was just added");
+        let start = chunk.changes.len();
         append_change(&mut chunk.changes, before);
+        let upcoming = PREFETCH_DISTANCE_BYTES..PREFETCH_DISTANCE_BYTES + chunk.changes.len() - start;
+        prefetch_memory(chunk.changes.spare_capacity_mut().get(upcoming).unwrap_or_default());
+        let upcoming = PREFETCH_DISTANCE_BYTES / 4 / size_of::<Origin>();
+        prefetch_memory(chunk.origins.spare_capacity_mut().get(upcoming..=upcoming).unwrap_or_default());
         chunk.origins.push(origin);
         chunk.position_max = chunk.position_max.max(before.position);
     }

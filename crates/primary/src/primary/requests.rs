@@ -1,5 +1,7 @@
 //! The active primary's loop over its queued requests.
 
+use std::time::Instant;
+
 use livejoin_cluster::Environment;
 
 use super::{NO_QUORUM, Primary};
@@ -15,14 +17,16 @@ struct Budget {
     operation_count: usize,
     /// The transactions that can be executed before the next prefetch.
     prefetched_count: usize,
+    started_at: Instant,
 }
 
 impl<Caller> Primary<Caller> {
     /// Executes queued requests. Returns whether more could be executed at once.
     pub(super) fn poll_active(&mut self, environment: &mut dyn Environment) -> bool {
-        let mut budget = Budget { operation_count: OPERATIONS_PER_POLL, prefetched_count: 0 };
+        let mut budget =
+            Budget { operation_count: OPERATIONS_PER_POLL, prefetched_count: 0, started_at: environment.get_time() };
         if self.get_active_mut().executor.is_suspended() {
-            self.execute_transactions(environment, &mut budget);
+            self.execute_transactions(&mut budget);
             return true;
         }
         self.update_stall(environment);
@@ -63,7 +67,7 @@ impl<Caller> Primary<Caller> {
         }
         match self.queue.requests.front().map(|queued| &queued.request) {
             None => return false,
-            Some(Request::Commit { .. }) => self.execute_transactions(environment, budget),
+            Some(Request::Commit { .. }) => self.execute_transactions(budget),
             Some(Request::GetStatus) => self.answer_status(),
             Some(_) if !self.is_quiescent() => return false,
             Some(_) => self.start_control_request(environment),
@@ -83,7 +87,7 @@ impl<Caller> Primary<Caller> {
     }
 
     /// Continues the oldest request, a `Request::Commit`, while the budget and the writer's buffer allow.
-    fn execute_transactions(&mut self, environment: &dyn Environment, budget: &mut Budget) {
+    fn execute_transactions(&mut self, budget: &mut Budget) {
         if budget.prefetched_count == 0 {
             budget.prefetched_count = self.queue.prefetch_transactions(self.replica.get_store());
         }
@@ -95,7 +99,7 @@ impl<Caller> Primary<Caller> {
         };
         let (application, store) = self.replica.get_application_and_store_mut();
         let schema = application.expect("an application is deployed").get_schema();
-        let mut context = Context { schema, store, writer: &mut self.writer, now: environment.get_time() };
+        let mut context = Context { schema, store, writer: &mut self.writer, now: budget.started_at };
         outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {
             let has_capacity = context.writer.has_capacity() || executor.is_suspended();

@@ -75,9 +75,9 @@ impl Pipeline {
     }
 
     pub fn add_record(&mut self, record: Record, parts: Vec<Part>, sealed_at: Instant) {
-        let mut shards: Vec<u32> = parts.iter().map(|part| self.committed.topology.get_shard(part.stream)).collect();
-        shards.sort_unstable();
-        shards.dedup();
+        let mut is_touched = vec![false; self.committed.topology.shard_count as usize];
+        let shards = parts.iter().map(|part| self.committed.topology.get_shard(part.stream));
+        let shards = shards.filter(|&shard| !std::mem::replace(&mut is_touched[shard as usize], true)).collect();
         let byte_count = parts.iter().map(count_bytes).sum();
         self.byte_count += byte_count;
         let (point, is_stored) = (record.compute_point(), vec![false; self.committed.topology.servers.len()]);

@@ -139,6 +139,16 @@ impl Slab {
         usize::from(self.used_count) - 1
     }
 
+    /// Requests the block that the next allocation will return.
+    #[inline]
+    fn prefetch_free_block(&mut self) {
+        if self.first_free_block == NO_BLOCK {
+            prefetch_memory(self.bytes.spare_capacity_mut().get(..self.block_bytes as usize).unwrap_or_default());
+        } else {
+            prefetch_memory(&self.bytes[self.get_range(self.first_free_block.into())]);
+        }
+    }
+
     #[inline]
     fn free_block(&mut self, block: usize) {
         self.used_count -= 1;
@@ -214,9 +224,10 @@ impl Arena {
         let slab_index = class.open_slabs[class.open_slabs.len() - 1];
         let slab = &mut self.slabs[slab_index as usize];
         let block = slab.allocate_block(class.slab_count == 1, self.slab_source.as_ref());
-        class.open_slabs.pop_if(|_| slab.is_full());
         let range = slab.get_range(block);
         entry.encode_into(&mut slab.bytes[range]);
+        class.open_slabs.pop_if(|_| slab.is_full());
+        class.open_slabs.last().into_iter().for_each(|&index| self.slabs[index as usize].prefetch_free_block());
         Address(slab_index << BLOCK_BITS | block as u32)
     }
 
