@@ -342,30 +342,45 @@ impl Resume {
     fn compute_answer(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<(FetchKind, Option<Delta>)> {
         let checksum = replica.dataflow.get_checksum(self.view);
         let current_handle = replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum);
-        let dataflow = &mut replica.dataflow;
         if self.handle.query_tag != current_handle.query_tag {
             return Some((FetchKind::Reset(ResetReason::QueryChanged), None));
         }
-        if self.handle == current_handle && self.position == self.resume_version.position {
-            return Some((FetchKind::Resumed, Some(dataflow.get_empty_delta(self.view))));
+        let past_version = Version::new(self.version.timeline, self.position);
+        let known_checksum = replica.views.get_past_checksum_mut(self.view).filter(|past| past.0 == past_version);
+        let is_proven = || {
+            let (fork, checksums) = &replica.fork_checksums;
+            known_checksum.is_some_and(|past| past.1 == checksum)
+                || (*fork == past_version && checksums.contains(&checksum))
+        };
+        if self.handle == current_handle && (self.position == self.resume_version.position || is_proven()) {
+            return Some((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
         }
-        let past_result = match fetch.past_result.take().filter(|past| past.0 == self.position) {
-            Some(past) => past.1,
-            None => match dataflow.evaluate_at(self.plan, &fetch.request.parameters, self.position) {
-                Ok(rows) => PastResult::Rows(rows),
-                Err(DataflowError::NotRetained { .. }) => return None,
-                Err(_) => PastResult::Failed,
-            },
+        // Without a rewind, the client's rows are not this view's: it sent another view's handle, or other claims.
+        let is_rewound = self.resume_version.timeline < self.version.timeline;
+        let reset = FetchKind::Reset(if is_rewound { ResetReason::Rewind } else { ResetReason::QueryChanged });
+        if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
+            return Some((reset, None));
+        }
+        let rows = match self.compute_past_result(replica, fetch)? {
+            PastResult::Rows(rows) => rows,
+            PastResult::Failed => return Some((reset, None)),
+            PastResult::Expired => return Some((FetchKind::Reset(ResetReason::Expired), None)),
         };
-        let reason = match past_result {
-            PastResult::Rows(rows) if rows.checksum == self.handle.checksum => {
-                return Some((FetchKind::Resumed, Some(Delta::between(&rows, &dataflow.get_result(self.view)))));
-            }
-            PastResult::Expired => ResetReason::Expired,
-            _ if self.resume_version.timeline < self.version.timeline => ResetReason::Rewind,
-            // The client's rows are not this view's at its version: it sent another view's handle, or other claims.
-            _ => ResetReason::QueryChanged,
-        };
-        Some((FetchKind::Reset(reason), None))
+        *replica.views.get_past_checksum_mut(self.view) = Some((past_version, rows.checksum));
+        if rows.checksum != self.handle.checksum {
+            return Some((reset, None));
+        }
+        Some((FetchKind::Resumed, Some(Delta::between(&rows, &replica.dataflow.get_result(self.view)))))
+    }
+
+    fn compute_past_result(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<PastResult> {
+        if let Some(past) = fetch.past_result.take().filter(|past| past.0 == self.position) {
+            return Some(past.1);
+        }
+        match replica.dataflow.evaluate_at(self.plan, &fetch.request.parameters, self.position) {
+            Ok(rows) => Some(PastResult::Rows(rows)),
+            Err(DataflowError::NotRetained { .. }) => None,
+            Err(_) => Some(PastResult::Failed),
+        }
     }
 }

@@ -12,6 +12,7 @@ use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::{EndCause, FrontierException};
 use livejoin_reader::{InvalidationCause, LogReader};
 use livejoin_sql::Application;
+use rustc_hash::FxHashSet;
 
 use crate::backlog::Backlog;
 use crate::encoding::compute_log_tag;
@@ -36,6 +37,9 @@ pub(crate) struct Replica {
     pub views: Views,
     pub supply: Supply,
     pub past_results: PastResults,
+    /// The newest fork, and the checksums of the results that are known to hold at its position. A checksum also covers
+    /// its query and parameters. Most views that a rewind ends showed no discarded change, and resume with one of these.
+    pub fork_checksums: (Version, FxHashSet<u64>),
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     metrics: EngineMetrics,
@@ -50,6 +54,7 @@ impl Replica {
             past_results: PastResults::new(log_id, config.limits),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             supply: Supply::default(),
+            fork_checksums: (Version::INITIAL, FxHashSet::default()),
             history_samples: VecDeque::new(),
             application,
             log_tag,
@@ -124,12 +129,23 @@ impl Replica {
         while !self.backlog.is_empty() {
             self.apply_backlog_slice(reader);
         }
+        self.fork_checksums = (fork, self.list_checksums_at_fork(fork));
         for &input in inputs {
             match self.dataflow.rewind_input(input, fork) {
                 Ok(ended_views) => self.end_views(gateways, ended_views, &EndCause::Invalidated),
                 Err(_) => reader.reload_input(input, InvalidationCause::Rewind),
             }
         }
+    }
+
+    /// All records below `fork` have been applied to the inputs, and none above it.
+    fn list_checksums_at_fork(&self, fork: Version) -> FxHashSet<u64> {
+        let frontiers = |_: InputId| Frontier::after(fork);
+        let has_reached_fork = |view: &ViewId| {
+            self.dataflow.get_view_version(*view, &frontiers).is_some_and(|version| version.position >= fork.position)
+        };
+        let views = self.views.list_unchanged_views(fork.position).filter(has_reached_fork);
+        views.map(|view| self.dataflow.get_checksum(view)).collect()
     }
 
     fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
@@ -155,7 +171,7 @@ impl Replica {
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
         let Self { dataflow, backlog, views, metrics, .. } = self;
         dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
-            ViewEvent::Hydrated { .. } => {}
+            ViewEvent::Hydrated { version } => views.handle_hydration(id, version),
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 metrics.deltas.inc();

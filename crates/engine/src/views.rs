@@ -16,6 +16,10 @@ struct View {
     fingerprint: u64,
     /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
+    /// The version of its hydration or of its newest delta.
+    changed_at: Version,
+    /// The checksum of the result that was last computed for a resume, with its position in the current history.
+    past_checksum: Option<(Version, u64)>,
     /// The slices of its next delta.
     partial_change: Option<Box<PartialChange>>,
 }
@@ -99,7 +103,13 @@ impl Views {
         if self.views[id.0 as usize].is_none() {
             self.get_query(plan.fingerprint).view_count += 1;
         }
-        let create_view = || View { fingerprint: plan.fingerprint, subscribers: SmallVec::new(), partial_change: None };
+        let create_view = || View {
+            fingerprint: plan.fingerprint,
+            subscribers: SmallVec::new(),
+            changed_at: Version::INITIAL,
+            past_checksum: None,
+            partial_change: None,
+        };
         self.views[id.0 as usize].get_or_insert_with(create_view).subscribers.push((subscriber, false));
     }
 
@@ -121,8 +131,25 @@ impl Views {
         Some(view)
     }
 
+    pub fn handle_hydration(&mut self, id: ViewId, version: Version) {
+        get_view(&mut self.views, id).changed_at = version;
+    }
+
+    pub fn get_past_checksum_mut(&mut self, id: ViewId) -> &mut Option<(Version, u64)> {
+        &mut get_view(&mut self.views, id).past_checksum
+    }
+
+    /// Returns the views that were last hydrated or changed at or below `position`.
+    pub fn list_unchanged_views(&self, position: u64) -> impl Iterator<Item = ViewId> {
+        let is_unchanged = move |view: &View| view.changed_at.position <= position;
+        (0..)
+            .zip(&self.views)
+            .filter(move |(_, view)| view.as_ref().is_some_and(is_unchanged))
+            .map(|(id, _)| ViewId(id))
+    }
+
     pub fn encode_delta_slice(&mut self, id: ViewId, slice: &Delta) {
-        let view = self.views[id.0 as usize].as_mut().expect("a view without subscribers is dropped");
+        let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
         state.append_slice(view.partial_change.get_or_insert_default(), slice);
     }
@@ -135,8 +162,9 @@ impl Views {
         previous_checksum: u64,
         delta: &Delta,
     ) {
-        let view = self.views[id.0 as usize].as_mut().expect("a view without subscribers is dropped");
+        let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
+        view.changed_at = version;
         let receiver_count = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas).count();
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),
@@ -159,6 +187,10 @@ impl Views {
             end_subscription(gateways, subscriber, cause.clone());
         }
     }
+}
+
+fn get_view(views: &mut [Option<View>], id: ViewId) -> &mut View {
+    views[id.0 as usize].as_mut().expect("a view without subscribers is dropped")
 }
 
 /// Closes a view on one link, which also cancels its unanswered fetches.
