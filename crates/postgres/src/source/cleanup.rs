@@ -95,7 +95,7 @@ impl Cleanup {
                 self.unrequested_streams.drain(self.unrequested_streams.len().saturating_sub(GROUP_STREAM_COUNT)..);
             self.requested_count = group.len();
             let sources = group.map(|stream| InputSource { input: InputId::Stream(stream), partition_count: 1 });
-            self.reader.read_snapshot(sources, version);
+            self.reader.read_snapshot(sources, version, None);
         }
         self.reader.poll(environment)
     }
