@@ -21,6 +21,7 @@ test rewound a restored log, and no generated query left its grouping to the par
 ## Removed
 
 - Three launchers of `livejoin up` in the tests, which are now one.
+- The validation of a row against its table in `data`, which only its own test called.
 - A second function that escapes control characters, a second copy of the lag threshold, and one of the role names.
 - The unused `proptest` dependency, a dependency of `monitor` that only its tests use, and four unused exports of `sql`.
 - The second job of `sql/src/tokens.rs`. Running the parser is now `parser.rs`.

@@ -61,8 +61,6 @@ pub enum MalformedRow {
     Value { index: usize },
     #[error("the row has {value_count} values, expected {expected_count}")]
     ValueCount { value_count: usize, expected_count: usize },
-    #[error("column \"{column}\": {reason}")]
-    Column { column: String, reason: String },
 }
 
 /// A borrowed sequence of encoded values: a table row, a key, or the elements of an array.

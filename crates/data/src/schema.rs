@@ -1,10 +1,9 @@
 //! Tables, columns and partitioning.
 
-use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DataType, Datum, MalformedRow, PartitionId, Row, StreamId, TableId, Value, encode_key, text};
+use crate::{DataType, Datum, PartitionId, Row, StreamId, TableId, Value, encode_key};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -128,65 +127,11 @@ impl Table {
     pub fn append_primary_key(&self, output: &mut Vec<u8>, row: Row<'_>) {
         self.primary_key.iter().for_each(|&index| row.get_encoded(index).append_key(output));
     }
-
-    /// Checks the encoding, the types and the NOT NULL constraints of untrusted bytes.
-    pub fn validate_row<'a>(&self, bytes: &'a [u8]) -> Result<Row<'a>, MalformedRow> {
-        let row = Row::validate(bytes)?;
-        let mut datums = row.iter();
-        for column in &self.columns {
-            column.validate_datum(datums.next().unwrap_or(Datum::Null))?;
-        }
-        match datums.next() {
-            None => Ok(row),
-            Some(_) => {
-                Err(MalformedRow::ValueCount { value_count: row.count_values(), expected_count: self.columns.len() })
-            }
-        }
-    }
 }
 
 impl Column {
     /// Creates a nullable column without a default.
     pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
         Self { name: name.into(), data_type, is_nullable: true, default: None, is_dropped: false }
-    }
-
-    /// Checks that `datum` has the column's type and satisfies its NOT NULL constraint.
-    pub fn validate_datum(&self, datum: Datum<'_>) -> Result<(), MalformedRow> {
-        let reason = if datum.is_null() && !self.is_nullable && !self.is_dropped {
-            "NULL violates the NOT NULL constraint".to_owned()
-        } else if !is_instance(datum, &self.data_type) {
-            format!("the value is not of type {}", self.data_type)
-        } else {
-            return Ok(());
-        };
-        Err(MalformedRow::Column { column: self.name.clone(), reason })
-    }
-}
-
-fn is_instance(datum: Datum<'_>, data_type: &DataType) -> bool {
-    match (datum, data_type) {
-        (Datum::Null, _)
-        | (Datum::Boolean(_), DataType::Boolean)
-        | (Datum::Integer(_), DataType::BigInt)
-        | (Datum::Real(_), DataType::Real)
-        | (Datum::Double(_), DataType::Double)
-        | (Datum::Text(_), DataType::Text)
-        | (Datum::Uuid(_), DataType::Uuid)
-        | (Datum::Date(_), DataType::Date)
-        | (Datum::Interval(_), DataType::Interval)
-        | (Datum::Json(_), DataType::Json)
-        | (Datum::Jsonb(_), DataType::Jsonb) => true,
-        (Datum::Integer(_), DataType::SmallInt | DataType::Integer)
-        | (Datum::Numeric(_), DataType::Numeric(_))
-        | (Datum::Text(_), DataType::Varchar(_) | DataType::Enum(_))
-        | (Datum::Timestamp(_), DataType::Timestamp(_))
-        | (Datum::TimestampTz(_), DataType::TimestampTz(_)) => {
-            text::apply_constraints(datum, data_type, &Bump::new()) == Ok(datum)
-        }
-        (Datum::Array(elements), DataType::Array(element_type)) => {
-            elements.iter().all(|element| is_instance(element, element_type))
-        }
-        _ => false,
     }
 }

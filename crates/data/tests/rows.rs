@@ -81,23 +81,6 @@ fn accept_only_bytes_that_the_encoder_produces() {
 }
 
 #[test]
-fn validate_rows_against_the_table() {
-    let columns = vec![
-        Column { is_nullable: false, ..Column::new("id", DataType::SmallInt) },
-        Column::new("code", DataType::Varchar(Some(2))),
-    ];
-    let table = Table { id: TableId(1), name: "t".into(), columns, primary_key: vec![0], partition_column: None };
-    let find_error =
-        |datums: &[Datum<'_>]| table.validate_row(&encode_row(datums.to_vec())).err().map(|error| error.to_string());
-    assert_eq!(find_error(&[1.into()]), None);
-    assert_eq!(find_error(&[1.into(), "éé".into()]), None);
-    assert_eq!(find_error(&[]).unwrap(), "column \"id\": NULL violates the NOT NULL constraint");
-    assert_eq!(find_error(&[40_000.into()]).unwrap(), "column \"id\": the value is not of type smallint");
-    assert!(find_error(&[1.into(), "abc".into()]).unwrap().contains("not of type character varying(2)"));
-    assert_eq!(find_error(&[1.into(), Datum::Null, 1.into()]).unwrap(), "the row has 3 values, expected 2");
-}
-
-#[test]
 fn spread_sequential_and_strided_ids_over_partitions() {
     for (stride, expected_range) in [(1, 100..=100), (100, 60..=140), (4096, 60..=140)] {
         let mut counts = [0; 100];
