@@ -114,7 +114,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
     let (mapping, guard, proof) = match proof {
         Ok(proof) => {
-            guard.prepare_statements(&mut session.control).await?;
+            guard.prepare_statement(&mut session.control).await?;
             (mapping, guard, Some(proof))
         }
         Err(reload) => {

@@ -53,7 +53,7 @@ impl Session<'_> {
             return Err(SourceError::CatalogChanged);
         }
         // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
-        guard.prepare_statements(&mut self.control).await?;
+        guard.prepare_statement(&mut self.control).await?;
         guard.check_catalog(&mut self.control).await?;
         let staged_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
