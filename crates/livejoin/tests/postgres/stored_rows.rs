@@ -35,7 +35,7 @@ impl Node for TableScan {
                 ReaderEvent::Restarted(_) => {
                     let inputs = (1..=TABLE_ID_MAX).map(|id| InputId::Table(TableId(id)));
                     let sources = inputs.map(|input| InputSource { input, partition_count: PARTITION_COUNT });
-                    self.reader.read_snapshot(sources, self.reader.get_log_state().unwrap().head.version);
+                    self.reader.read_snapshot(sources, self.reader.get_log_state().unwrap().head.version, None);
                 }
                 ReaderEvent::SnapshotRows { input, rows, .. } if !rows.is_empty() => {
                     self.table_ids.insert(input.get_table());
