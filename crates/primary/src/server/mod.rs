@@ -169,7 +169,8 @@ fn deliver_completions(
                 _ = sender.send(response);
                 (transactions, capacity)
             };
-        drop(completions.into_iter().map(send_response).collect::<Vec<_>>());
+        // A connection waits for its oldest response, so in this order it wakes once and writes all of them together.
+        drop(completions.into_iter().rev().map(send_response).collect::<Vec<_>>());
     });
 }
 
