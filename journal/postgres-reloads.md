@@ -39,9 +39,9 @@ one table would need its snapshot aligned with the running stream, and is not bu
 | Poll the catalog | Tried with an interval of 1 s: `never_show_stale_rows_after_a_schema_change` fails with a wrong result, amounts 1 and 2 at a version where they were 100 and 200 |
 | Check after receiving each batch, before applying it | Chosen |
 
-At 1,000 commits/s the source made about 240 checks per second, with a median of 0.43 ms in the server (three columns in
-each of two tables, same loaded machine). That is a tenth of a core of the database, and `--commit-interval` trades it
-for latency. Delivery p50 at 500 commits/s is 5 to 6 ms with it.
+At 1,000 commits/s the source makes about 230 checks per second, with a median of 0.76 ms in the server (three columns in
+each of two tables, a load average above 50). That is a sixth of a core of the database, and `--commit-interval` trades it
+for latency.
 
 The check compares the `xmin` of catalog rows rather than `relfilenode`, which `TRUNCATE` and `VACUUM FULL` change as well.
 Some harmless statements, such as `SET DEFAULT` on a replicated column, then cause a reload. Replicating only the columns
@@ -65,6 +65,17 @@ commit in that state, in a wait for a synchronous standby.
 Repeating the search until it finds nothing could starve, since the lock queue's fairness is gone. The check waits only for
 the transactions that it found first: later ones commit above the batch.
 
+| Version of the check | Round trip in a tight loop, ms (three medians of 2,000, loaded machine) |
+| --- | --- |
+| Share locks, then the fingerprint | 0.06 to 0.10 |
+| Pending writers and the fingerprint in two statements | 0.23 to 0.27 |
+| Both in one statement, which is repeated only after a wait | 0.13 to 0.19 |
+
+The benchmark was repeated with the last version, at a load average of 59 to 114, in three alternating runs of 5 s steps.
+With unthrottled writers livejoin consumed 37,900 to 52,500 commits/s and `pg_recvlogical` 19,200 to 23,200; from a backlog,
+51,000 to 85,500 and 35,500 to 49,200. No row was wrong. That shows no loss against the ceiling, but is too noisy to replace
+the figures of the idle machine.
+
 ## Changes that leave no trace
 
 Most changes that are undone leave a new `xmin` or object id. These did not, and each now has a test that failed before:
@@ -80,7 +91,8 @@ Most changes that are undone leave a new `xmin` or object id. These did not, and
 The second version put every table with the parent's column names into the revision. That caused reloads for unrelated
 tables, and still missed one that was created and dropped. Statistics counters are flushed late, and relation cache
 invalidations are not seen while no source runs. Only the event trigger is exact, and it needs a superuser, so only
-partitioned tables and former inheritance parents require it.
+partitioned tables and former inheritance parents require it. Creating 1,000 partitions took 7.8 s with it and 7.5 s
+without (one run).
 
 One case is left to the definition of a table. If a first inheritance child comes and goes, and `ANALYZE` clears
 `relhassubclass` before the next check, the versions in between show the parent's own rows. The only trace is the `xmin` in
