@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use livejoin_data::{Change, InputId};
+use livejoin_data::{Change, ChangeReader, InputId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_sql::Application;
 use rustc_hash::FxHashMap;
@@ -132,11 +132,12 @@ impl Dataflow {
         ended_views
     }
 
-    /// Undoes the changes of `input` above the position of `fork`, the first version of a new timeline. Ends and
-    /// returns the views that read it. The older history stays readable. After an error the input must be dropped.
-    pub fn rewind_input(&mut self, input: InputId, fork: Version) -> Result<Vec<ViewId>, DataflowError> {
-        self.inputs.rewind_input(input, fork, &mut self.resources)?;
-        Ok(self.remove_instances(self.list_reading_instances(input)))
+    /// Undoes the changes of `input` above the position of `fork`, the first version of a new timeline, by applying their
+    /// inverse as the record at `fork`. Views process it like any other record, and the older history stays readable.
+    /// After an error the input must be dropped.
+    pub fn rewind_input(&mut self, input: InputId, previous: Version, fork: Version) -> Result<(), DataflowError> {
+        let changes = self.inputs.start_rewind(input, fork.position, &mut self.resources)?;
+        self.apply_changes(input, previous, fork, ChangeReader::new(&changes))
     }
 
     /// Applies all changes of the record at `version` to `input`, in order. `previous` is the end of the record

@@ -98,18 +98,16 @@ impl Inputs {
         }
     }
 
-    pub fn rewind_input(
+    /// Returns the encoded changes that restore the rows of `input` at `position`, which the caller must apply next.
+    pub fn start_rewind(
         &mut self,
         input: InputId,
-        fork: Version,
+        position: u64,
         resources: &mut Resources,
-    ) -> Result<(), DataflowError> {
+    ) -> Result<Vec<u8>, DataflowError> {
         self.apply_staged_changes(resources);
         let (arrangement, _) = self.find_loaded(input, resources)?;
-        let Resources { arrangements, buffers, hasher, .. } = resources;
-        let freed_bytes = arrangements[arrangement].rewind(fork, hasher, &mut buffers.bytes);
-        self.history_bytes -= freed_bytes.ok_or(DataflowError::NotRetained { input, position: fork.position })?;
-        Ok(())
+        resources.arrangements[arrangement].start_rewind(position).ok_or(DataflowError::NotRetained { input, position })
     }
 
     /// Makes `version` the newest one of `input`, and returns its arrangement.

@@ -115,9 +115,14 @@ impl Engine {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
                 (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
-                (ReaderEvent::Forked { version, rewound_inputs }, replica) => {
+                (ReaderEvent::Forked { previous, version, rewound_inputs }, replica) => {
                     if let Some(replica) = replica {
-                        replica.rewind_inputs(&mut self.reader, &mut self.gateways, &rewound_inputs, version);
+                        replica.rewind_inputs(
+                            &mut self.reader,
+                            &mut self.gateways,
+                            &rewound_inputs,
+                            (previous, version),
+                        );
                     }
                     self.gateways.invalidate_contexts();
                 }
@@ -199,6 +204,9 @@ impl Engine {
     /// Removes a bounded number of closed subscribers, and returns when to call again.
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
+        for (id, subscriber) in replica.views.detached_subscribers.drain(..) {
+            self.releases.retain_subscriber(id, subscriber, now);
+        }
         for (id, subscriber) in
             std::iter::from_fn(|| self.releases.pop_due_subscriber(now)).take(RELEASED_VIEW_COUNT_MAX)
         {

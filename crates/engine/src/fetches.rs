@@ -187,9 +187,10 @@ impl Fetches {
         (handle.log_tag == log_tag && !self.confirmation.confirmed.is_some_and(is_beyond)).then_some((handle, version))
     }
 
-    fn get_required_version(&self, fetch: &PendingFetch, log_tag: u32) -> Version {
-        let resume_version = self.get_known_resume(fetch, log_tag).map(|(_, version)| version);
-        resume_version.unwrap_or(Version::INITIAL).max(fetch.request.minimum_version)
+    /// Below a fork, a view's state may be one that no position names any more.
+    fn get_required_version(&self, fetch: &PendingFetch, replica: &Replica) -> Version {
+        let resume_version = self.get_known_resume(fetch, replica.log_tag).map(|(_, version)| version);
+        resume_version.unwrap_or(Version::INITIAL).max(fetch.request.minimum_version).max(replica.newest_fork)
     }
 
     /// Creates the fetch's view in the dataflow, once the engine has reached its version and loaded its inputs.
@@ -200,7 +201,7 @@ impl Fetches {
         else {
             return Progress::Ended;
         };
-        if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica.log_tag)) {
+        if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica)) {
             if fetch.request.resume.is_some() && self.confirmation.get_next_request_time(fetch) <= now {
                 self.confirmation.request = Some((reader.confirm_head(*environment), now));
             }
@@ -249,7 +250,7 @@ impl Fetches {
     ) -> Option<PendingFetch> {
         let FetchContext { reader, replica, gateways, metrics, .. } = context;
         let view = fetch.find_view(gateways)?;
-        let required_version = self.get_required_version(&fetch, replica.log_tag);
+        let required_version = self.get_required_version(&fetch, replica);
         let Some(version) = replica.get_view_version(reader, plan, view).filter(|version| *version >= required_version)
         else {
             return Some(fetch);
@@ -347,12 +348,8 @@ impl Resume {
         }
         let past_version = Version::new(self.version.timeline, self.position);
         let known_checksum = replica.views.get_past_checksum_mut(self.view).filter(|past| past.0 == past_version);
-        let is_proven = || {
-            let (fork, checksums) = &replica.fork_checksums;
-            known_checksum.is_some_and(|past| past.1 == checksum)
-                || (*fork == past_version && checksums.contains(&checksum))
-        };
-        if self.handle == current_handle && (self.position == self.resume_version.position || is_proven()) {
+        let is_proven = known_checksum.is_some_and(|past| past.1 == checksum);
+        if self.handle == current_handle && (self.position == self.resume_version.position || is_proven) {
             return Some((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
         }
         // Without a rewind, the client's rows are not this view's: it sent another view's handle, or other claims.

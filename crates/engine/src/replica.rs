@@ -12,7 +12,6 @@ use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::{EndCause, FrontierException};
 use livejoin_reader::{InvalidationCause, LogReader};
 use livejoin_sql::Application;
-use rustc_hash::FxHashSet;
 
 use crate::backlog::Backlog;
 use crate::encoding::compute_log_tag;
@@ -37,9 +36,8 @@ pub(crate) struct Replica {
     pub views: Views,
     pub supply: Supply,
     pub past_results: PastResults,
-    /// The newest fork, and the checksums of the results that are known to hold at its position. A checksum also covers
-    /// its query and parameters. Most views that a rewind ends showed no discarded change, and resume with one of these.
-    pub fork_checksums: (Version, FxHashSet<u64>),
+    /// The version of the newest fork that this replica has applied.
+    pub newest_fork: Version,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     metrics: EngineMetrics,
@@ -54,7 +52,7 @@ impl Replica {
             past_results: PastResults::new(log_id, config.limits),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             supply: Supply::default(),
-            fork_checksums: (Version::INITIAL, FxHashSet::default()),
+            newest_fork: Version::INITIAL,
             history_samples: VecDeque::new(),
             application,
             log_tag,
@@ -119,33 +117,26 @@ impl Replica {
     }
 
     /// Undoes the changes that `fork` discarded, and reloads each input whose history is too short for that.
+    ///
+    /// Views stay and are updated incrementally. The subscribers of those that may have shown a discarded change fetch
+    /// again, which decides their resets: here if the view has changed already, and otherwise in `step`.
     pub fn rewind_inputs(
         &mut self,
         reader: &mut LogReader,
         gateways: &mut Gateways,
         inputs: &[InputId],
-        fork: Version,
+        (previous, fork): (Version, Version),
     ) {
         while !self.backlog.is_empty() {
             self.apply_backlog_slice(reader);
         }
-        self.fork_checksums = (fork, self.list_checksums_at_fork(fork));
+        self.newest_fork = fork;
+        self.metrics.invalidated_views.inc_by(self.views.detach_changed_views(gateways, fork));
         for &input in inputs {
-            match self.dataflow.rewind_input(input, fork) {
-                Ok(ended_views) => self.end_views(gateways, ended_views, &EndCause::Invalidated),
-                Err(_) => reader.reload_input(input, InvalidationCause::Rewind),
+            if self.dataflow.rewind_input(input, previous, fork).is_err() {
+                reader.reload_input(input, InvalidationCause::Rewind);
             }
         }
-    }
-
-    /// All records below `fork` have been applied to the inputs, and none above it.
-    fn list_checksums_at_fork(&self, fork: Version) -> FxHashSet<u64> {
-        let frontiers = |_: InputId| Frontier::after(fork);
-        let has_reached_fork = |view: &ViewId| {
-            self.dataflow.get_view_version(*view, &frontiers).is_some_and(|version| version.position >= fork.position)
-        };
-        let views = self.views.list_unchanged_views(fork.position).filter(has_reached_fork);
-        views.map(|view| self.dataflow.get_checksum(view)).collect()
     }
 
     fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
@@ -169,22 +160,27 @@ impl Replica {
 
     /// Runs the plans whose inputs are complete, for a bounded time. Returns whether work remains.
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
-        let Self { dataflow, backlog, views, metrics, .. } = self;
+        let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
         dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
             ViewEvent::Hydrated { version } => views.handle_hydration(id, version),
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 metrics.deltas.inc();
+                if version <= *newest_fork {
+                    metrics.invalidated_views.inc_by(views.detach_subscribers(gateways, id).into());
+                    *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
+                }
                 let record = reader.get_record_times().find_record_from(version);
                 let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
                 views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
             }
-            ViewEvent::Failed { version, error } => {
+            // A failure below a fork may be that of a discarded version.
+            ViewEvent::Failed { version, error } if version >= *newest_fork => {
                 metrics.failed_views.inc();
                 let cause = EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
                 views.end_view(gateways, id, &cause);
             }
-            ViewEvent::Invalidated => {
+            ViewEvent::Failed { .. } | ViewEvent::Invalidated => {
                 metrics.invalidated_views.inc();
                 views.end_view(gateways, id, &EndCause::Invalidated);
             }

@@ -18,7 +18,7 @@ struct View {
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// The version of its hydration or of its newest delta.
     changed_at: Version,
-    /// The checksum of the result that was last computed for a resume, with its position in the current history.
+    /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
     past_checksum: Option<(Version, u64)>,
     /// The slices of its next delta.
     partial_change: Option<Box<PartialChange>>,
@@ -67,6 +67,8 @@ pub(crate) struct Views {
     /// Indexed by the dataflow's dense view id.
     views: Vec<Option<View>>,
     pub queries: FxHashMap<u64, QueryState>,
+    /// Subscribers that have been told to fetch again. They keep their view alive until the caller removes them.
+    pub detached_subscribers: Vec<(ViewId, Subscriber)>,
 }
 
 impl Views {
@@ -139,13 +141,28 @@ impl Views {
         &mut get_view(&mut self.views, id).past_checksum
     }
 
-    /// Returns the views that were last hydrated or changed at or below `position`.
-    pub fn list_unchanged_views(&self, position: u64) -> impl Iterator<Item = ViewId> {
-        let is_unchanged = move |view: &View| view.changed_at.position <= position;
-        (0..)
-            .zip(&self.views)
-            .filter(move |(_, view)| view.as_ref().is_some_and(is_unchanged))
-            .map(|(id, _)| ViewId(id))
+    /// Detaches the views that were hydrated or changed above the position of `fork`, and returns their number.
+    pub fn detach_changed_views(&mut self, gateways: &mut Gateways, fork: Version) -> u64 {
+        let mut view_count = 0;
+        for index in 0..self.views.len() {
+            if let Some(view) = self.views[index].as_mut().filter(|view| view.changed_at.position > fork.position) {
+                view.changed_at = fork;
+                view_count += u64::from(self.detach_subscribers(gateways, ViewId(index as u32)));
+            }
+        }
+        view_count
+    }
+
+    /// Makes the subscribers that receive the view's deltas fetch again, and returns whether there were any.
+    pub fn detach_subscribers(&mut self, gateways: &mut Gateways, id: ViewId) -> bool {
+        let previous_count = self.detached_subscribers.len();
+        for (subscriber, receives_deltas) in &mut get_view(&mut self.views, id).subscribers {
+            if std::mem::take(receives_deltas) {
+                end_subscription(gateways, *subscriber, EndCause::Invalidated);
+                self.detached_subscribers.push((id, *subscriber));
+            }
+        }
+        self.detached_subscribers.len() > previous_count
     }
 
     pub fn encode_delta_slice(&mut self, id: ViewId, slice: &Delta) {

@@ -37,6 +37,8 @@ pub enum ReaderEvent {
     },
     /// A fork record. Each input that had discarded changes is in `rewound_inputs`, or an `Invalidated` precedes this.
     Forked {
+        /// The end of the log's preceding record.
+        previous: Version,
         version: Version,
         /// Inputs whose changes above the fork's position the consumer must undo, or else reload. Empty unless
         /// [`LogReader::enable_undo`](crate::LogReader::enable_undo) was called.

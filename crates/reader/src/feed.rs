@@ -202,7 +202,7 @@ impl LogReader {
             RecordBody::Commits(entries) => self.apply_commits(index, version, &entries, now)?,
             RecordBody::Fork => {
                 state.timelines.add_fork(version);
-                self.apply_fork(version);
+                self.apply_fork(previous_version, version);
             }
             RecordBody::Deploy(application) => {
                 state.application = Some(application.clone());
@@ -238,7 +238,7 @@ impl LogReader {
         Ok(())
     }
 
-    fn apply_fork(&mut self, version: Version) {
+    fn apply_fork(&mut self, previous: Version, version: Version) {
         let touched_inputs = self.inputs.get_inputs().filter(|input| input.has_change_above(version.position));
         let mut rewound_inputs = Vec::new();
         for input in touched_inputs.map(|input| input.source.input).collect::<Vec<_>>() {
@@ -248,7 +248,7 @@ impl LogReader {
                 self.reload_input(input, InvalidationCause::Rewind);
             }
         }
-        self.events.push_back(ReaderEvent::Forked { version, rewound_inputs });
+        self.events.push_back(ReaderEvent::Forked { previous, version, rewound_inputs });
     }
 }
 

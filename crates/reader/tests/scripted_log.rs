@@ -172,10 +172,10 @@ impl Script {
             ReaderEvent::Invalidated { input: InputId::Stream(stream), cause } => {
                 format!("invalidated {stream}: {cause:?}")
             }
-            ReaderEvent::Forked { version, rewound_inputs } if rewound_inputs.is_empty() => {
+            ReaderEvent::Forked { version, rewound_inputs, .. } if rewound_inputs.is_empty() => {
                 format!("forked at {version}")
             }
-            ReaderEvent::Forked { version, rewound_inputs } => {
+            ReaderEvent::Forked { version, rewound_inputs, .. } => {
                 format!("forked at {version}, undo {}", rewound_inputs.len())
             }
             other => format!("{other:?}"),

@@ -213,7 +213,7 @@ impl Replica {
                 self.unloaded_streams.remove(&stream);
                 self.undo_log.iter_mut().for_each(|undo_log| undo_log.handle_loaded(stream, last_change_position));
             }
-            ReaderEvent::Forked { version, rewound_inputs } => self.rewind_inputs(version.position, rewound_inputs),
+            ReaderEvent::Forked { version, rewound_inputs, .. } => self.rewind_inputs(version.position, rewound_inputs),
             // An event that was queued before its table was dropped is ignored.
             ReaderEvent::Invalidated { input: InputId::Stream(stream), .. } if self.store.has_table(stream.table) => {
                 self.store.clear_stream(stream);

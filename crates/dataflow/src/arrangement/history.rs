@@ -170,18 +170,12 @@ impl History {
         shrink_if_sparse(&mut self.records);
     }
 
-    /// Removes and returns the updates above the position of `fork`, oldest first, unless that state was compacted.
-    ///
-    /// The records below `fork` are no longer replayed, because the newest one may have lost some of its updates.
-    pub fn remove_discarded_updates(&mut self, fork: Version) -> Option<Vec<Update>> {
-        let end = self.find_position(fork.position)?;
-        let updates: Vec<_> = self.updates.drain((end - self.start) as usize..).collect();
-        self.appended_bytes -= updates.iter().map(Update::get_retained_bytes).sum::<usize>();
-        while self.records.pop_back_if(|record| record.start >= end).is_some() {
-            self.appended_bytes -= size_of::<Record>();
-        }
-        self.oldest_version = fork;
-        Some(updates)
+    /// Lowers the positions above `position` to it and returns those updates, unless that state was compacted. The
+    /// caller appends their inverse at `position` too, so that no position names a state between the two.
+    pub fn discard_positions_above(&mut self, position: u64) -> Option<impl Iterator<Item = &Update>> {
+        let index = (self.find_position(position)? - self.start) as usize;
+        self.updates.range_mut(index..).for_each(|update| update.position = position);
+        Some(self.updates.range(index..))
     }
 
     fn get_bytes_from(&self, record_index: usize) -> usize {

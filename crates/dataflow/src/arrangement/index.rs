@@ -204,11 +204,6 @@ impl Index {
         self.updates.take_if(|updates| history_start >= updates.range.start.midpoint(updates.range.end));
     }
 
-    /// Must follow the removal of the newest updates from the history, since later updates reuse their cursors.
-    pub fn clear_update_index(&mut self) {
-        self.updates = None;
-    }
-
     fn index_updates(&mut self, history: &History, cursor: Cursor, hasher: &KeyedHasher) -> &UpdateIndex {
         // Rebuilding for an older cursor at least doubles the range, so that repeated rebuilds cost O(range) in all.
         let start = match self.updates.take_if(|updates| !updates.range.contains(&cursor)) {

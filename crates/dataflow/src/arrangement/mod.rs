@@ -8,9 +8,10 @@ mod changes;
 mod history;
 mod index;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 
+use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
 
 pub(crate) use self::changes::ChangeBatch;
@@ -213,19 +214,18 @@ impl Arrangement {
         previous_bytes - self.history.get_retained_bytes()
     }
 
-    /// Undoes the updates above the position of `fork`. Returns the bytes that they retained, or `None` without any
-    /// change if the history does not reach back that far.
-    pub fn rewind(&mut self, fork: Version, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<usize> {
-        let previous_bytes = self.history.get_retained_bytes();
-        for Update { old, new, .. } in self.history.remove_discarded_updates(fork)?.into_iter().rev() {
+    /// Returns the encoded changes that restore the rows at `position`, which the caller must apply next. Returns `None`
+    /// without any change if the history does not reach back that far.
+    pub fn start_rewind(&mut self, position: u64) -> Option<Vec<u8>> {
+        let (mut changes, mut restored_keys) = (Vec::new(), HashSet::new());
+        for Update { old, new, .. } in self.history.discard_positions_above(position)? {
             let key = old.as_ref().or(new.as_ref()).expect("an update has a row").get_key();
-            let hash = hasher.hash_bytes(key) as u32;
-            // Earlier updates identify a row by its address, so the old row itself is restored, not a copy.
-            self.replace_row(self.find_slot(hash, key), hash, old.as_ref(), hasher, buffer);
+            if restored_keys.insert(key) {
+                let row = old.as_ref().map(|row| row.get_values().as_bytes());
+                append_change(&mut changes, Change { position, key, row });
+            }
         }
-        self.indexes.iter_mut().flatten().for_each(Index::clear_update_index);
-        self.newest_version = Some(fork);
-        Some(previous_bytes - self.history.get_retained_bytes())
+        Some(changes)
     }
 
     /// Adds `weight` to the number of keys with `hash` that the instance `watcher` reads, if it is not a reader.

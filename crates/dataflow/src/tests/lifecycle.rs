@@ -104,22 +104,26 @@ fn undo_discarded_changes_and_keep_the_older_history() {
     let mut fixture = create_fixture();
     let view = fixture.subscribe("statuses", "team=1 project=1");
     fixture.commit("put issues 2 1 1 7 open");
-    let history_bytes = fixture.dataflow.get_history_bytes();
     for text in ["put issues 2 1 1 7 done", "put issues 3 1 1 7 done", "put issues 1 1 2 7 open"] {
         fixture.commit(text);
     }
     let (input, fork) = (fixture.list_inputs("issues")[0], Version::new(2, get_record_version(2).position));
-    assert_eq!(fixture.dataflow.rewind_input(input, fork).unwrap(), [view]);
-    assert_eq!(fixture.dataflow.get_history_bytes(), history_bytes);
-
+    fixture.dataflow.rewind_input(input, get_record_version(5), fork).unwrap();
+    let mut changes = Vec::new();
+    while fixture.dataflow.step(&|_| livejoin_progress::Frontier::after(fork), 1, &mut |view, event| {
+        if let crate::ViewEvent::Changed { version, previous_checksum, delta } = event {
+            changes.push((view, version, previous_checksum, delta.checksum));
+        }
+    }) {}
     let subscription = &fixture.subscriptions[&view];
+    assert_eq!(changes, [(view, fork, subscription.results[&5].checksum, subscription.results[&2].checksum)]);
     for (record, expected_record) in [(1, 1), (2, 2), (5, 2)] {
         let position = get_record_version(record).position;
         let result = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, position).unwrap();
         assert_eq!(result.checksum, subscription.results[&expected_record].checksum, "position {position}");
     }
     fixture.dataflow.compact(fork, usize::MAX);
-    assert!(fixture.dataflow.rewind_input(input, Version::new(3, get_record_version(1).position)).is_err());
+    assert!(fixture.dataflow.rewind_input(input, fork, Version::new(3, get_record_version(1).position)).is_err());
 }
 
 #[test]
