@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,11 +13,10 @@ use std::process::{Child, Command, Stdio};
 
 pub use postgres;
 use postgres::{Client, NoTls, SimpleQueryMessage};
+use socket2::{Domain, Socket, Type};
 
 /// The user and group `nobody`, used when tests run as root, which PostgreSQL refuses.
 const UNPRIVILEGED_ID: u32 = 65534;
-/// Another process may take a free port before the server binds it.
-const START_ATTEMPT_COUNT: usize = 5;
 const DEFAULT_SETTINGS: [(&str, &str); 5] = [
     ("listen_addresses", "127.0.0.1"),
     ("unix_socket_directories", ""),
@@ -31,6 +30,8 @@ pub struct TestPostgres {
     root_directory: PathBuf,
     runs_as_nobody: bool,
     port: u16,
+    /// Bound but not listening, so the server can listen on its port and no automatic `bind` or `connect` gets it.
+    port_reservation: Socket,
     /// Cleans up when its standard input closes.
     cleanup_process: Child,
 }
@@ -49,20 +50,9 @@ impl TestPostgres {
         );
         server.append_settings(&DEFAULT_SETTINGS);
         server.append_settings(settings);
-        for _ in 0..START_ATTEMPT_COUNT {
-            let address = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
-            server.port = address.expect("a loopback port is free").port();
-            server.append_settings(&[("port", &server.port.to_string())]);
-            if server
-                .create_command("pg_ctl")
-                .args(["start", "--log=log"])
-                .output()
-                .is_ok_and(|output| output.status.success())
-            {
-                return server;
-            }
-        }
-        panic!("PostgreSQL did not start:\n{}", server.read_log());
+        let address = server.port_reservation.local_addr().ok().and_then(|address| address.as_socket());
+        server.resume_on_port(address.expect("the socket is bound").port());
+        server
     }
 
     fn create_directory() -> Self {
@@ -82,7 +72,8 @@ impl TestPostgres {
             .stderr(Stdio::null())
             .spawn()
             .expect("sh is installed");
-        Self { binary_directory, root_directory, runs_as_nobody, port: 0, cleanup_process }
+        let port_reservation = reserve_port().expect("a loopback port is free");
+        Self { binary_directory, root_directory, runs_as_nobody, port: 0, port_reservation, cleanup_process }
     }
 
     /// Returns the URL of the database `postgres`, for the superuser `postgres`.
@@ -174,6 +165,13 @@ impl Drop for TestPostgres {
         // `wait` closes the standard input first. Its failure is ignored because a test may already be panicking.
         let _ = self.cleanup_process.wait();
     }
+}
+
+fn reserve_port() -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
+    Ok(socket)
 }
 
 /// The environment is cleared, so that the caller's `PG*` variables cannot direct a program at another server.
