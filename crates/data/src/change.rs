@@ -60,9 +60,12 @@ impl<'a> ChangeReader<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_varint(&mut self) -> Option<u64> {
-        let (value, length) = u64::decode_var(self.0)?;
+        let (value, length) = match *self.0.first()? {
+            byte @ 0..0x80 => (byte.into(), 1),
+            _ => u64::decode_var(self.0)?,
+        };
         self.0 = &self.0[length..];
         Some(value)
     }

@@ -168,6 +168,12 @@ pub struct EncodedValue<'a>(pub(crate) &'a [u8]);
 impl<'a> EncodedValue<'a> {
     pub const NULL: Self = Self(&[NULL]);
 
+    /// Wraps the bytes of one value of a [`Row`].
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
         self.0

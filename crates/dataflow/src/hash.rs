@@ -1,5 +1,7 @@
 //! Keyed hashes. They depend only on the secret and the data, so all replicas compute the same values.
 
+use std::hash::Hasher;
+
 use siphasher::sip::SipHasher13;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,7 +26,9 @@ impl KeyedHasher {
     /// The one-way hash for values that clients see: row keys and checksums.
     #[inline]
     pub fn hash_one_way<const N: usize>(&self, words: [u64; N]) -> u64 {
-        self.one_way.hash(words.map(u64::to_le_bytes).as_flattened())
+        let mut hasher = self.one_way;
+        words.into_iter().for_each(|word| hasher.write_u64(word));
+        hasher.finish()
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod arrangement;
 mod bindings;
+mod block_cache;
 mod bytes;
 mod circuit;
 mod collections;

@@ -1,8 +1,10 @@
 //! Intermediate rows. A tuple refers to one stored row per scan or computation, so a join copies no values.
 
+use std::mem;
+use std::ops::{Deref, DerefMut};
+
 use bumpalo::Bump;
 use livejoin_data::{Datum, EncodedValue, EvaluationError, Expr};
-use smallvec::SmallVec;
 
 use crate::bytes::are_bytes_equal;
 use crate::collections::{NO_SLOT, Slot};
@@ -11,7 +13,67 @@ use crate::stored_row::StoredRow;
 /// `None` stands for a row of NULLs, such as the missing side of a left join.
 pub(crate) type Source = Option<StoredRow>;
 
-pub(crate) type Tuple = SmallVec<[Source; 3]>;
+const INLINE_SOURCE_COUNT: usize = 3;
+
+/// Unlike a `SmallVec`, it copies and drops inline sources without a loop, and `Option<Tuple>` needs no extra word.
+#[derive(Clone)]
+pub(crate) enum Tuple {
+    /// Invariant: the sources from `length` on are `None`.
+    Inline {
+        length: u32,
+        sources: [Source; INLINE_SOURCE_COUNT],
+    },
+    Spilled(Vec<Source>),
+}
+
+impl Tuple {
+    pub const EMPTY: Self = Self::Inline { length: 0, sources: [const { None }; INLINE_SOURCE_COUNT] };
+
+    #[inline]
+    pub fn push(&mut self, source: Source) {
+        match self {
+            Self::Inline { length, sources } if (*length as usize) < INLINE_SOURCE_COUNT => {
+                sources[*length as usize] = source;
+                *length += 1;
+            }
+            Self::Inline { sources, .. } => {
+                *self = Self::Spilled(mem::take(sources).into_iter().chain([source]).collect())
+            }
+            Self::Spilled(sources) => sources.push(source),
+        }
+    }
+
+    #[inline(always)]
+    fn from_fn(length: usize, mut get_source: impl FnMut(usize) -> Source) -> Self {
+        if length > INLINE_SOURCE_COUNT {
+            return Self::Spilled((0..length).map(get_source).collect());
+        }
+        let sources = std::array::from_fn(|index| if index < length { get_source(index) } else { None });
+        Self::Inline { length: length as u32, sources }
+    }
+}
+
+impl Deref for Tuple {
+    type Target = [Source];
+
+    #[inline]
+    fn deref(&self) -> &[Source] {
+        match self {
+            Self::Inline { length, sources } => &sources[..*length as usize],
+            Self::Spilled(sources) => sources,
+        }
+    }
+}
+
+impl DerefMut for Tuple {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [Source] {
+        match self {
+            Self::Inline { length, sources } => &mut sources[..*length as usize],
+            Self::Spilled(sources) => sources,
+        }
+    }
+}
 
 /// An expression whose variables are resolved to locations.
 pub(crate) type Scalar = Expr<Location>;
@@ -54,28 +116,18 @@ impl RowChange {
 
 #[inline]
 pub(crate) fn create_tuple(row: StoredRow) -> Tuple {
-    Tuple::from_buf_and_len([Some(row), None, None], 1)
+    Tuple::Inline { length: 1, sources: [Some(row), None, None] }
 }
 
-/// Faster than `SmallVec::clone`, which iterates with capacity checks.
 #[inline]
 pub(crate) fn copy_tuple(sources: &[Source]) -> Tuple {
-    if sources.len() > 3 {
-        return sources.iter().cloned().collect();
-    }
-    let copy_source = |index: usize| sources.get(index)?.clone();
-    Tuple::from_buf_and_len([copy_source(0), copy_source(1), copy_source(2)], sources.len())
+    Tuple::from_fn(sources.len(), |index| sources[index].clone())
 }
 
 /// Moves `sources` into a tuple, without touching their reference counts.
 #[inline]
 pub(crate) fn take_tuple(sources: &mut [Source]) -> Tuple {
-    let length = sources.len();
-    if length > 3 {
-        return sources.iter_mut().map(Option::take).collect();
-    }
-    let mut take_source = |index: usize| sources.get_mut(index)?.take();
-    Tuple::from_buf_and_len([take_source(0), take_source(1), take_source(2)], length)
+    Tuple::from_fn(sources.len(), |index| sources[index].take())
 }
 
 /// The address of a value: a column of one source of the tuple, or of the binding.
@@ -99,17 +151,25 @@ impl Location {
     }
 
     /// Returns whether the value has the same representation in two tuples of one binding.
-    #[inline]
+    #[inline(always)]
     pub fn is_unchanged(self, old: &[Source], new: &[Source]) -> bool {
-        let get_address = |tuple: &[Source]| tuple[self.source as usize].as_ref().map(StoredRow::get_address);
-        self.is_in_binding()
-            || get_address(old) == get_address(new)
-            || are_bytes_equal(self.read(old).as_bytes(), self.read(new).as_bytes())
+        self.find_change(old, new).is_none()
+    }
+
+    /// Returns the old and the new value, unless it is unchanged.
+    #[inline(always)]
+    pub fn find_change<'a>(self, old: &'a [Source], new: &'a [Source]) -> Option<(EncodedValue<'a>, EncodedValue<'a>)> {
+        let (old, new) = (old.get(self.source as usize)?, &new[self.source as usize]);
+        if old.as_ref().map(StoredRow::get_address) == new.as_ref().map(StoredRow::get_address) {
+            return None;
+        }
+        let (old, new) = (self.read_source(old), self.read_source(new));
+        (!are_bytes_equal(old.as_bytes(), new.as_bytes())).then_some((old, new))
     }
 
     #[inline]
     fn read_source(self, source: &Source) -> EncodedValue<'_> {
-        source.as_ref().map_or(EncodedValue::NULL, |row| row.get_values().get_encoded(self.column as usize))
+        source.as_ref().map_or(EncodedValue::NULL, |row| row.get_column(self.column))
     }
 }
 

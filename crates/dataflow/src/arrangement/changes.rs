@@ -131,11 +131,7 @@ impl Arrangement {
 
     #[inline]
     fn prefetch_lists(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
-        for (key, slots) in self.iter_secondary_indexes() {
-            if let Some(hash) = key.hash_row(row, hasher, buffer) {
-                slots.prefetch_list(hash);
-            }
-        }
+        self.iter_secondary_indexes().for_each(|(key, slots)| slots.prefetch_list(key.hash_row(row, hasher, buffer)));
     }
 
     /// Returns `row` with NULL for each unused column, and without those at its end.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use livejoin_data::{EncodedValue, Table};
+use livejoin_data::Table;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -27,30 +27,18 @@ impl FromIterator<usize> for ColumnSet {
 }
 
 impl ColumnSet {
-    /// Returns the values of `row` in these columns, in one pass over it.
-    #[inline]
-    fn iter_values<'a>(&self, row: &'a StoredRow) -> impl Iterator<Item = EncodedValue<'a>> {
-        let (mut values, mut next_column) = (row.get_values().iter_encoded(), 0);
-        self.0.iter().map(move |&column| {
-            let skipped_count = column - std::mem::replace(&mut next_column, column + 1);
-            values.nth(skipped_count as usize).unwrap_or(EncodedValue::NULL)
-        })
-    }
-
-    fn encode_key<'a>(&self, row: &StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    fn encode_key<'a>(&self, row: &StoredRow, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
-        for value in self.iter_values(row) {
-            Some(value).filter(|value| !value.is_null())?.append_key(buffer);
-        }
-        Some(buffer)
+        self.0.iter().for_each(|&column| row.get_column(column).append_key(buffer));
+        buffer
     }
 
     /// Returns whether these columns have the same representation in two versions of a row.
     #[inline]
     pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
-        self.iter_values(old)
-            .zip(self.iter_values(new))
-            .all(|(old, new)| are_bytes_equal(old.as_bytes(), new.as_bytes()))
+        self.0
+            .iter()
+            .all(|&column| are_bytes_equal(old.get_column(column).as_bytes(), new.get_column(column).as_bytes()))
     }
 }
 
@@ -85,19 +73,19 @@ impl IndexKey {
         }
     }
 
-    /// Returns the key of `row`, encoded in `buffer` if necessary, or `None` if it contains NULL.
-    #[inline]
-    pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    /// Returns the key of `row`, encoded in `buffer` if necessary. It may contain NULL, which no lookup's key does.
+    #[inline(always)]
+    pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         match self {
-            Self::Primary => Some(row.get_key()),
-            Self::Slice(columns) => slice_key(row, columns),
+            Self::Primary => row.get_key(),
+            Self::Slice(columns) => row.get_columns(columns.clone()).as_bytes(),
             Self::Columns(columns) => columns.encode_key(row, buffer),
         }
     }
 
     #[inline]
     pub fn has_key(&self, row: &StoredRow, key: &[u8], buffer: &mut Vec<u8>) -> bool {
-        self.extract_key(row, buffer).is_some_and(|row_key| are_bytes_equal(row_key, key))
+        are_bytes_equal(self.extract_key(row, buffer), key)
     }
 
     /// Returns whether two versions of a row have the same key. It may return false for equal keys.
@@ -106,28 +94,17 @@ impl IndexKey {
         match self {
             Self::Primary => true,
             Self::Slice(columns) => are_bytes_equal(
-                slice_key(old, columns).unwrap_or_default(),
-                slice_key(new, columns).unwrap_or_default(),
+                old.get_columns(columns.clone()).as_bytes(),
+                new.get_columns(columns.clone()).as_bytes(),
             ),
             Self::Columns(columns) => columns.is_unchanged(old, new),
         }
     }
 
     #[inline]
-    pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> Option<u32> {
-        self.extract_key(row, buffer).map(|key| hasher.hash_bytes(key) as u32)
+    pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> u32 {
+        hasher.hash_bytes(self.extract_key(row, buffer)) as u32
     }
-}
-
-/// Returns the bytes of `columns`, unless one is NULL.
-#[inline]
-fn slice_key<'a>(row: &'a StoredRow, columns: &Range<u32>) -> Option<&'a [u8]> {
-    let remainder = row.get_values().split_at(columns.start as usize).1;
-    let (mut values, mut length) = (remainder.iter_encoded(), 0);
-    for _ in columns.clone() {
-        length += values.next().filter(|value| !value.is_null())?.as_bytes().len();
-    }
-    Some(&remainder.as_bytes()[..length])
 }
 
 pub(super) struct Index {
@@ -163,10 +140,10 @@ impl Index {
         if old.zip(new).is_some_and(|(old, new)| self.key.is_unchanged(old, new)) {
             return;
         }
-        if let Some(hash) = old.and_then(|row| self.key.hash_row(row, hasher, buffer)) {
+        if let Some(hash) = old.map(|row| self.key.hash_row(row, hasher, buffer)) {
             slots.remove(hash, slot);
         }
-        if let Some(hash) = new.and_then(|row| self.key.hash_row(row, hasher, buffer)) {
+        if let Some(hash) = new.map(|row| self.key.hash_row(row, hasher, buffer)) {
             slots.insert(hash, slot);
         }
     }
@@ -218,7 +195,7 @@ impl Index {
         for cursor in updates.range.end..history.get_end() {
             let update = history.get_update(cursor);
             let [old_hash, new_hash] =
-                [&update.old, &update.new].map(|row| self.key.hash_row(row.as_ref()?, hasher, &mut buffer));
+                [&update.old, &update.new].map(|row| Some(self.key.hash_row(row.as_ref()?, hasher, &mut buffer)));
             for hash in old_hash.into_iter().chain(new_hash.filter(|_| new_hash != old_hash)) {
                 updates.cursors.entry(hash).or_default().push(cursor);
             }

@@ -1,8 +1,8 @@
 //! An indexed, multi-version copy of one input, shared by all plans.
 //!
 //! The indexes hold only the newest rows, so history never slows down a current read. A read at an older [`Cursor`]
-//! undoes the later updates of its key. A row costs its used columns, its key, a 12-byte header, an 8-byte slot, about
-//! 14 bytes in the primary index, and 8 bytes per secondary index plus about 14 per distinct key.
+//! undoes the later updates of its key. A row costs its used columns, a header of 7 bytes plus 1 per column, an 8-byte
+//! slot, about 14 bytes in the primary index, and 8 bytes per secondary index plus about 14 per distinct key.
 
 mod changes;
 mod history;
@@ -116,7 +116,7 @@ impl Arrangement {
         let (mut index, mut buffer) = (Index::new(key.clone()), Vec::new());
         if let Some(slots) = &mut index.slots {
             for (slot, row) in self.rows.iter().enumerate() {
-                if let Some(hash) = row.as_ref().and_then(|row| key.hash_row(row, hasher, &mut buffer)) {
+                if let Some(hash) = row.as_ref().map(|row| key.hash_row(row, hasher, &mut buffer)) {
                     slots.insert(hash, slot as Slot);
                 }
             }
@@ -246,7 +246,7 @@ impl Arrangement {
         for update in (cursor..self.history.get_end()).map(|cursor| self.history.get_update(cursor)) {
             for row in update.old.iter().chain(&update.new) {
                 let indexes = self.indexes.iter().flatten();
-                hashes.extend(indexes.filter_map(|index| index.key.hash_row(row, hasher, &mut buffer)));
+                hashes.extend(indexes.map(|index| index.key.hash_row(row, hasher, &mut buffer)));
             }
         }
         hashes.sort_unstable();

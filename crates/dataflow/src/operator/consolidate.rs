@@ -4,15 +4,15 @@
 use std::collections::VecDeque;
 
 use super::view_result::ResultUpdate;
-use crate::collections::Slot;
-use crate::tuple::{RowChange, RowId};
+use crate::tuple::RowChange;
 
 /// Larger buffers are freed after use.
 const RETAINED_CHANGES_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct Consolidator {
-    sort_keys: Vec<(Slot, RowId, usize)>,
+    /// The binding, id and index of each change as one number, which sorts without branches.
+    sort_keys: Vec<u128>,
     /// Sorted by root binding. A change may have neither side.
     net_changes: Vec<RowChange>,
     /// The changes before this index belong to views that are updated.
@@ -26,13 +26,16 @@ impl Consolidator {
         if changes.len() == 1 {
             return self.net_changes.extend(changes.pop_front());
         }
-        self.sort_keys.extend(changes.iter().enumerate().map(|(index, change)| (change.binding, change.id, index)));
+        let change_count = u32::try_from(changes.len()).expect("a record has fewer than 2^32 changes");
+        self.sort_keys.extend(changes.iter().zip(0..change_count).map(|(change, index)| {
+            (u128::from(change.binding) << u64::BITS | u128::from(change.id)) << u32::BITS | u128::from(index)
+        }));
         self.sort_keys.sort_unstable();
         self.net_changes.reserve(changes.len());
-        for keys in self.sort_keys.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
-            let ((binding, id, first_index), (_, _, last_index)) = (keys[0], keys[keys.len() - 1]);
-            let (old, new) = (changes[first_index].old.take(), changes[last_index].new.take());
-            self.net_changes.push(RowChange::new(binding, id, old, new));
+        for keys in self.sort_keys.chunk_by(|left, right| left >> u32::BITS == right >> u32::BITS) {
+            let new = changes[keys[keys.len() - 1] as u32 as usize].new.take();
+            let first = &mut changes[keys[0] as u32 as usize];
+            self.net_changes.push(RowChange::new(first.binding, first.id, first.old.take(), new));
         }
         self.sort_keys.clear();
         changes.clear();

@@ -32,7 +32,7 @@ impl Project {
         })?;
         context.count_bytes(binding, row.get_values().as_bytes().len(), weight);
         if self.union_branch.is_some() {
-            tuple.clear();
+            tuple = Tuple::EMPTY;
         }
         tuple.push(Some(row));
         Some(tuple)

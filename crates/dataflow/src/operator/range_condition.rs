@@ -84,7 +84,7 @@ impl RangeCondition {
     }
 
     pub fn compute_point(&self, row: &StoredRow, buffer: &mut Vec<u8>) -> u128 {
-        self.encode_point(row.get_values().get(self.column as usize), buffer)
+        self.encode_point(row.get_column(self.column).decode(), buffer)
     }
 
     /// Returns an interval that contains every row for which `predicate` is true, or `None` if there is no such row.

@@ -137,10 +137,14 @@ impl ResultRows {
     #[inline]
     fn search_key(&self, order: &RowOrder, id: RowId, key: &[u8], buffer: &mut Vec<u8>) -> usize {
         let target = OrderEntry::new(key, 0);
-        self.entries.find_partition_point(|&entry| match entry.compare_prefixes(target) {
-            Ordering::Equal => {
-                self.ids[entry.get_slot() as usize] != id && self.encode_stored_key(order, entry, buffer) < key
-            }
+        // The first search has no branch that depends on the data. Only a tie of prefixes needs the second.
+        let index = self.entries.find_partition_point(|&entry| entry < target);
+        let is_other_row = |entry: &OrderEntry| self.ids[entry.get_slot() as usize] != id;
+        if !self.entries.get(index).is_some_and(|entry| entry.compare_prefixes(target).is_eq() && is_other_row(entry)) {
+            return index;
+        }
+        self.entries.find_partition_point(|entry| match entry.compare_prefixes(target) {
+            Ordering::Equal => is_other_row(entry) && self.encode_stored_key(order, *entry, buffer) < key,
             ordering => ordering.is_lt(),
         })
     }

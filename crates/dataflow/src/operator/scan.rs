@@ -189,28 +189,27 @@ impl Scan {
     ) {
         let (definition, mut buffer) = (&*self.definition, mem::take(&mut context.buffers.key));
         let point = definition.compute_point(row, &mut buffer);
-        if let Some(key) = definition.index_key.extract_key(row, &mut buffer) {
-            let hash = context.hasher.hash_bytes(key) as u32;
-            let emit_change = |binding: Slot| {
-                let Some(state) = self.bindings[binding as usize].as_mut().filter(|it| are_bytes_equal(&it.key, key))
-                else {
-                    return;
-                };
-                let old = old.and_then(|row| definition.filter_row(binding, row, RETRACT, context));
-                let new = new.and_then(|row| definition.filter_row(binding, row, INSERT, context));
-                if old.is_none() && new.is_none() {
-                    return;
-                }
-                let change = RowChange::new(binding, context.hasher.hash_bytes(row.get_key()), old, new);
-                context.bindings.add_row_count(context.scope, binding, change.get_row_count_change());
-                let Some(limit) = &definition.limit else { return context.output.push_back(change) };
-                state.window.apply_change(limit, change, context);
-                self.overfull_bindings.extend(state.window.is_overfull(limit).then_some(binding));
+        let key = definition.index_key.extract_key(row, &mut buffer);
+        let hash = context.hasher.hash_bytes(key) as u32;
+        let emit_change = |binding: Slot| {
+            let Some(state) = self.bindings[binding as usize].as_mut().filter(|it| are_bytes_equal(&it.key, key))
+            else {
+                return;
             };
-            match &self.index {
-                BindingIndex::Keys(index) => index.iter(hash).for_each(emit_change),
-                BindingIndex::Ranges(index, _) => index.iter_containing(hash, point).for_each(emit_change),
+            let old = old.and_then(|row| definition.filter_row(binding, row, RETRACT, context));
+            let new = new.and_then(|row| definition.filter_row(binding, row, INSERT, context));
+            if old.is_none() && new.is_none() {
+                return;
             }
+            let change = RowChange::new(binding, context.hasher.hash_bytes(row.get_key()), old, new);
+            context.bindings.add_row_count(context.scope, binding, change.get_row_count_change());
+            let Some(limit) = &definition.limit else { return context.output.push_back(change) };
+            state.window.apply_change(limit, change, context);
+            self.overfull_bindings.extend(state.window.is_overfull(limit).then_some(binding));
+        };
+        match &self.index {
+            BindingIndex::Keys(index) => index.iter(hash).for_each(emit_change),
+            BindingIndex::Ranges(index, _) => index.iter_containing(hash, point).for_each(emit_change),
         }
         context.buffers.key = buffer;
     }

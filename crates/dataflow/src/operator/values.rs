@@ -21,7 +21,7 @@ pub(crate) enum Values {
 impl Operator for Values {
     fn add_binding(&mut self, binding: Slot, context: &mut Context<'_>) {
         let Self::Elements(array) = self else {
-            return context.emit(binding, SINGLE_ROW_ID, None, Some(Tuple::new()));
+            return context.emit(binding, SINGLE_ROW_ID, None, Some(Tuple::EMPTY));
         };
         let hasher = context.hasher;
         let rows = context.try_compute(binding, &[], INSERT, |environment, buffers| {

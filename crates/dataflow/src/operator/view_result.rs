@@ -14,7 +14,7 @@ use super::Buffers;
 use super::result_rows::ResultRows;
 use super::sorted_rows::RowOrder;
 use crate::hash::{KeyedHasher, combine_hashes};
-use crate::tuple::{Location, RowChange, RowId, Tuple, copy_tuple};
+use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple};
 use crate::{Delta, Limits, RowKey, ViewError};
 
 /// Stands for the missing neighbor of the first and last rows.
@@ -319,27 +319,37 @@ impl ViewResult {
         hash_insertion(index.checked_sub(1).map_or(BOUNDARY_ID, get_id), get_id(index), get_id(index + 1), output)
     }
 
-    fn update_values(&mut self, id: RowId, old: &Tuple, new: &Tuple, output: &OutputDefinition, delta: &mut Delta) {
+    #[inline]
+    fn update_values(
+        &mut self,
+        id: RowId,
+        old: &[Source],
+        new: &[Source],
+        output: &OutputDefinition,
+        delta: &mut Delta,
+    ) {
         let salt = self.salt;
-        let columns = output.columns.iter().enumerate().filter(|(_, location)| !location.is_unchanged(old, new));
-        let changed_columns = columns.map(|(column, location)| {
-            let value = location.read(new);
-            self.add_value(id, column, location.read(old), -1);
-            self.add_value(id, column, value, 1);
-            (column, value)
+        let changed_columns = output.columns.iter().enumerate().filter_map(|(column, location)| {
+            let (old_value, value) = location.find_change(old, new)?;
+            let seed = combine_hashes(id ^ salt, column as u64);
+            self.add_value(seed, old_value, -1);
+            self.add_value(seed, value, 1);
+            Some((column, value))
         });
         delta.add_updated_row(|| compute_row_key(salt, id, output), changed_columns);
     }
 
-    fn add_values(&mut self, id: RowId, tuple: &Tuple, weight: isize, output: &OutputDefinition) {
+    fn add_values(&mut self, id: RowId, tuple: &[Source], weight: isize, output: &OutputDefinition) {
+        let salted_id = id ^ self.salt;
         for (column, location) in output.columns.iter().enumerate() {
-            self.add_value(id, column, location.read(tuple), weight);
+            self.add_value(combine_hashes(salted_id, column as u64), location.read(tuple), weight);
         }
     }
 
-    #[inline]
-    fn add_value(&mut self, id: RowId, column: usize, value: EncodedValue<'_>, weight: isize) {
-        let hash = xxh3_64_with_seed(value.as_bytes(), combine_hashes(id ^ self.salt, column as u64));
+    /// `seed` is a hash of the row id and the column.
+    #[inline(always)]
+    fn add_value(&mut self, seed: u64, value: EncodedValue<'_>, weight: isize) {
+        let hash = xxh3_64_with_seed(value.as_bytes(), seed);
         self.value_sum = self.value_sum.wrapping_add(hash.wrapping_mul(weight as u64));
         self.value_bytes = self.value_bytes.wrapping_add_signed(weight * value.as_bytes().len() as isize);
     }

@@ -103,7 +103,7 @@ fn create_count_row(count: i64) -> StoredRow {
 
 #[inline]
 pub(super) fn decode_count(source: &Source) -> i64 {
-    source.as_ref().and_then(|row| row.get_values().get(0).as_integer()).expect("the source is a count")
+    source.as_ref().and_then(|row| row.get_column(0).decode().as_integer()).expect("the source is a count")
 }
 
 /// The state of one lookup in one instance.

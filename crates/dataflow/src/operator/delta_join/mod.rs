@@ -128,9 +128,8 @@ impl DeltaJoin {
         for update in updates {
             let is_same_key = |old: &_, new: &_| lookup.index_key.is_unchanged(old, new);
             update.visit_changes(is_same_key, |row, old, new| {
-                if !old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new))
-                    && let Some(hash) = lookup.index_key.hash_row(row, context.hasher, &mut context.buffers.bytes)
-                {
+                if !old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new)) {
+                    let hash = lookup.index_key.hash_row(row, context.hasher, &mut context.buffers.bytes);
                     slots.prefetch_list(hash);
                     changes.push(RightChange { lookup_index, hash, row, old, new });
                 }
@@ -179,14 +178,13 @@ impl DeltaJoin {
     ) {
         let lookup = &definition.lookups[change.lookup_index];
         let mut buffer = std::mem::take(&mut context.buffers.key);
-        if let Some(key) = lookup.index_key.extract_key(change.row, &mut buffer) {
-            for slot in self.indexes[change.lookup_index].slots.iter(change.hash) {
-                let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
-                let left = context.bindings.get_environment(context.scope, binding, tuple);
-                let Buffers { bytes, arena, .. } = &mut *context.buffers;
-                if lookup.has_key(left, key, bytes, arena) {
-                    visit(&mut self.rows, slot, context);
-                }
+        let key = lookup.index_key.extract_key(change.row, &mut buffer);
+        for slot in self.indexes[change.lookup_index].slots.iter(change.hash) {
+            let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
+            let left = context.bindings.get_environment(context.scope, binding, tuple);
+            let Buffers { bytes, arena, .. } = &mut *context.buffers;
+            if lookup.has_key(left, key, bytes, arena) {
+                visit(&mut self.rows, slot, context);
             }
         }
         context.buffers.key = buffer;
