@@ -13,10 +13,11 @@ use slab::Slab;
 
 use crate::arrangement::RecordId;
 use crate::circuit::{Circuit, Resources};
-use crate::collections::{Slot, prefetch_value};
+use crate::collections::{BATCH_LENGTH, Slot};
 use crate::hash::KeyedHasher;
 use crate::inputs::Inputs;
 use crate::instance::{Instance, Outcome};
+use crate::interleave::{InstanceGroup, start_records};
 use crate::operator::consolidate::Consolidator;
 use crate::operator::view_result::ViewResult;
 use crate::program::{Program, compile_program};
@@ -151,7 +152,7 @@ impl Dataflow {
         changes: impl IntoIterator<Item = Change<'a>>,
     ) -> Result<(), DataflowError> {
         let arrangement = self.inputs.start_record(input, version, &mut self.resources)?;
-        self.stage_changes((input, arrangement), RecordId { version, previous }, changes.into_iter());
+        self.stage_changes(arrangement, RecordId { version, previous }, changes.into_iter());
         Ok(())
     }
 
@@ -166,18 +167,13 @@ impl Dataflow {
     ) -> Result<(), DataflowError> {
         let (arrangement, newest_version) = self.inputs.find_loaded(input, &self.resources)?;
         assert_eq!(version, newest_version, "only the newest record of input {input:?} can be extended");
-        self.stage_changes((input, arrangement), RecordId { version, previous }, changes.into_iter());
+        self.stage_changes(arrangement, RecordId { version, previous }, changes.into_iter());
         Ok(())
     }
 
     #[inline]
-    fn stage_changes<'a>(
-        &mut self,
-        target: (InputId, usize),
-        record: RecordId,
-        changes: impl Iterator<Item = Change<'a>>,
-    ) {
-        self.inputs.apply_changes(target, record, changes, &mut self.resources, |instance| {
+    fn stage_changes<'a>(&mut self, arrangement: usize, record: RecordId, changes: impl Iterator<Item = Change<'a>>) {
+        self.inputs.apply_changes(arrangement, record, changes, &mut self.resources, |instance| {
             if self.instances[instance as usize].add_record(record) {
                 self.scheduler.set_ready(instance);
             }
@@ -228,15 +224,15 @@ impl Dataflow {
         self.inputs.free_discarded_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL));
         self.scheduler.poll_blocked(frontiers);
         let mut paused_instance = None;
-        while fuel > 0
-            && let Some(instance) = self.scheduler.pop_ready()
-        {
-            if self.paused_plan.is_some_and(|plan| plan == self.instances[instance as usize].plan) {
-                paused_instance = Some(instance);
-                continue;
+        while fuel > 0 && self.scheduler.has_ready() {
+            for _ in 0..self.start_next_group(frontiers, &mut fuel).max(1) {
+                let Some(instance) = (fuel > 0).then(|| self.scheduler.pop_ready()).flatten() else { break };
+                if self.paused_plan.is_some_and(|plan| plan == self.instances[instance as usize].plan) {
+                    paused_instance = Some(instance);
+                } else {
+                    fuel -= self.run_instance(instance, frontiers, fuel.min(QUANTUM), sink);
+                }
             }
-            self.prefetch_next_instances();
-            fuel -= self.run_instance(instance, frontiers, fuel.min(QUANTUM), sink);
         }
         paused_instance.into_iter().for_each(|instance| self.scheduler.set_ready(instance));
         while fuel > 0
@@ -344,13 +340,14 @@ impl Dataflow {
         Some((instance, instance.get_result(location.binding)?))
     }
 
-    /// A record changes a few rows in each of many instances, whose state is three dependent loads deep.
-    #[inline]
-    fn prefetch_next_instances(&self) {
-        let peek_instance = |distance| self.instances.get(self.scheduler.peek_ready(distance)? as usize);
-        peek_instance(2).into_iter().for_each(prefetch_value);
-        peek_instance(1).into_iter().for_each(|instance| instance.prefetch_operators(&self.resources));
-        peek_instance(0).into_iter().for_each(|instance| instance.circuit.prefetch_bindings(&self.resources));
+    /// Starts the records of the next ready instances together. Returns the number of instances that it considered.
+    fn start_next_group(&mut self, frontiers: &impl Frontiers<InputId>, fuel: &mut usize) -> usize {
+        let paused_instance = self.paused_plan.and_then(|plan| self.instances_by_plan.get(&plan));
+        let mut group: InstanceGroup = self.scheduler.iter_ready().take(BATCH_LENGTH).collect();
+        let instance_count = group.len();
+        group.retain(|instance| paused_instance != Some(&(*instance as usize)));
+        start_records(group, &mut self.instances, &mut self.resources, frontiers, fuel);
+        instance_count
     }
 
     /// Returns the part of `quantum` that the instance used.
@@ -418,7 +415,7 @@ impl Dataflow {
             self.scheduler.set_idle(slot as Slot);
             instance.circuit.remove_watchers(&mut self.resources);
             for input in &instance.circuit.inputs {
-                self.resources.arrangements[input.arrangement].readers.retain(|&reader| reader as usize != slot);
+                self.resources.arrangements[input.arrangement].readers.retain(|reader| *reader as usize != slot);
             }
             ended_views.extend(instance.iter_view_ids());
         }

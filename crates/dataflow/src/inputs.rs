@@ -10,13 +10,13 @@ use rustc_hash::FxHashMap;
 use crate::DataflowError;
 use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId};
 use crate::circuit::Resources;
-use crate::collections::{BATCH_LENGTH, Slot};
+use crate::collections::{BATCH_LENGTH, Slot, prefetch_value};
 use crate::program::{InputKind, Program};
 use crate::stored_row::StoredRow;
 use crate::tuple::Source;
 
-/// Compaction prefetches the history of the record this many elements later in its queue.
-const COMPACTION_PREFETCH_DISTANCE: usize = 3;
+const RELEASED_ROWS_PER_BATCH: usize = 8 * BATCH_LENGTH;
+const RETAINED_RELEASED_ROWS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct Inputs {
@@ -25,8 +25,11 @@ pub(crate) struct Inputs {
     layouts: FxHashMap<InputKind, Rc<Layout>>,
     /// The inputs whose indexes still follow an earlier application.
     unindexed_inputs: Vec<InputId>,
-    /// Every retained record of every input, in arrival order.
-    compaction_queue: VecDeque<(Version, InputId)>,
+    /// Every retained record of every input, in arrival order, with its arrangement. If that key was reused, the entry
+    /// compacts another input through the same version, which is always allowed.
+    compaction_queue: VecDeque<(Version, usize)>,
+    /// Empty between compactions.
+    released_rows: Vec<StoredRow>,
     history_bytes: usize,
     /// The rows of removed inputs. Later steps free them, since an input can have millions.
     discarded_rows: Vec<Vec<Source>>,
@@ -130,7 +133,7 @@ impl Inputs {
     #[inline]
     pub fn apply_changes<'a>(
         &mut self,
-        (input, arrangement): (InputId, usize),
+        arrangement: usize,
         record: RecordId,
         changes: impl Iterator<Item = Change<'a>>,
         resources: &mut Resources,
@@ -142,7 +145,7 @@ impl Inputs {
         }
         // Changes that are still staged lie above this cursor, but an arrangement with watchers has none.
         let start = resources.arrangements[arrangement].history.get_end();
-        self.compaction_queue.push_back((record.version, input));
+        self.compaction_queue.push_back((record.version, arrangement));
         changes.for_each(|change| self.stage_change(arrangement, Some(record), change, resources));
         resources.arrangements[arrangement].readers.iter().copied().for_each(&mut visit_instance);
         // Watchers are found by the keys of the old rows too.
@@ -173,23 +176,34 @@ impl Inputs {
 
     pub fn compact(&mut self, through: Version, history_bytes_max: usize, resources: &mut Resources) {
         self.apply_staged_changes(resources);
-        // A row is dropped a few rows after its prefetch, which has loaded its reference count by then.
-        let (mut released_rows, mut released_count) = ([const { None }; 2 * BATCH_LENGTH], 0);
-        let release_row = &mut |row: StoredRow| {
-            row.prefetch();
-            released_rows[released_count % (2 * BATCH_LENGTH)] = Some(row);
-            released_count += 1;
-        };
-        while let Some((version, input)) =
-            self.compaction_queue.pop_front_if(|oldest| oldest.0 <= through || self.history_bytes > history_bytes_max)
-        {
-            let later_input = self.compaction_queue.get(COMPACTION_PREFETCH_DISTANCE);
-            if let Some(arrangement) = later_input.and_then(|&(_, input)| self.find_arrangement(input)) {
-                resources.arrangements[arrangement].history.prefetch_start();
+        let is_due = |version: Version, history_bytes: usize| version <= through || history_bytes > history_bytes_max;
+        loop {
+            let records = self.compaction_queue.iter().take(2 * BATCH_LENGTH);
+            let records = records.take_while(|record| is_due(record.0, self.history_bytes));
+            let arrangements = records.clone().filter_map(|record| resources.arrangements.get(record.1));
+            let record_count = records.count();
+            if record_count == 0 {
+                return;
             }
-            if let Some(arrangement) = self.find_arrangement(input) {
-                self.history_bytes -= resources.arrangements[arrangement].compact(version, release_row);
+            arrangements.clone().for_each(prefetch_value);
+            arrangements.for_each(|arrangement| {
+                arrangement.history.prefetch_start();
+                arrangement.prefetch_indexes();
+            });
+            for _ in 0..record_count {
+                if let Some((version, key)) = self.compaction_queue.pop_front_if(|it| is_due(it.0, self.history_bytes))
+                    && let Some(arrangement) = resources.arrangements.get_mut(key)
+                {
+                    self.history_bytes -= arrangement.compact(version, &mut self.released_rows);
+                }
             }
+            // Dropping a row reads its reference count.
+            while !self.released_rows.is_empty() {
+                let start = self.released_rows.len().saturating_sub(RELEASED_ROWS_PER_BATCH);
+                self.released_rows[start..].iter().for_each(StoredRow::prefetch);
+                self.released_rows.truncate(start);
+            }
+            self.released_rows.shrink_to(RETAINED_RELEASED_ROWS_MAX);
         }
     }
 
@@ -223,7 +237,10 @@ impl Inputs {
     #[inline]
     pub fn find_loaded(&self, input: InputId, resources: &Resources) -> Result<(usize, Version), DataflowError> {
         let arrangement = self.find_arrangement(input);
-        let newest_version = arrangement.and_then(|arrangement| resources.arrangements[arrangement].newest_version);
+        let newest_version = arrangement.and_then(|arrangement| {
+            prefetch_value(&resources.arrangements[arrangement]);
+            resources.arrangements[arrangement].newest_version
+        });
         arrangement.zip(newest_version).ok_or(DataflowError::InputNotLoaded { input })
     }
 

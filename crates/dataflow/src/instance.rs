@@ -4,6 +4,7 @@
 //! and reaches the results only once the circuit has finished it. The results of all views therefore always belong to
 //! one complete version. An instance that lags stores nothing but the id of its next record.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use livejoin_data::InputId;
@@ -12,9 +13,10 @@ use livejoin_progress::{Frontiers, Version};
 use crate::arrangement::{Cursor, History, RecordId};
 use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
-use crate::collections::{Slot, get_or_grow, prefetch_front, prefetch_value};
+use crate::collections::{Slot, get_or_grow, prefetch_front};
 use crate::operator::consolidate::Consolidator;
 use crate::operator::view_result::ViewResult;
+use crate::tuple::RowChange;
 use crate::{Delta, PlanId, ViewError, ViewEvent, ViewId};
 
 /// Bounds how long first results delay the updates of the instance's other views.
@@ -69,6 +71,7 @@ pub(crate) struct Instance {
     did_hydrate_last: bool,
     /// The output of the running record or hydration, if fuel ran out while the results were being updated.
     suspended_output: Option<Box<Consolidator>>,
+    is_output_prefetched: Cell<bool>,
 }
 
 impl Instance {
@@ -86,6 +89,7 @@ impl Instance {
             next_record: None,
             did_hydrate_last: false,
             suspended_output: None,
+            is_output_prefetched: Cell::new(false),
         }
     }
 
@@ -158,8 +162,27 @@ impl Instance {
     #[inline]
     pub fn prefetch_operators(&self, resources: &Resources) {
         prefetch_front(&self.views);
-        self.iter_histories(resources).for_each(prefetch_value);
-        self.circuit.prefetch_operators();
+        self.circuit.prefetch_operators(resources);
+    }
+
+    /// Starts the next record if it is complete and nothing else is running or queued. Returns whether it did, and the
+    /// record has at most one batch of updates per input. `run` continues wherever the caller leaves the circuit.
+    #[inline]
+    pub fn start_small_record(&mut self, resources: &mut Resources, frontiers: &impl Frontiers<InputId>) -> bool {
+        self.running_version.is_none()
+            && self.queued_views.is_empty()
+            && self.start_next_task(resources, frontiers, usize::MAX).is_ok()
+            && self.circuit.inputs.iter().all(|input| input.get_next_batch() == input.pending)
+    }
+
+    /// Visits each change of a small, complete output with its result, which the visitor must prefetch.
+    #[inline]
+    pub fn visit_small_output<'a>(&'a self, mut visit: impl FnMut(&'a ViewResult, &'a RowChange)) {
+        let Some(changes) = self.circuit.iter_small_output() else { return };
+        self.is_output_prefetched.set(true);
+        for change in changes {
+            self.get_result(change.binding).into_iter().for_each(|result| visit(result, change));
+        }
     }
 
     /// Processes complete records and hydrates views, and subtracts the work from `fuel`.
@@ -302,17 +325,16 @@ impl Instance {
         fuel: &mut usize,
         sink: &mut Sink<'_>,
     ) -> bool {
-        while self.circuit.has_work() {
-            if *fuel == 0 {
-                return false;
-            }
-            *fuel = fuel.saturating_sub(self.circuit.advance(resources).max(1));
+        loop {
             if self.circuit.is_size_check_due() {
                 let oversized_views = self.circuit.find_oversized_views();
                 self.fail_views(oversized_views, version, resources, sink);
             }
+            if !self.circuit.has_work() || *fuel == 0 {
+                return !self.circuit.has_work();
+            }
+            *fuel = fuel.saturating_sub(self.circuit.advance(resources).max(1));
         }
-        true
     }
 
     /// Returns whether the task has finished.
@@ -360,6 +382,7 @@ impl Instance {
         }
         self.circuit.release_queues(resources);
         self.running_version = None;
+        self.is_output_prefetched.set(false);
         true
     }
 
@@ -382,6 +405,7 @@ impl Instance {
                 continue;
             };
             let (is_live, mut outcome) = (*state == ViewState::Live, Ok(()));
+            update.is_prefetched = self.is_output_prefetched.get();
             while !update.is_finished() && outcome.is_ok() {
                 if row_count >= output.limits.slice_rows_max {
                     *fuel = fuel.saturating_sub(std::mem::take(&mut row_count));

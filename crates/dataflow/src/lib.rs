@@ -25,6 +25,7 @@ mod error;
 mod hash;
 mod inputs;
 mod instance;
+mod interleave;
 mod operator;
 mod program;
 mod scheduler;

@@ -77,10 +77,10 @@ impl Scheduler {
         }
     }
 
-    /// Returns an instance that is likely to run after `distance` others.
+    /// Returns the ready instances in the order in which they run, possibly with repetitions.
     #[inline]
-    pub fn peek_ready(&self, distance: usize) -> Option<Slot> {
-        self.ready.get(distance).copied()
+    pub fn iter_ready(&self) -> impl Iterator<Item = Slot> {
+        self.ready.iter().copied().filter(|&instance| self.states[instance as usize] == State::Ready)
     }
 
     pub fn has_ready(&self) -> bool {
@@ -89,7 +89,6 @@ impl Scheduler {
 
     /// Returns the ready and blocked instances, possibly with repetitions.
     pub fn iter_active(&self) -> impl Iterator<Item = Slot> {
-        let ready = self.ready.iter().copied().filter(|&instance| self.states[instance as usize] == State::Ready);
-        ready.chain(self.blocked.values().flatten().map(|&(_, instance)| instance))
+        self.iter_ready().chain(self.blocked.values().flatten().map(|&(_, instance)| instance))
     }
 }

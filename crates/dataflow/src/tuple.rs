@@ -7,7 +7,7 @@ use bumpalo::Bump;
 use livejoin_data::{Datum, EncodedValue, EvaluationError, Expr};
 
 use crate::bytes::are_bytes_equal;
-use crate::collections::{NO_SLOT, Slot};
+use crate::collections::{NO_SLOT, Slot, prefetch_address};
 use crate::stored_row::StoredRow;
 
 /// `None` stands for a row of NULLs, such as the missing side of a left join.
@@ -128,6 +128,14 @@ pub(crate) fn copy_tuple(sources: &[Source]) -> Tuple {
 #[inline]
 pub(crate) fn take_tuple(sources: &mut [Source]) -> Tuple {
     Tuple::from_fn(sources.len(), |index| sources[index].take())
+}
+
+/// Starts loading the tuple at `slot` of an array of tuples with `width` sources each. It may lie beyond the last one.
+#[inline]
+pub(crate) fn prefetch_tuple(sources: &[Source], width: usize, slot: Slot) {
+    let first = sources.as_ptr().wrapping_add(slot as usize * width);
+    prefetch_address(first);
+    prefetch_address(first.wrapping_add(width.saturating_sub(1)));
 }
 
 /// The address of a value: a column of one source of the tuple, or of the binding.

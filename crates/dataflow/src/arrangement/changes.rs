@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Arrangement, RecordId, Update};
 use crate::bytes::are_bytes_equal;
-use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_value};
+use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -36,10 +36,10 @@ pub(crate) struct ChangeBatch {
 impl ChangeBatch {
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.changes.len() >= 2 * BATCH_LENGTH
+        self.changes.len() >= 4 * BATCH_LENGTH
     }
 
-    /// Builds the new row, and prefetches the index entries of its keys.
+    /// Builds the new row.
     #[inline]
     pub fn stage_change(
         &mut self,
@@ -49,7 +49,6 @@ impl ChangeBatch {
         hasher: &KeyedHasher,
     ) {
         let hash = hasher.hash_bytes(key) as u32;
-        target.primary_index.prefetch(hash);
         let new = row.map(|row| StoredRow::new(target.select_columns(Row::new(row), &mut self.buffer), key));
         let deleted_key = if new.is_none() { SmallVec::from_slice(key) } else { SmallVec::new() };
         self.changes.push(StagedChange { arrangement, record, position, hash, new, deleted_key, likely_slot: None });
@@ -77,25 +76,41 @@ impl ChangeBatch {
 
     /// Also prefetches the secondary index entries of inserts and deletes. Most updates keep theirs.
     fn prefetch_old_rows(&mut self, arrangements: &Slab<Arrangement>, hasher: &KeyedHasher) {
+        for changes in self.changes.chunk_by(|left, right| left.arrangement == right.arrangement) {
+            let arrangement = &arrangements[changes[0].arrangement];
+            arrangement.history.prefetch_end();
+            arrangement.slots.prefetch_next();
+            arrangement.prefetch_indexes();
+            changes.iter().for_each(|change| arrangement.primary_index.prefetch(change.hash));
+        }
         for change in &mut self.changes {
             let arrangement = &arrangements[change.arrangement];
-            arrangement.history.prefetch_end();
             change.likely_slot = arrangement.primary_index.find(change.hash, |_| true);
-            match (change.likely_slot, &change.new) {
-                (Some(slot), Some(_)) => prefetch_value(&arrangement.rows[slot as usize]),
-                (Some(slot), None) => {
-                    prefetch_value(&arrangement.rows[slot as usize]);
-                    arrangement.iter_secondary_indexes().for_each(|(_, slots)| slots.prefetch_slot(slot));
-                }
-                (None, Some(row)) => arrangement.prefetch_lists(row, hasher, &mut self.buffer),
-                (None, None) => {}
+            let slot = change.likely_slot.unwrap_or_else(|| arrangement.slots.peek_slot());
+            prefetch_element(&arrangement.rows, slot);
+            arrangement.iter_secondary_indexes().for_each(|(_, slots)| slots.get_links().prefetch(slot));
+        }
+        for change in &self.changes {
+            let (arrangement, Some(slot)) = (&arrangements[change.arrangement], change.likely_slot) else { continue };
+            arrangement.get_row(slot).prefetch();
+            if change.new.is_none() {
+                arrangement.iter_secondary_indexes().for_each(|(_, slots)| slots.get_links().prefetch_neighbors(slot));
             }
         }
-        let old_slots = self.changes.iter().filter_map(|it| Some((&arrangements[it.arrangement], it.likely_slot?, it)));
-        old_slots.clone().for_each(|(arrangement, slot, _)| arrangement.get_row(slot).prefetch());
-        for (arrangement, slot, _) in old_slots.filter(|(.., change)| change.new.is_none()) {
-            arrangement.prefetch_lists(arrangement.get_row(slot), hasher, &mut self.buffer);
+        let mut lists = SmallVec::<[_; 8 * BATCH_LENGTH]>::new();
+        for change in &self.changes {
+            let arrangement = &arrangements[change.arrangement];
+            let row = match (change.likely_slot, &change.new) {
+                (Some(slot), None) => arrangement.get_row(slot),
+                (None, Some(new)) => new,
+                _ => continue,
+            };
+            for (key, slots) in arrangement.iter_secondary_indexes() {
+                lists.push((slots, key.hash_row(row, hasher, &mut self.buffer)));
+            }
         }
+        lists.iter().for_each(|(slots, hash)| slots.prefetch_list(*hash));
+        lists.iter().for_each(|(slots, hash)| slots.prefetch_first_link(*hash));
     }
 }
 
@@ -127,11 +142,6 @@ impl Arrangement {
         self.row_bytes += new.map_or(0, StoredRow::get_allocated_bytes);
         self.row_bytes -= old.as_ref().map_or(0, StoredRow::get_allocated_bytes);
         old
-    }
-
-    #[inline]
-    fn prefetch_lists(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
-        self.iter_secondary_indexes().for_each(|(key, slots)| slots.prefetch_list(key.hash_row(row, hasher, buffer)));
     }
 
     /// Returns `row` with NULL for each unused column, and without those at its end.

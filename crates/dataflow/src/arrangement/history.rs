@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use livejoin_progress::Version;
 
-use crate::collections::prefetch_value;
+use crate::collections::prefetch_address;
 use crate::stored_row::StoredRow;
 
 /// The number of updates that an input received before some point. It identifies the input's state at that point.
@@ -91,25 +91,25 @@ impl History {
         &self.updates[(cursor - self.start) as usize]
     }
 
-    /// Starts loading what `append_update` reads and writes.
+    /// Starts loading the newest updates, and what `append_update` writes.
     #[inline]
     pub fn prefetch_end(&self) {
-        self.records.back().into_iter().for_each(prefetch_value);
-        self.updates.back().into_iter().for_each(prefetch_value);
+        self.records.back().into_iter().for_each(prefetch_neighborhood);
+        self.updates.back().into_iter().for_each(prefetch_neighborhood);
     }
 
     /// Starts loading what `compact` reads first.
     #[inline]
     pub fn prefetch_start(&self) {
-        self.records.front().into_iter().for_each(prefetch_value);
-        self.updates.iter().take(3).for_each(prefetch_value);
+        self.records.front().into_iter().for_each(prefetch_neighborhood);
+        self.updates.front().into_iter().for_each(prefetch_neighborhood);
     }
 
     /// Starts loading the old and new rows of `updates`.
     #[inline]
     pub fn prefetch_rows(&self, updates: Range<Cursor>) {
         for update in updates.map(|cursor| self.get_update(cursor)) {
-            update.old.iter().chain(&update.new).for_each(StoredRow::prefetch);
+            [&update.old, &update.new].into_iter().flatten().for_each(StoredRow::prefetch);
         }
     }
 
@@ -155,15 +155,16 @@ impl History {
         self.get_bytes_from(self.count_records_through(version))
     }
 
-    /// Discards the records at or below `version`, and passes their rows to `release_row`.
-    pub fn compact(&mut self, version: Version, release_row: &mut impl FnMut(StoredRow)) {
+    /// Discards the records at or below `version`, and appends their rows to `released_rows`.
+    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<StoredRow>) {
         while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
             self.oldest_version = self.oldest_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
         for Update { position, old, new } in self.updates.drain(..(start - self.start) as usize) {
             self.oldest_position = position;
-            old.into_iter().chain(new).for_each(&mut *release_row);
+            released_rows.extend(old);
+            released_rows.extend(new);
         }
         self.start = start;
         shrink_if_sparse(&mut self.updates);
@@ -190,6 +191,14 @@ impl History {
             Some(later_count) => self.records.len() - later_count,
             None => self.records.partition_point(is_included),
         }
+    }
+}
+
+/// Starts loading `element` and the adjacent cache lines, which hold its neighbors in a queue.
+#[inline]
+fn prefetch_neighborhood<T>(element: &T) {
+    for offset in [-64, 0, 64, 128] {
+        prefetch_address(std::ptr::from_ref(element).wrapping_byte_offset(offset));
     }
 }
 

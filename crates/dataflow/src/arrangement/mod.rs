@@ -7,19 +7,22 @@
 mod changes;
 mod history;
 mod index;
+mod probes;
 
 use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 
 use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
+use smallvec::SmallVec;
 
 pub(crate) use self::changes::ChangeBatch;
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
 pub(crate) use self::index::{ColumnSet, IndexKey};
+pub(crate) use self::probes::KeyProbes;
 use crate::collections::{
-    BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_value,
+    BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front,
 };
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -67,7 +70,7 @@ pub(crate) struct Arrangement {
     /// The version of the load or of the newest record. `None` while loading.
     pub newest_version: Option<Version>,
     /// The plan instances that every update activates.
-    pub readers: Vec<Slot>,
+    pub readers: SmallVec<[Slot; 6]>,
     /// For the other instances: the number of their bindings by (key hash, instance).
     watchers: BTreeMap<(u32, Slot), i64>,
 }
@@ -82,7 +85,7 @@ impl Arrangement {
             row_bytes: 0,
             history: History::new(Version::INITIAL, 0),
             newest_version: None,
-            readers: Vec::new(),
+            readers: SmallVec::new(),
             watchers: BTreeMap::new(),
             layout,
         }
@@ -187,29 +190,16 @@ impl Arrangement {
         }
     }
 
-    /// Starts loading the index entry that `visit_rows` reads first.
+    /// Starts loading the descriptors of the indexes.
     #[inline]
-    pub fn prefetch_key(&self, index_number: usize, hash: u32) {
-        match self.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref()) {
-            Some(slots) => slots.prefetch_list(hash),
-            None => self.primary_index.prefetch(hash),
-        }
-    }
-
-    /// Starts loading what `visit_rows` reads after that index entry.
-    #[inline]
-    pub fn prefetch_first_slot(&self, index_number: usize, hash: u32) {
-        let slot = match self.indexes[index_number].as_ref().and_then(|index| index.slots.as_ref()) {
-            Some(slots) => slots.get_first(hash).inspect(|&slot| slots.prefetch_slot(slot)),
-            None => self.primary_index.find(hash, |_| true),
-        };
-        slot.into_iter().for_each(|slot| prefetch_value(&self.rows[slot as usize]));
+    pub fn prefetch_indexes(&self) {
+        prefetch_front(&self.indexes);
     }
 
     /// Discards the records at or below `version`, and returns the bytes that they retained.
-    pub fn compact(&mut self, version: Version, release_row: &mut impl FnMut(StoredRow)) -> usize {
+    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<StoredRow>) -> usize {
         let previous_bytes = self.history.get_retained_bytes();
-        self.history.compact(version, release_row);
+        self.history.compact(version, released_rows);
         self.indexes.iter_mut().flatten().for_each(|index| index.compact(self.history.get_start()));
         previous_bytes - self.history.get_retained_bytes()
     }

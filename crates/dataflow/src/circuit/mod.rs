@@ -5,6 +5,7 @@
 //! input at its cursor.
 
 mod attribution;
+mod prefetch;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -15,9 +16,9 @@ use smallvec::SmallVec;
 
 use crate::arrangement::{Arrangement, IndexKey};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
-use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot, prefetch_front};
+use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
-use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LookupIndex};
+use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LeftProbes, LookupIndex};
 use crate::operator::join::Join;
 use crate::operator::scan::Scan;
 use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
@@ -33,8 +34,8 @@ pub(crate) struct Resources {
     pub arrangements: Slab<Arrangement>,
     pub buffers: Buffers,
     pub hasher: KeyedHasher,
-    /// Lent to the running circuit, so that an idle one holds no queue memory.
-    spare_queues: Vec<Queue>,
+    /// Lent to the running circuits, so that an idle one holds no queue memory.
+    spare_queues: Vec<Vec<Queue>>,
     created_bindings: VecDeque<Slot>,
 }
 
@@ -126,23 +127,8 @@ impl Circuit {
     }
 
     #[inline]
-    pub fn prefetch_operators(&self) {
-        prefetch_front(&self.scans);
-        prefetch_front(&self.delta_joins);
-        self.bindings.prefetch_scopes();
-    }
-
-    /// Should follow `prefetch_operators` after a while.
-    #[inline]
-    pub fn prefetch_bindings(&self, resources: &Resources) {
-        self.inputs.iter().for_each(|input| resources.arrangements[input.arrangement].history.prefetch_end());
-        self.scans.iter().for_each(Scan::prefetch_bindings);
-        self.bindings.prefetch_views();
-    }
-
-    #[inline]
     pub fn acquire_queues(&mut self, resources: &mut Resources) {
-        self.queues = mem::take(&mut resources.spare_queues);
+        self.queues = resources.spare_queues.pop().unwrap_or_default();
         if self.queues.len() <= self.program.steps.len() {
             self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
         }
@@ -151,11 +137,13 @@ impl Circuit {
     /// Returns the queues, which must be empty.
     #[inline]
     pub fn release_queues(&mut self, resources: &mut Resources) {
-        resources.spare_queues = mem::take(&mut self.queues);
+        let mut queues = mem::take(&mut self.queues);
         if mem::take(&mut self.has_large_queues) {
-            resources.spare_queues.iter_mut().for_each(|queue| queue.changes.shrink_to(CHUNK_LENGTH));
+            queues.iter_mut().for_each(|queue| queue.changes.shrink_to(CHUNK_LENGTH));
             resources.buffers = Buffers::default();
         }
+        resources.spare_queues.truncate(BATCH_LENGTH - 1);
+        resources.spare_queues.push(queues);
     }
 
     /// Starts the evaluation of a new `binding`.
@@ -182,12 +170,8 @@ impl Circuit {
 
     /// Performs a bounded amount of work, and returns it as a number of rows.
     pub fn advance(&mut self, resources: &mut Resources) -> usize {
-        let mut work = if self.has_queued_work { 0 } else { self.feed_updates(resources) };
-        if self.has_queued_work {
-            work += self.sweep_steps(resources);
-        }
-        self.has_large_queues |= work >= CHUNK_LENGTH;
-        work
+        let work = if self.has_queued_work { 0 } else { self.feed_updates(false, resources) };
+        work + self.sweep_steps(false, resources)
     }
 
     /// Removes the state and the queued work of all bindings without references.
@@ -206,10 +190,12 @@ impl Circuit {
         }
     }
 
-    /// Passes a bounded number of pending updates to the scans and lookups of their inputs.
-    fn feed_updates(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> usize {
-        let mut work = 0;
-        self.inputs.iter().for_each(|it| arrangements[it.arrangement].history.prefetch_rows(it.get_next_batch()));
+    /// Passes a bounded number of pending updates to the scans and lookups of their inputs. The queues must be empty.
+    pub fn feed_updates(&mut self, is_prefetched: bool, resources: &mut Resources) -> usize {
+        if !is_prefetched {
+            self.prefetch_updated_rows(resources);
+        }
+        let (Resources { arrangements, buffers, hasher, .. }, mut work) = (resources, 0);
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
             let arrangement = &mut arrangements[input.arrangement];
             while work < CHUNK_LENGTH && !input.pending.is_empty() {
@@ -229,7 +215,13 @@ impl Circuit {
                         }
                         StepKind::DeltaJoin(join) => {
                             let definition = &self.program.delta_joins[join];
-                            self.delta_joins[join].apply_updates(definition, lookup_index, updates, context);
+                            self.delta_joins[join].apply_updates(
+                                definition,
+                                lookup_index,
+                                updates,
+                                is_prefetched,
+                                context,
+                            );
                         }
                         _ => unreachable!("only scans and delta joins read inputs"),
                     }
@@ -238,25 +230,37 @@ impl Circuit {
                 }
             }
         }
+        self.has_large_queues |= work >= CHUNK_LENGTH;
         work
     }
 
-    fn sweep_steps(&mut self, resources: &mut Resources) -> usize {
+    /// `is_prefetched` applies to the first step that has work.
+    pub fn sweep_steps(&mut self, mut is_prefetched: bool, resources: &mut Resources) -> usize {
+        if !self.has_queued_work {
+            return 0;
+        }
         let (mut work, mut last_unfinished_step) = (0, None);
         for step in 0..self.program.steps.len() {
             if self.queues[step].has_work() {
                 let is_input_complete = last_unfinished_step < Some(self.program.steps[step].first_awaited_step);
-                work += self.run_step(step, is_input_complete, resources);
+                work += self.run_step(step, is_input_complete, mem::take(&mut is_prefetched), resources);
                 if self.queues[step].has_work() {
                     last_unfinished_step = Some(step);
                 }
             }
         }
         self.has_queued_work = last_unfinished_step.is_some();
+        self.has_large_queues |= work >= CHUNK_LENGTH;
         work
     }
 
-    fn run_step(&mut self, step_id: StepId, is_input_complete: bool, resources: &mut Resources) -> usize {
+    fn run_step(
+        &mut self,
+        step_id: StepId,
+        is_input_complete: bool,
+        is_prefetched: bool,
+        resources: &mut Resources,
+    ) -> usize {
         let Resources { arrangements, buffers, hasher, created_bindings, .. } = resources;
         let step = &self.program.steps[step_id];
         let [queue, consumer] = self.queues.get_disjoint_mut([step_id, step.consumer]).expect("a consumer is later");
@@ -280,7 +284,7 @@ impl Circuit {
             }
             StepKind::DeltaJoin(join) => {
                 let (join, definition) = (&mut self.delta_joins[join], &self.program.delta_joins[join]);
-                chunk.run_delta_join(join, definition, &mut queue.changes, inputs);
+                chunk.run_delta_join(join, definition, &mut queue.changes, is_prefetched, inputs);
             }
             StepKind::JoinDemand(join) => {
                 while let Some(change) = chunk.take_item(&mut queue.changes) {
@@ -374,10 +378,20 @@ impl Chunk<'_> {
         join: &mut DeltaJoin,
         definition: &DeltaJoinDefinition,
         changes: &mut VecDeque<RowChange>,
+        mut is_prefetched: bool,
         inputs: &mut InputReader<'_>,
     ) {
         while !changes.is_empty() && !self.is_full() {
-            join.prefetch_left_changes(definition, changes.iter().take(BATCH_LENGTH), inputs, &mut self.context);
+            if !mem::take(&mut is_prefetched) {
+                let (Context { scope, bindings, buffers, hasher, .. }, mut probes) =
+                    (&mut self.context, LeftProbes::default());
+                let get_arrangement = |input: usize| &inputs.arrangements[inputs.inputs[input].arrangement];
+                for change in changes.iter().take(BATCH_LENGTH) {
+                    let left = bindings.get_environment(*scope, change.binding, &[]);
+                    probes.add_change((join, definition), (change, left), get_arrangement, buffers, hasher);
+                }
+                probes.prefetch_rows();
+            }
             for _ in 0..BATCH_LENGTH {
                 let Some(change) = self.take_item(changes) else { return };
                 self.work += join.apply_left_change(definition, change, inputs, &mut self.context);

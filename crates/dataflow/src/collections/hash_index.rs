@@ -6,13 +6,16 @@
 use std::iter;
 
 use super::lists::Links;
-use super::{NO_SLOT, Slot, prefetch_address, prefetch_front};
+use super::{NO_SLOT, Slot, prefetch_element, prefetch_front};
 
 #[derive(Clone, Copy)]
 struct Entry {
     hash: u32,
     slot: Slot,
 }
+
+/// Few probe sequences are longer.
+const PREFETCHED_ENTRY_COUNT: Slot = 4;
 
 const VACANT_ENTRY: Entry = Entry { hash: 0, slot: NO_SLOT };
 
@@ -32,7 +35,9 @@ impl HashIndex {
 
     #[inline]
     pub fn prefetch(&self, hash: u32) {
-        prefetch_address(self.entries.as_ptr().wrapping_add(self.get_home_index(hash)));
+        let index = self.get_home_index(hash) as Slot;
+        prefetch_element(&self.entries, index);
+        prefetch_element(&self.entries, index.wrapping_add(PREFETCHED_ENTRY_COUNT));
     }
 
     #[inline]
@@ -127,6 +132,12 @@ impl MultiIndex {
         self.heads.prefetch(hash);
     }
 
+    /// Starts loading the link that `insert` writes. Should follow `prefetch_list`.
+    #[inline]
+    pub fn prefetch_first_link(&self, hash: u32) {
+        self.get_first(hash).into_iter().for_each(|slot| self.links.prefetch(slot));
+    }
+
     /// Starts loading a small index entirely.
     #[inline]
     pub fn prefetch_front(&self) {
@@ -135,8 +146,8 @@ impl MultiIndex {
     }
 
     #[inline]
-    pub fn prefetch_slot(&self, slot: Slot) {
-        self.links.prefetch(slot);
+    pub fn get_links(&self) -> &Links {
+        &self.links
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use super::{NO_SLOT, Slot, grow_to, prefetch_address};
+use super::{NO_SLOT, Slot, grow_to, prefetch_element};
 
 #[derive(Clone, Copy)]
 struct Link {
@@ -12,12 +12,26 @@ struct Link {
 
 /// The links of disjoint lists whose heads are stored elsewhere.
 #[derive(Clone, Default)]
-pub(super) struct Links(Vec<Link>);
+pub(crate) struct Links(Vec<Link>);
 
 impl Links {
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        prefetch_address(self.0.as_ptr().wrapping_add(slot as usize));
+        prefetch_element(&self.0, slot);
+    }
+
+    /// Starts loading the links that `unlink` writes. Should follow `prefetch`.
+    #[inline]
+    pub fn prefetch_neighbors(&self, slot: Slot) {
+        if let Some(link) = self.0.get(slot as usize) {
+            // Prefetching an unmapped address costs a page walk.
+            [link.previous, link.next].into_iter().for_each(|it| self.prefetch(if it == NO_SLOT { slot } else { it }));
+        }
+    }
+
+    #[inline]
+    pub fn get_next(&self, slot: Slot) -> Option<Slot> {
+        Some(self.0[slot as usize].next).filter(|&next| next != NO_SLOT)
     }
 
     #[inline]
@@ -86,7 +100,17 @@ impl Lists {
 
     #[inline]
     pub fn get_next(&self, slot: Slot) -> Option<Slot> {
-        Some(self.links.0[slot as usize].next).filter(|&next| next != NO_SLOT)
+        self.links.get_next(slot)
+    }
+
+    #[inline]
+    pub fn get_links(&self) -> &Links {
+        &self.links
+    }
+
+    #[inline]
+    pub fn prefetch_head(&self, list: Slot) {
+        prefetch_element(&self.heads, list);
     }
 
     #[inline]

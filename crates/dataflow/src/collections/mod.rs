@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry;
 
 pub(crate) use hash_index::{HashIndex, MultiIndex};
 pub(crate) use interval_index::{Interval, IntervalIndex};
-pub(crate) use lists::Lists;
+pub(crate) use lists::{Links, Lists};
 pub(crate) use livejoin_data::{prefetch_address, prefetch_value};
 pub(crate) use sequence::Sequence;
 
@@ -39,6 +39,18 @@ impl SlotAllocator {
     #[inline]
     pub fn free_slot(&mut self, slot: Slot) {
         self.free_slots.push(slot);
+    }
+
+    /// Starts loading what `peek_slot` reads.
+    #[inline]
+    pub fn prefetch_next(&self) {
+        prefetch_element(&self.free_slots, self.free_slots.len().saturating_sub(1) as Slot);
+    }
+
+    /// Returns the slot that is allocated next.
+    #[inline]
+    pub fn peek_slot(&self) -> Slot {
+        self.free_slots.last().copied().unwrap_or(self.slot_count)
     }
 
     pub fn get_used_count(&self) -> usize {
@@ -79,6 +91,12 @@ pub(crate) fn add_count<Key: Ord>(counts: &mut BTreeMap<Key, i64>, key: Key, wei
 
 /// The number of independent lookups whose cache misses overlap.
 pub(crate) const BATCH_LENGTH: usize = if cfg!(test) { 2 } else { 16 };
+
+/// Starts loading the first cache line of the element at `slot`, which may lie beyond the last one.
+#[inline]
+pub(crate) fn prefetch_element<T>(elements: &[T], slot: Slot) {
+    prefetch_address(elements.as_ptr().wrapping_add(slot as usize));
+}
 
 /// Starts loading the first cache lines of `elements`, which are all of them in a small instance.
 #[inline]

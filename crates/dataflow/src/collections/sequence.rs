@@ -81,21 +81,27 @@ impl<T> Sequence<T> {
         }
     }
 
-    /// Returns the length of the prefix whose elements satisfy `is_before`, as [`slice::partition_point`] does.
+    #[inline]
+    pub fn prefetch_root(&self) {
+        match self {
+            Self::Leaf(elements) => prefetch_value(elements.as_slice()),
+            Self::Branch { children, .. } => prefetch_value(children.as_slice()),
+        }
+    }
+
+    /// Returns the length of the prefix whose elements satisfy `is_before`, as [`slice::partition_point`] does. Should
+    /// follow `prefetch_root`.
     #[inline]
     pub fn find_partition_point(&self, mut is_before: impl FnMut(&T) -> bool) -> usize {
         let (mut node, mut offset) = (self, 0);
         loop {
             match node {
-                Self::Leaf(elements) => {
-                    prefetch_value(elements.as_slice());
-                    return offset + elements.partition_point(is_before);
-                }
+                Self::Leaf(elements) => return offset + elements.partition_point(is_before),
                 Self::Branch { children, .. } => {
-                    prefetch_value(children.as_slice());
                     let child_index = children[1..].partition_point(|child| child.get(0).is_some_and(&mut is_before));
                     offset += children[..child_index].iter().map(Self::len).sum::<usize>();
                     node = &children[child_index];
+                    node.prefetch_root();
                 }
             }
         }

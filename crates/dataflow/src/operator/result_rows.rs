@@ -8,8 +8,10 @@ use std::ops::Range;
 
 use super::Buffers;
 use super::sorted_rows::RowOrder;
-use crate::collections::{HashIndex, Sequence, Slot, SlotAllocator, grow_to, prefetch_value};
-use crate::tuple::{RowId, Source, Tuple};
+use crate::collections::{HashIndex, Sequence, Slot, SlotAllocator, grow_to, prefetch_element, prefetch_value};
+use crate::tuple::{RowId, Source, Tuple, prefetch_tuple};
+
+const PREFETCHED_ID_COUNT_MAX: usize = 128;
 
 /// The first 12 bytes of a row's sort key followed by its id, then its slot, as one big-endian number.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,14 +119,26 @@ impl ResultRows {
         self.slots.free_slot(slot);
     }
 
-    /// Starts loading the rows with `ids`, and their index entries.
+    /// Starts loading what `prefetch_row` reads.
     #[inline]
-    pub fn prefetch_rows(&self, ids: impl Iterator<Item = RowId> + Clone) {
-        ids.clone().for_each(|id| self.index.prefetch(id as u32));
-        for slot in ids.filter_map(|id| self.index.find(id as u32, |_| true)) {
-            prefetch_value(&self.ids[slot as usize]);
-            prefetch_value(&self.sources[slot as usize * self.width..][..self.width]);
-        }
+    pub fn prefetch_id(&self, id: RowId) {
+        self.index.prefetch(id as u32);
+    }
+
+    /// Starts loading the slot that row `id` has or gets.
+    #[inline]
+    pub fn prefetch_row(&self, id: RowId) {
+        let slot = self.index.find(id as u32, |_| true).unwrap_or_else(|| self.slots.peek_slot());
+        prefetch_element(&self.ids, slot);
+        prefetch_tuple(&self.sources, self.width, slot);
+    }
+
+    /// Starts loading what inserting, moving or removing a row of a small result reads.
+    #[inline]
+    pub fn prefetch_order(&self) {
+        self.entries.prefetch_root();
+        prefetch_value(&self.ids[..self.ids.len().min(PREFETCHED_ID_COUNT_MAX)]);
+        self.slots.prefetch_next();
     }
 
     /// Replaces the tuple of row `id` by one with the same sort key.

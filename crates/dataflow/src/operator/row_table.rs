@@ -1,7 +1,8 @@
 //! Tuples of one width by binding and row id, in flat arrays.
 
-use crate::collections::{HashIndex, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_value};
-use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, take_tuple};
+use crate::collections::{HashIndex, Links, Lists, NO_SLOT, Slot, SlotAllocator, grow_to, prefetch_element};
+use crate::stored_row::StoredRow;
+use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, prefetch_tuple, take_tuple};
 
 #[derive(Clone, Copy)]
 pub(super) struct RowHeader {
@@ -84,24 +85,41 @@ impl RowTable {
         })
     }
 
-    /// Starts loading the index entry of a row.
+    /// Starts loading what `find_likely_slot` reads.
     #[inline]
     pub fn prefetch_id(&self, binding: Slot, id: RowId) {
         if let Some(directory) = &self.directory {
             directory.index.prefetch(hash_row_id(binding, id));
+            directory.slots.prefetch_next();
+            directory.slots_by_binding.prefetch_head(binding);
         }
     }
 
-    /// Returns a hint for prefetching, without reading any row.
+    /// Returns the slot that a row probably has or gets, without reading any row.
     #[inline]
-    pub fn find_likely_slot(&self, binding: Slot, id: RowId) -> Option<Slot> {
-        self.directory.as_ref()?.index.find(hash_row_id(binding, id), |_| true)
+    pub fn find_likely_slot(&self, binding: Slot, id: RowId) -> Slot {
+        self.directory.as_ref().map_or(binding, |directory| {
+            directory.index.find(hash_row_id(binding, id), |_| true).unwrap_or_else(|| directory.slots.peek_slot())
+        })
     }
 
     #[inline]
     pub fn prefetch_slot(&self, slot: Slot) {
-        prefetch_value(&self.headers[slot as usize]);
-        prefetch_value(self.get_sources(slot));
+        prefetch_element(&self.headers, slot);
+        prefetch_tuple(&self.sources, self.width, slot);
+    }
+
+    /// Starts loading the stored rows of `slot`. Should follow `prefetch_slot`.
+    #[inline]
+    pub fn prefetch_sources(&self, slot: Slot) {
+        let sources = self.sources.iter().skip(slot as usize * self.width).take(self.width);
+        sources.flatten().for_each(StoredRow::prefetch);
+    }
+
+    /// Returns the links between the rows of each binding.
+    #[inline]
+    pub fn get_links(&self) -> Option<&Links> {
+        self.directory.as_ref().map(|directory| directory.slots_by_binding.get_links())
     }
 
     /// Returns the slot of a row that is present.

@@ -52,6 +52,7 @@ impl RowOrder {
         tuple: &[Source],
         Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
     ) -> (usize, SortPrefix) {
+        rows.prefetch_root();
         let (key_length, prefix) = self.encode_padded_key(tuple, key);
         let index = rows.find_partition_point(|row| {
             // Sort keys are prefix-free, so a key that fits the prefix equals every key with the same prefix.

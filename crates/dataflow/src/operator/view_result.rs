@@ -53,6 +53,8 @@ pub(crate) struct ResultUpdate {
     item_count: usize,
     /// The number of final elements of `delta.indexes`.
     indexed_count: usize,
+    /// Whether `prefetch_results` has already seen the changes.
+    pub is_prefetched: bool,
     pub previous_checksum: u64,
     previous_order_sum: u64,
     pub delta: Delta,
@@ -186,7 +188,9 @@ impl ViewResult {
         buffers: &mut Buffers,
     ) -> Result<usize, ViewError> {
         let slice = update.take_slice(changes.len(), Pass::Removals, output);
-        self.rows.prefetch_rows(changes[slice.clone()].iter().map(|change| change.id));
+        if !update.is_prefetched {
+            prefetch_results(changes[slice.clone()].iter().map(|change| (&*self, change, output)));
+        }
         for change in &mut changes[slice.clone()] {
             self.apply_old_row(change, output, buffers, &mut update.delta);
             check_bytes(update.delta.get_value_bytes(), output)?;
@@ -370,6 +374,25 @@ impl ViewResult {
         }
         Ok(())
     }
+}
+
+/// Starts loading what applying each change to its result reads.
+#[inline]
+pub(crate) fn prefetch_results<'a>(
+    changes: impl Iterator<Item = (&'a ViewResult, &'a RowChange, &'a OutputDefinition)> + Clone,
+) {
+    let mut reordered_result = std::ptr::null();
+    for (result, change, output) in changes.clone() {
+        result.rows.prefetch_id(change.id);
+        let tuples = change.old.as_ref().zip(change.new.as_ref());
+        if !std::ptr::eq(result, reordered_result)
+            && !tuples.is_some_and(|(old, new)| output.order.is_unchanged(old, new))
+        {
+            result.rows.prefetch_order();
+            reordered_result = result;
+        }
+    }
+    changes.for_each(|(result, change, _)| result.rows.prefetch_row(change.id));
 }
 
 /// Returns the amount by which inserting row `id` between two rows increases `order_sum`.

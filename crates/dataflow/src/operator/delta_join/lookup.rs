@@ -7,7 +7,7 @@ use livejoin_data::{append_key, encode_row};
 
 use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey};
 use crate::bytes::are_bytes_equal;
-use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_value};
+use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_element};
 use crate::operator::{INSERT, RETRACT};
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Location, Scalar, Source};
@@ -128,8 +128,17 @@ impl LookupIndex {
 
     #[inline]
     pub(super) fn prefetch_slot(&self, slot: Slot) {
-        self.slots.prefetch_slot(slot);
-        self.hashes.get(slot as usize).into_iter().for_each(prefetch_value);
+        self.slots.get_links().prefetch(slot);
+        prefetch_element(&self.hashes, slot);
+    }
+
+    /// Starts loading what `remove_slot` writes. Should follow `prefetch_slot`.
+    #[inline]
+    pub(super) fn prefetch_removal(&self, slot: Slot) {
+        if let Some(&Some(hash)) = self.hashes.get(slot as usize) {
+            self.slots.prefetch_list(hash);
+            self.slots.get_links().prefetch_neighbors(slot);
+        }
     }
 
     #[inline]

@@ -8,11 +8,13 @@
 
 mod lookup;
 mod multi_row;
+mod probes;
 mod single_row;
 
 use smallvec::SmallVec;
 
 pub(crate) use self::lookup::{CountRows, Lookup, LookupIndex, LookupKind};
+pub(crate) use self::probes::{LeftProbes, RightProbes};
 use super::join::Shape;
 use super::row_table::{RowHeader, RowTable};
 use super::{Buffers, Context, InputReader};
@@ -79,70 +81,36 @@ impl DeltaJoin {
         read_count
     }
 
-    /// Starts loading what `apply_left_change` reads for `changes`, one level of dependent loads per pass.
-    #[inline]
-    pub fn prefetch_left_changes<'a>(
-        &self,
-        definition: &DeltaJoinDefinition,
-        changes: impl Iterator<Item = &'a RowChange> + Clone,
-        inputs: &mut InputReader<'_>,
-        context: &mut Context<'_>,
-    ) {
-        let mut probes = SmallVec::<[(usize, usize, u32); 2 * BATCH_LENGTH]>::new();
-        for change in changes.clone() {
-            self.rows.prefetch_id(change.binding, change.id);
-            let Some(new) = &change.new else { continue };
-            let left = context.bindings.get_environment(context.scope, change.binding, new);
-            let Buffers { bytes, arena, .. } = &mut *context.buffers;
-            for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
-                if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
-                    && let Some(key) = lookup.encode_key(left, bytes, arena)
-                {
-                    let hash = context.hasher.hash_bytes(key) as u32;
-                    index.slots.prefetch_list(hash);
-                    inputs.get_input(lookup.input).0.prefetch_key(index.index_number, hash);
-                    probes.push((lookup.input, index.index_number, hash));
-                }
-            }
-        }
-        for (input, index_number, hash) in probes {
-            inputs.get_input(input).0.prefetch_first_slot(index_number, hash);
-        }
-        for slot in changes.filter_map(|change| self.rows.find_likely_slot(change.binding, change.id)) {
-            self.rows.prefetch_slot(slot);
-            self.indexes.iter().for_each(|index| index.prefetch_slot(slot));
-        }
-    }
-
-    /// Applies a batch of updates of the input of one lookup. Each pass over it prefetches what the next one reads.
+    /// Applies a batch of updates of the input of one lookup.
     #[inline]
     pub fn apply_updates<'a>(
         &mut self,
         definition: &DeltaJoinDefinition,
         lookup_index: usize,
         updates: impl Iterator<Item = &'a Update>,
+        is_prefetched: bool,
         context: &mut Context<'_>,
     ) {
-        let (lookup, slots) = (&definition.lookups[lookup_index], &self.indexes[lookup_index].slots);
+        let lookup = &definition.lookups[lookup_index];
         let mut changes = SmallVec::<[RightChange<'a>; 2 * BATCH_LENGTH]>::new();
         for update in updates {
             let is_same_key = |old: &_, new: &_| lookup.index_key.is_unchanged(old, new);
             update.visit_changes(is_same_key, |row, old, new| {
                 if !old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new)) {
                     let hash = lookup.index_key.hash_row(row, context.hasher, &mut context.buffers.bytes);
-                    slots.prefetch_list(hash);
                     changes.push(RightChange { lookup_index, hash, row, old, new });
                 }
             });
         }
-        let mut first_slots = SmallVec::<[Slot; 2 * BATCH_LENGTH]>::new();
-        changes.retain(|change| slots.get_first(change.hash).map(|slot| first_slots.push(slot)).is_some());
-        for &slot in &first_slots {
-            slots.prefetch_slot(slot);
-            self.rows.prefetch_slot(slot);
+        if !is_prefetched {
+            let mut probes = RightProbes::default();
+            changes.iter().for_each(|change| probes.add_key(self, lookup_index, change.hash));
+            probes.prefetch_left_rows();
         }
-        first_slots.iter().flat_map(|&slot| self.rows.get_sources(slot)).flatten().for_each(StoredRow::prefetch);
         for &change in &changes {
+            if self.indexes[lookup_index].slots.get_first(change.hash).is_none() {
+                continue;
+            }
             context.buffers.arena.reset();
             match &lookup.kind {
                 LookupKind::Row { filter } => self.replace_right_row(definition, filter, change, context),

@@ -1,0 +1,88 @@
+//! Prefetch hints for the state of a circuit, in the order of their dependencies. None has any other effect.
+
+use slab::Slab;
+
+use super::{Circuit, Resources};
+use crate::arrangement::Arrangement;
+use crate::collections::{BATCH_LENGTH, prefetch_front, prefetch_value};
+use crate::hash::KeyedHasher;
+use crate::operator::Buffers;
+use crate::operator::delta_join::{LeftProbes, RightProbes};
+use crate::operator::scan::Scan;
+use crate::program::StepKind;
+use crate::tuple::RowChange;
+
+impl Circuit {
+    #[inline]
+    pub fn prefetch_operators(&self, resources: &Resources) {
+        self.inputs.iter().for_each(|input| prefetch_value(&resources.arrangements[input.arrangement]));
+        prefetch_front(&self.scans);
+        prefetch_front(&self.delta_joins);
+        self.bindings.prefetch_scopes();
+    }
+
+    #[inline]
+    pub fn prefetch_bindings(&self, resources: &Resources) {
+        for input in &self.inputs {
+            resources.arrangements[input.arrangement].history.prefetch_end();
+            resources.arrangements[input.arrangement].prefetch_indexes();
+        }
+        self.scans.iter().for_each(Scan::prefetch_bindings);
+        self.bindings.prefetch_views();
+    }
+
+    /// Covers the next batch of each input.
+    #[inline]
+    pub fn prefetch_updated_rows(&self, resources: &Resources) {
+        for input in &self.inputs {
+            resources.arrangements[input.arrangement].history.prefetch_rows(input.get_next_batch());
+        }
+    }
+
+    /// Adds the keys that the next batch of each input changes in the lookups of delta joins.
+    #[inline]
+    pub fn add_right_probes<'a>(&'a self, probes: &mut RightProbes<'a>, resources: &mut Resources) {
+        for (input, definition) in self.inputs.iter().zip(&self.program.inputs) {
+            for &(step, lookup_index) in &definition.readers {
+                let StepKind::DeltaJoin(join) = self.program.steps[step].kind else { continue };
+                let key = &self.program.delta_joins[join].lookups[lookup_index].index_key;
+                for cursor in input.get_next_batch() {
+                    let update = resources.arrangements[input.arrangement].history.get_update(cursor);
+                    for row in [&update.old, &update.new].into_iter().flatten() {
+                        let hash = key.hash_row(row, &resources.hasher, &mut resources.buffers.bytes);
+                        probes.add_key(&self.delta_joins[join], lookup_index, hash);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adds the next batch of the first step that has work, if that is a delta join.
+    #[inline]
+    pub fn add_left_probes<'a>(
+        &'a self,
+        probes: &mut LeftProbes<'a>,
+        arrangements: &'a Slab<Arrangement>,
+        buffers: &mut Buffers,
+        hasher: &KeyedHasher,
+    ) {
+        let mut steps = self.program.steps.iter().zip(&self.queues);
+        if let Some((step, queue)) = steps.find(|(_, queue)| queue.has_work())
+            && let StepKind::DeltaJoin(join) = step.kind
+        {
+            let join = (&self.delta_joins[join], &self.program.delta_joins[join]);
+            let get_arrangement = |input: usize| &arrangements[self.inputs[input].arrangement];
+            for change in queue.changes.iter().take(BATCH_LENGTH) {
+                let left = self.bindings.get_environment(step.output_scope, change.binding, &[]);
+                probes.add_change(join, (change, left), get_arrangement, buffers, hasher);
+            }
+        }
+    }
+
+    /// Returns the changes of root bindings, if they are complete and at most one batch.
+    #[inline]
+    pub fn iter_small_output(&self) -> Option<impl Iterator<Item = &RowChange>> {
+        let changes = &self.queues[self.program.steps.len()].changes;
+        (!self.has_work() && changes.len() <= BATCH_LENGTH).then(|| changes.iter())
+    }
+}

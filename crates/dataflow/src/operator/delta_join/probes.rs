@@ -1,0 +1,98 @@
+//! Prefetches what delta joins read for a batch of changes, with one pass per level of dependent loads.
+//!
+//! A batch holds the changes of one large record, or those of several instances that have a few each.
+
+use smallvec::SmallVec;
+
+use super::{DeltaJoin, DeltaJoinDefinition};
+use crate::arrangement::{Arrangement, KeyProbes};
+use crate::collections::{BATCH_LENGTH, MultiIndex, Slot};
+use crate::hash::KeyedHasher;
+use crate::operator::Buffers;
+use crate::operator::row_table::RowTable;
+use crate::tuple::{Environment, RowChange};
+
+type Batch<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
+
+/// The keys of changed right rows.
+#[derive(Default)]
+pub(crate) struct RightProbes<'a>(Batch<(&'a RowTable, &'a MultiIndex, u32)>);
+
+impl<'a> RightProbes<'a> {
+    #[inline]
+    pub fn add_key(&mut self, join: &'a DeltaJoin, lookup_index: usize, hash: u32) {
+        self.0.push((&join.rows, &join.indexes[lookup_index].slots, hash));
+    }
+
+    /// Starts loading the first left row of each key.
+    pub fn prefetch_left_rows(&self) {
+        self.0.iter().for_each(|(_, index, hash)| index.prefetch_list(*hash));
+        let mut slots = Batch::new();
+        for (rows, index, hash) in &self.0 {
+            if let Some(slot) = index.get_first(*hash) {
+                index.get_links().prefetch(slot);
+                rows.prefetch_slot(slot);
+                slots.push((rows, slot));
+            }
+        }
+        slots.iter().for_each(|(rows, slot)| rows.prefetch_sources(*slot));
+    }
+}
+
+/// Changes of left rows.
+#[derive(Default)]
+pub(crate) struct LeftProbes<'a> {
+    /// With the likely slot of the row.
+    changes: Batch<(&'a DeltaJoin, &'a RowChange, Slot)>,
+    /// The keys that the changes start to watch.
+    lists: Batch<(&'a MultiIndex, u32)>,
+    right_keys: KeyProbes<'a>,
+}
+
+impl<'a> LeftProbes<'a> {
+    /// `left` holds the binding of `change`. `get_arrangement` takes an index into the program's inputs.
+    #[inline]
+    pub fn add_change(
+        &mut self,
+        (join, definition): (&'a DeltaJoin, &DeltaJoinDefinition),
+        (change, left): (&'a RowChange, Environment<'_>),
+        get_arrangement: impl Fn(usize) -> &'a Arrangement,
+        Buffers { bytes, arena, .. }: &mut Buffers,
+        hasher: &KeyedHasher,
+    ) {
+        self.changes.push((join, change, 0));
+        let Some(new) = change.new.as_deref() else { return };
+        for (index, lookup) in join.indexes.iter().zip(&definition.lookups) {
+            if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
+                && let Some(key) = lookup.encode_key(Environment { tuple: new, ..left }, bytes, arena)
+            {
+                let hash = hasher.hash_bytes(key) as u32;
+                self.lists.push((&index.slots, hash));
+                self.right_keys.add_key(get_arrangement(lookup.input), index.index_number, hash);
+            }
+        }
+    }
+
+    /// Starts loading what [`DeltaJoin::apply_left_change`] reads and writes.
+    pub fn prefetch_rows(&mut self) {
+        self.changes.iter().for_each(|(join, change, _)| join.rows.prefetch_id(change.binding, change.id));
+        self.lists.iter().for_each(|(index, hash)| index.prefetch_list(*hash));
+        for (join, change, slot) in &mut self.changes {
+            *slot = join.rows.find_likely_slot(change.binding, change.id);
+            join.rows.prefetch_slot(*slot);
+            join.rows.get_links().into_iter().for_each(|links| links.prefetch(*slot));
+            join.indexes.iter().for_each(|index| index.prefetch_slot(*slot));
+        }
+        self.lists.iter().for_each(|(index, hash)| index.prefetch_first_link(*hash));
+        self.right_keys.prefetch_rows();
+        for &(join, change, slot) in &self.changes {
+            if change.old.is_some() {
+                join.rows.prefetch_sources(slot);
+                join.rows.get_links().into_iter().for_each(|links| links.prefetch_neighbors(slot));
+                join.indexes.iter().for_each(|index| index.prefetch_removal(slot));
+            } else if let Some((links, first)) = join.rows.get_links().zip(join.rows.get_first_slot(change.binding)) {
+                links.prefetch(first);
+            }
+        }
+    }
+}
