@@ -92,6 +92,7 @@ impl DataType {
         if matches!(self, Self::Array(_)) { self } else { Self::Array(Box::new(self)) }
     }
 
+    #[inline]
     pub fn get_element_type(&self) -> Option<&Self> {
         match self {
             Self::Array(element_type) => Some(element_type),
@@ -115,6 +116,7 @@ impl DataType {
     /// Returns whether equal values are identical, so that decoding a key restores the original value.
     ///
     /// False for types such as numeric, where `1.0 = 1.00` and the key of both decodes as `1`.
+    #[inline]
     pub fn is_key_lossless(&self) -> bool {
         let scalar_type = self.get_element_type().unwrap_or(self);
         !matches!(scalar_type, Self::Numeric(_) | Self::Real | Self::Double | Self::Interval | Self::Jsonb)

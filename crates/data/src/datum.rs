@@ -212,6 +212,7 @@ impl Value {
         EncodedValue(&self.0).decode()
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

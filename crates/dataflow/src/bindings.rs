@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use crate::ViewError;
-use crate::collections::{HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front};
+use crate::collections::{BATCH_LENGTH, HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Source};
@@ -57,6 +57,13 @@ impl Bindings {
     #[inline]
     pub fn prefetch_views(&self) {
         prefetch_front(&self.scopes[ROOT_SCOPE].bindings);
+    }
+
+    /// Starts loading the parameters of the first views. Should follow `prefetch_views`.
+    #[inline]
+    pub fn prefetch_parameters(&self) {
+        let views = self.scopes[ROOT_SCOPE].bindings.iter().take(BATCH_LENGTH);
+        views.filter_map(|view| view.values.as_ref()).for_each(StoredRow::prefetch);
     }
 
     #[inline]

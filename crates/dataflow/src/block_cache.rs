@@ -4,7 +4,7 @@
 //! page, which costs a cache miss at both ends. This cache returns the most recently freed block instead.
 
 use std::alloc::{self, Layout};
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ptr::NonNull;
 
 use crate::collections::prefetch_address;
@@ -16,28 +16,21 @@ const SIZE_CLASS_COUNT: usize = 32;
 /// Further freed blocks return to the allocator, so a thread retains at most 4 MiB.
 const CACHED_BYTES_PER_CLASS_MAX: usize = 128 << 10;
 
-/// The first bytes of a cached block.
-type Link = Option<NonNull<u8>>;
+/// An allocation prefetches the block that its class returns this many allocations later.
+const PREFETCH_DISTANCE: usize = 4;
 
-struct FreeList {
-    head: Cell<Link>,
-    cached_bytes: Cell<usize>,
-}
-
-/// By size class.
-struct BlockCache([FreeList; SIZE_CLASS_COUNT]);
+/// A stack of owned blocks per size class.
+struct BlockCache([Vec<NonNull<u8>>; SIZE_CLASS_COUNT]);
 
 thread_local! {
-    static CACHE: BlockCache = const {
-        BlockCache([const { FreeList { head: Cell::new(None), cached_bytes: Cell::new(0) } }; SIZE_CLASS_COUNT])
-    };
+    static CACHE: RefCell<BlockCache> = const { RefCell::new(BlockCache([const { Vec::new() }; SIZE_CLASS_COUNT])) };
 }
 
-/// Returns an uninitialized block of at least `size` bytes, aligned for a pointer.
+/// Returns an uninitialized block of at least `size` bytes, aligned for `u32`.
 #[inline]
 pub(crate) fn allocate_block(size: usize) -> NonNull<u8> {
     let class = get_size_class(size);
-    CACHE.try_with(|cache| cache.pop_block(class)).ok().flatten().unwrap_or_else(|| {
+    CACHE.try_with(|cache| cache.borrow_mut().pop_block(class)).ok().flatten().unwrap_or_else(|| {
         // SAFETY: the layout of a class is not empty.
         NonNull::new(unsafe { alloc::alloc(get_layout(class)) })
             .unwrap_or_else(|| alloc::handle_alloc_error(get_layout(class)))
@@ -50,11 +43,9 @@ pub(crate) fn allocate_block(size: usize) -> NonNull<u8> {
 #[inline]
 pub(crate) unsafe fn free_block(block: NonNull<u8>, size: usize) {
     let class = get_size_class(size);
-    // SAFETY: the caller passes ownership of a block of this class.
-    unsafe {
-        if CACHE.try_with(|cache| cache.push_block(class, block)) != Ok(true) {
-            alloc::dealloc(block.as_ptr(), get_layout(class));
-        }
+    if CACHE.try_with(|cache| cache.borrow_mut().push_block(class, block)) != Ok(true) {
+        // SAFETY: the caller passes ownership of a block of this class.
+        unsafe { alloc::dealloc(block.as_ptr(), get_layout(class)) };
     }
 }
 
@@ -64,52 +55,32 @@ fn get_size_class(size: usize) -> usize {
 }
 
 #[inline]
-fn get_class_bytes(class: usize) -> usize {
-    (class + 1) * SIZE_STEP_BYTES
-}
-
-#[inline]
 fn get_layout(class: usize) -> Layout {
-    Layout::from_size_align(get_class_bytes(class), align_of::<Link>()).expect("a row fits the address space")
+    Layout::from_size_align((class + 1) * SIZE_STEP_BYTES, align_of::<u32>()).expect("a row fits the address space")
 }
 
 impl BlockCache {
     #[inline]
-    fn pop_block(&self, class: usize) -> Link {
-        let list = self.0.get(class)?;
-        let block = list.head.get()?;
-        // SAFETY: the list owns the block, and `push_block` wrote its link.
-        let next = unsafe { block.cast::<Link>().read() };
-        next.into_iter().for_each(|next| prefetch_address(next.as_ptr()));
-        list.head.set(next);
-        list.cached_bytes.update(|bytes| bytes - get_class_bytes(class));
-        Some(block)
+    fn pop_block(&mut self, class: usize) -> Option<NonNull<u8>> {
+        let blocks = self.0.get_mut(class)?;
+        blocks.iter().nth_back(PREFETCH_DISTANCE).into_iter().for_each(|block| prefetch_address(block.as_ptr()));
+        blocks.pop()
     }
 
     /// Returns false if the cache has no room for the block.
-    ///
-    /// # Safety
-    ///
-    /// The caller must own `block`, which must have the layout of `class`.
     #[inline]
-    unsafe fn push_block(&self, class: usize, block: NonNull<u8>) -> bool {
-        let Some(list) = self.0.get(class).filter(|list| list.cached_bytes.get() < CACHED_BYTES_PER_CLASS_MAX) else {
-            return false;
-        };
-        // SAFETY: every layout has the size and alignment of a link.
-        unsafe { block.cast::<Link>().write(list.head.replace(Some(block))) };
-        list.cached_bytes.update(|bytes| bytes + get_class_bytes(class));
-        true
+    fn push_block(&mut self, class: usize, block: NonNull<u8>) -> bool {
+        let blocks = self.0.get_mut(class);
+        let blocks = blocks.filter(|blocks| blocks.len() * get_layout(class).size() < CACHED_BYTES_PER_CLASS_MAX);
+        blocks.map(|blocks| blocks.push(block)).is_some()
     }
 }
 
 impl Drop for BlockCache {
     fn drop(&mut self) {
-        for class in 0..SIZE_CLASS_COUNT {
-            while let Some(block) = self.pop_block(class) {
-                // SAFETY: the list owned the block, which has the layout of its class.
-                unsafe { alloc::dealloc(block.as_ptr(), get_layout(class)) };
-            }
+        for (class, blocks) in self.0.iter().enumerate() {
+            // SAFETY: the cache owns its blocks, which have the layout of their class.
+            blocks.iter().for_each(|block| unsafe { alloc::dealloc(block.as_ptr(), get_layout(class)) });
         }
     }
 }
@@ -124,7 +95,7 @@ mod tests {
         let blocks: Vec<_> = (0..2 * cached_count).map(|_| allocate_block(size)).collect();
         // SAFETY: each block is freed once, with its size.
         blocks.iter().for_each(|&block| unsafe { free_block(block, size) });
-        assert_eq!(CACHE.with(|cache| cache.0[get_size_class(size)].cached_bytes.get()), CACHED_BYTES_PER_CLASS_MAX);
+        assert_eq!(CACHE.with_borrow(|cache| cache.0[get_size_class(size)].len()), cached_count);
         let block = allocate_block(size - SIZE_STEP_BYTES + 1);
         assert_eq!(block, blocks[cached_count - 1]);
         // SAFETY: the block was just allocated with this size.

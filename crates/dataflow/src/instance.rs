@@ -13,7 +13,7 @@ use livejoin_progress::{Frontiers, Version};
 use crate::arrangement::{Cursor, History, RecordId};
 use crate::bindings::ROOT_SCOPE;
 use crate::circuit::{Circuit, Resources};
-use crate::collections::{Slot, get_or_grow, prefetch_front};
+use crate::collections::{Slot, get_or_grow, prefetch_value};
 use crate::operator::consolidate::Consolidator;
 use crate::operator::view_result::ViewResult;
 use crate::tuple::RowChange;
@@ -21,6 +21,8 @@ use crate::{Delta, PlanId, ViewError, ViewEvent, ViewId};
 
 /// Bounds how long first results delay the updates of the instance's other views.
 const HYDRATION_BATCH_LENGTH: usize = 32;
+
+const PREFETCHED_VIEW_COUNT: usize = 6;
 
 pub(crate) type Sink<'a> = dyn FnMut(ViewId, ViewEvent<'_>) + 'a;
 
@@ -161,7 +163,7 @@ impl Instance {
 
     #[inline]
     pub fn prefetch_operators(&self, resources: &Resources) {
-        prefetch_front(&self.views);
+        prefetch_value(&self.views[..self.views.len().min(PREFETCHED_VIEW_COUNT)]);
         self.circuit.prefetch_operators(resources);
     }
 

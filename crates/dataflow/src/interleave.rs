@@ -30,7 +30,10 @@ pub(crate) fn start_records(
     iter_instances(&group, instances).for_each(|instance| instance.circuit.prefetch_bindings(resources));
     group.retain(|slot| instances[*slot as usize].start_small_record(resources, frontiers));
 
-    iter_instances(&group, instances).for_each(|instance| instance.circuit.prefetch_updated_rows(resources));
+    for instance in iter_instances(&group, instances) {
+        instance.circuit.prefetch_updated_rows(resources);
+        instance.circuit.bindings.prefetch_parameters();
+    }
     prefetch_right_changes(&group, instances, resources);
     advance_circuits(&group, instances, fuel, |circuit| circuit.feed_updates(true, resources));
 

@@ -4,7 +4,7 @@ use std::mem;
 use std::ops::{Deref, DerefMut};
 
 use bumpalo::Bump;
-use livejoin_data::{Datum, EncodedValue, EvaluationError, Expr};
+use livejoin_data::{Comparison, Datum, EncodedValue, EvaluationError, Expr, ExprKind, Function};
 
 use crate::bytes::are_bytes_equal;
 use crate::collections::{NO_SLOT, Slot, prefetch_address};
@@ -201,6 +201,31 @@ impl<'a> Environment<'a> {
 
     #[inline]
     pub fn evaluate_predicate(self, predicate: &'a Scalar, arena: &'a Bump) -> Result<bool, EvaluationError> {
-        predicate.evaluate_predicate(&|location| self.read(*location).decode(), arena)
+        let is_true = match predicate.as_call() {
+            Some((Function::And, operands)) => {
+                operands.iter().try_fold(true, |are_true, operand| Some(are_true & self.test_equality(operand)?))
+            }
+            _ => self.test_equality(predicate),
+        };
+        is_true.map_or_else(|| predicate.evaluate_predicate(&|location| self.read(*location).decode(), arena), Ok)
+    }
+
+    /// Returns whether `=` or `<>` on columns and literals is true, without decoding them. Returns `None` for any other
+    /// predicate, and for a type whose equal values can have different encodings.
+    #[inline(always)]
+    fn test_equality(self, predicate: &'a Scalar) -> Option<bool> {
+        let (Function::Compare(comparison @ (Comparison::Equal | Comparison::NotEqual)), [left, right]) =
+            predicate.as_call()?
+        else {
+            return None;
+        };
+        let read_operand = |operand: &'a Scalar| match &operand.kind {
+            ExprKind::Column(location) => Some(self.read(*location)),
+            ExprKind::Literal(value) => Some(EncodedValue::new(value.as_bytes())),
+            ExprKind::Call(..) => None,
+        };
+        let (left, right) = (read_operand(left).filter(|_| left.data_type.is_key_lossless())?, read_operand(right)?);
+        let is_equal = are_bytes_equal(left.as_bytes(), right.as_bytes());
+        Some(!left.is_null() && !right.is_null() && is_equal == (*comparison == Comparison::Equal))
     }
 }
