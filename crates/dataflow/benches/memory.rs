@@ -15,7 +15,7 @@ use livejoin_sql::{Application, ApplicationSource};
 use rand::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 const TEAM_COUNT: i64 = 2000;
 const PARTITION_COUNT: u32 = 500;

@@ -1,6 +1,5 @@
 //! The `livejoin` binary: the four roles, the local supervisor and the developer tools.
 
-mod allocator;
 mod commands;
 mod local;
 mod logging;
@@ -21,11 +20,14 @@ struct Arguments {
     logging: logging::LoggingOptions,
 }
 
+#[global_allocator]
+static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
+
 fn main() -> ExitCode {
     let matches = Arguments::command().get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if matches!(arguments.command, commands::Command::Log(_) | commands::Command::Primary(_)) {
-        allocator::retain_freed_memory();
+        livejoin_allocator::retain_freed_memory();
     }
     // Only roles have `NodeOptions::name`.
     let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);

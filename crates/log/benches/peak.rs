@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 
 /// The allocator of the `livejoin` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 const STREAM_COUNT: u32 = 30_000;
 const ROW_COUNT_PER_STREAM: u32 = 120;

@@ -18,7 +18,7 @@ use support::{SECRET, Socket, TestPrimary};
 use tokio_tungstenite::tungstenite::Message;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 const CONNECTION_COUNT: u64 = 4;
 const ROWS_PER_TEAM: u64 = 1000;

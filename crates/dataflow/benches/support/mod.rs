@@ -11,7 +11,7 @@ use livejoin_sql::{Application, ApplicationSource};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 /// Records older than this many are compacted, so that freeing history is part of the measured work.
 const RETAINED_RECORD_COUNT: u64 = 16;

@@ -1,0 +1,115 @@
+//! The global memory allocator of the binary and the benchmarks: mimalloc.
+//!
+//! The `mimalloc` crate passes every request to `mi_malloc_aligned`. That function pads a request whose size class is
+//! not a small power of two, so a full class takes the next one: 192 bytes take 224, and 64 KiB take 80 KiB. This
+//! allocator uses it only for alignments that `mi_malloc` does not guarantee (journal/operators.md).
+
+use std::alloc::{GlobalAlloc, Layout};
+
+use libmimalloc_sys as ffi;
+
+/// `MI_MAX_ALIGN_SIZE`: the alignment of every block of at least this size.
+const NATURAL_ALIGNMENT_MAX: usize = 16;
+
+/// `mi_option_purge_delay`, for which the bindings have no constant.
+const PURGE_DELAY_OPTION: ffi::mi_option_t = 15;
+
+pub struct Allocator;
+
+#[inline]
+fn is_naturally_aligned(size: usize, alignment: usize) -> bool {
+    alignment <= NATURAL_ALIGNMENT_MAX && alignment <= size
+}
+
+// SAFETY: mimalloc is a thread-safe allocator, and each method requests an alignment unless the size implies it.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the alignment of a layout is a power of two.
+        unsafe {
+            match is_naturally_aligned(layout.size(), layout.align()) {
+                true => ffi::mi_malloc(layout.size()).cast(),
+                false => ffi::mi_malloc_aligned(layout.size(), layout.align()).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the alignment of a layout is a power of two.
+        unsafe {
+            match is_naturally_aligned(layout.size(), layout.align()) {
+                true => ffi::mi_zalloc(layout.size()).cast(),
+                false => ffi::mi_zalloc_aligned(layout.size(), layout.align()).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller passes a live block of this allocator.
+        unsafe {
+            match is_naturally_aligned(new_size, layout.align()) {
+                true => ffi::mi_realloc(block.cast(), new_size).cast(),
+                false => ffi::mi_realloc_aligned(block.cast(), new_size, layout.align()).cast(),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, _layout: Layout) {
+        // SAFETY: the caller passes a live block of this allocator.
+        unsafe { ffi::mi_free(block.cast()) }
+    }
+}
+
+/// Keeps freed memory for reuse, unless `MIMALLOC_PURGE_DELAY` is set. The process then stays at its peak size.
+///
+/// By default freed memory returns to the kernel after 1 s. A process that cycles through large buffers faults it in
+/// again on its event loop, and loses its huge pages (journal/write-path.md). Call this before any thread starts.
+pub fn retain_freed_memory() {
+    // SAFETY: the function only writes an entry of a table of options, which no other thread is reading yet.
+    unsafe { ffi::mi_option_set_default(PURGE_DELAY_OPTION, -1) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn align_new_zeroed_and_resized_blocks() {
+        let sizes = || (1..600).chain([4096, 10_000, 100_000]);
+        for (size, alignment) in sizes().flat_map(|size| [1, 8, 16, 32, 128, 4096].map(|it| (size, it))) {
+            let create_layout = |size| Layout::from_size_align(size, alignment).unwrap();
+            // SAFETY: no size is 0, and each block is resized or freed once, with its current layout.
+            unsafe {
+                let blocks = [Allocator.alloc(create_layout(size)), Allocator.alloc_zeroed(create_layout(size))];
+                assert!(std::slice::from_raw_parts(blocks[1], size).iter().all(|&byte| byte == 0));
+                for (block, new_size) in blocks.into_iter().zip([size.div_ceil(3), 3 * size]) {
+                    assert_eq!(block.addr() % alignment, 0, "size {size}");
+                    let block = Allocator.realloc(block, create_layout(size), new_size);
+                    assert_eq!(block.addr() % alignment, 0, "size {size}, new size {new_size}");
+                    Allocator.dealloc(block, create_layout(new_size));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn keep_a_full_size_class() {
+        for layout in [80, 192, 64 << 10].map(|size| Layout::from_size_align(size, 8).unwrap()) {
+            // SAFETY: the size is not 0, and the block is freed once.
+            unsafe {
+                let block = Allocator.alloc(layout);
+                assert_eq!(ffi::mi_usable_size(block.cast()), layout.size());
+                Allocator.dealloc(block, layout);
+            }
+        }
+    }
+
+    #[test]
+    fn find_the_default_purge_delay_at_the_option_index() {
+        // SAFETY: the function only reads an option.
+        assert_eq!(unsafe { ffi::mi_option_get(PURGE_DELAY_OPTION) }, 1000);
+    }
+}
