@@ -15,7 +15,6 @@
 
 mod arrangement;
 mod bindings;
-mod block_cache;
 mod bytes;
 mod circuit;
 mod collections;
@@ -28,6 +27,7 @@ mod instance;
 mod interleave;
 mod operator;
 mod program;
+mod row_allocator;
 mod scheduler;
 mod stored_row;
 #[cfg(test)]

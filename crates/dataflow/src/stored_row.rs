@@ -19,9 +19,9 @@ use std::slice;
 
 use livejoin_data::{EncodedValue, Row};
 
-use crate::block_cache::{allocate_block, free_block};
 use crate::bytes::are_bytes_equal;
 use crate::collections::prefetch_address;
+use crate::row_allocator::{allocate_block, free_block};
 
 const FORMAT_OFFSET: usize = 4;
 const INDEXED_COUNT_OFFSET: usize = 5;
