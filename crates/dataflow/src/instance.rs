@@ -73,6 +73,7 @@ pub(crate) struct Instance {
     did_hydrate_last: bool,
     /// The output of the running record or hydration, if fuel ran out while the results were being updated.
     suspended_output: Option<Box<Consolidator>>,
+    /// Whether `visit_small_output` has seen the output of the running record.
     is_output_prefetched: Cell<bool>,
 }
 

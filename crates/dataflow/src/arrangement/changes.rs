@@ -1,7 +1,8 @@
 //! Applies changes to arrangements in batches, so that their cache misses overlap.
 //!
 //! Finding an old row takes three dependent loads: its index entry, its slot and the row. A record has few changes per
-//! input, so one batch spans several inputs, and each pass over it prefetches what the next pass reads.
+//! input, so one batch spans several inputs, and each pass over it prefetches what the next pass reads. The passes are
+//! short loops, since the address translations of prefetches overlap only if they are close together.
 
 use livejoin_data::{Change, EncodedValue, Row};
 use slab::Slab;

@@ -383,13 +383,9 @@ impl Chunk<'_> {
     ) {
         while !changes.is_empty() && !self.is_full() {
             if !mem::take(&mut is_prefetched) {
-                let (Context { scope, bindings, buffers, hasher, .. }, mut probes) =
-                    (&mut self.context, LeftProbes::default());
-                let get_arrangement = |input: usize| &inputs.arrangements[inputs.inputs[input].arrangement];
-                for change in changes.iter().take(BATCH_LENGTH) {
-                    let left = bindings.get_environment(*scope, change.binding, &[]);
-                    probes.add_change((join, definition), (change, left), get_arrangement, buffers, hasher);
-                }
+                let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
+                let (mut probes, inputs) = (LeftProbes::default(), (inputs.inputs, &*inputs.arrangements));
+                probes.add_changes((join, definition), changes, (bindings, *scope), inputs, buffers, hasher);
                 probes.prefetch_rows();
             }
             for _ in 0..BATCH_LENGTH {

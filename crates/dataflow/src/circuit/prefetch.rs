@@ -71,11 +71,8 @@ impl Circuit {
             && let StepKind::DeltaJoin(join) = step.kind
         {
             let join = (&self.delta_joins[join], &self.program.delta_joins[join]);
-            let get_arrangement = |input: usize| &arrangements[self.inputs[input].arrangement];
-            for change in queue.changes.iter().take(BATCH_LENGTH) {
-                let left = self.bindings.get_environment(step.output_scope, change.binding, &[]);
-                probes.add_change(join, (change, left), get_arrangement, buffers, hasher);
-            }
+            let (bindings, inputs) = ((&self.bindings, step.output_scope), (&self.inputs[..], arrangements));
+            probes.add_changes(join, &queue.changes, bindings, inputs, buffers, hasher);
         }
     }
 

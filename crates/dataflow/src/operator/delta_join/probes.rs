@@ -2,15 +2,19 @@
 //!
 //! A batch holds the changes of one large record, or those of several instances that have a few each.
 
+use std::collections::VecDeque;
+
+use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{DeltaJoin, DeltaJoinDefinition};
 use crate::arrangement::{Arrangement, KeyProbes};
-use crate::collections::{BATCH_LENGTH, MultiIndex, Slot};
+use crate::bindings::{Bindings, ScopeId};
+use crate::collections::{BATCH_LENGTH, MultiIndex, NO_SLOT, Slot};
 use crate::hash::KeyedHasher;
-use crate::operator::Buffers;
 use crate::operator::row_table::RowTable;
-use crate::tuple::{Environment, RowChange};
+use crate::operator::{Buffers, CircuitInput};
+use crate::tuple::RowChange;
 
 type Batch<T> = SmallVec<[T; 4 * BATCH_LENGTH]>;
 
@@ -50,25 +54,29 @@ pub(crate) struct LeftProbes<'a> {
 }
 
 impl<'a> LeftProbes<'a> {
-    /// `left` holds the binding of `change`. `get_arrangement` takes an index into the program's inputs.
+    /// Adds the first batch of `changes`, whose bindings are in `scope`.
     #[inline]
-    pub fn add_change(
+    pub fn add_changes(
         &mut self,
         (join, definition): (&'a DeltaJoin, &DeltaJoinDefinition),
-        (change, left): (&'a RowChange, Environment<'_>),
-        get_arrangement: impl Fn(usize) -> &'a Arrangement,
+        changes: &'a VecDeque<RowChange>,
+        (bindings, scope): (&Bindings, ScopeId),
+        (inputs, arrangements): (&[CircuitInput], &'a Slab<Arrangement>),
         Buffers { bytes, arena, .. }: &mut Buffers,
         hasher: &KeyedHasher,
     ) {
-        self.changes.push((join, change, 0));
-        let Some(new) = change.new.as_deref() else { return };
-        for (index, lookup) in join.indexes.iter().zip(&definition.lookups) {
-            if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
-                && let Some(key) = lookup.encode_key(Environment { tuple: new, ..left }, bytes, arena)
-            {
-                let hash = hasher.hash_bytes(key) as u32;
-                self.lists.push((&index.slots, hash));
-                self.right_keys.add_key(get_arrangement(lookup.input), index.index_number, hash);
+        for change in changes.iter().take(BATCH_LENGTH) {
+            self.changes.push((join, change, NO_SLOT));
+            let Some(new) = change.new.as_deref() else { continue };
+            let left = bindings.get_environment(scope, change.binding, new);
+            for (index, lookup) in join.indexes.iter().zip(&definition.lookups) {
+                if !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
+                    && let Some(key) = lookup.encode_key(left, bytes, arena)
+                {
+                    let hash = hasher.hash_bytes(key) as u32;
+                    self.lists.push((&index.slots, hash));
+                    self.right_keys.add_key(&arrangements[inputs[lookup.input].arrangement], index.index_number, hash);
+                }
             }
         }
     }
