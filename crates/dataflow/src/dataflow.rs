@@ -133,9 +133,9 @@ impl Dataflow {
         ended_views
     }
 
-    /// Undoes the changes of `input` above the position of `fork`, the first version of a new timeline, by applying their
-    /// inverse as the record at `fork`. Views process it like any other record, and the older history stays readable.
-    /// After an error the input must be dropped.
+    /// Undoes the changes of `input` above the position of `fork`, the first version of a new timeline, by applying
+    /// their inverse as the record at `fork`. Views process it like any other record, and the older history stays
+    /// readable. After an error the input must be dropped.
     pub fn rewind_input(&mut self, input: InputId, previous: Version, fork: Version) -> Result<(), DataflowError> {
         let changes = self.inputs.start_rewind(input, fork.position, &mut self.resources)?;
         self.apply_changes(input, previous, fork, ChangeReader::new(&changes))

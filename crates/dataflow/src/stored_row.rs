@@ -8,9 +8,11 @@
 //! | 1 | The length of the key and the format: short, long or general. |
 //! | 1 | `n`, the number of indexed columns: the leading ones that end within the first 255 bytes. |
 //! | `n` + 1 | The offsets of their boundaries, so that reading one costs O(1). |
-//! | 0, 4 or 8 | Nothing in a short row, whose columns are all indexed. Otherwise the length of the values, and in a general row that of the key. |
+//! | 0, 4 or 8 | The length of the values, unless the row is short. In a general row also that of the key. |
 //! | | The primary key, unless it is a prefix of the values. It precedes them, since every update reads it. |
 //! | | The encoded values. |
+//!
+//! A short row has only indexed columns. A long row has further ones, and a short key that is a prefix of its values.
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -164,7 +164,7 @@ impl Location {
         self.find_change(old, new).is_none()
     }
 
-    /// Returns the old and the new value, unless it is unchanged. A location in the binding has no source, and never changes.
+    /// Returns the old and the new value, unless it is unchanged, as a value of the binding always is.
     #[inline(always)]
     pub fn find_change<'a>(self, old: &'a [Source], new: &'a [Source]) -> Option<(EncodedValue<'a>, EncodedValue<'a>)> {
         let (old, new) = (old.get(self.source as usize)?, &new[self.source as usize]);

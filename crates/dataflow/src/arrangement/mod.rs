@@ -204,8 +204,8 @@ impl Arrangement {
         previous_bytes - self.history.get_retained_bytes()
     }
 
-    /// Returns the encoded changes that restore the rows at `position`, which the caller must apply next. Returns `None`
-    /// without any change if the history does not reach back that far.
+    /// Returns the encoded changes that restore the rows at `position`, which the caller must apply next. Returns
+    /// `None` without any change if the history does not reach back that far.
     pub fn start_rewind(&mut self, position: u64) -> Option<Vec<u8>> {
         let (mut changes, mut restored_keys) = (Vec::new(), HashSet::new());
         for Update { old, new, .. } in self.history.discard_positions_above(position)? {

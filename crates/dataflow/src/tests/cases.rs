@@ -185,3 +185,16 @@ fn show_a_group_key_as_one_of_its_rows_spells_it() {
         ],
     );
 }
+
+#[test]
+fn compare_values_by_equality_and_not_by_encoding() {
+    for (condition, expected) in [("points = 1", "1; 2"), ("points <> 1", "3"), ("priority <> 5 AND title <> 'b'", "1")]
+    {
+        let sql = format!("SELECT id FROM issues WHERE {condition} ORDER BY id");
+        let mut fixture = Fixture::from_query(&sql);
+        let view = fixture.subscribe("main", "");
+        fixture.commit("put issues 1 1 1 7 open 1 a 1; put issues 2 1 1 7 open NULL a 1.0");
+        fixture.commit("put issues 3 1 1 7 open 1 NULL 2; put issues 4 1 1 7 open 5 a NULL");
+        assert_eq!(fixture.format_result(view), expected, "{condition}");
+    }
+}

@@ -121,3 +121,12 @@ fn release_the_charge_for_computed_values_with_their_rows() {
     fixture.commit("delete issues 1; delete issues 2");
     assert_eq!(fixture.dataflow.get_statistics().intermediate_row_count, baseline);
 }
+
+#[test]
+fn fail_a_view_that_grows_by_one_row_per_record() {
+    let limits = Limits { intermediate_rows_max: 20, ..Limits::default() };
+    let mut fixture = Fixture::new(compile_application(&format!("-- name: main\n{TITLES};")), limits);
+    let view = fixture.subscribe("main", "project=1");
+    (0..30).for_each(|id| fixture.commit(&format!("put issues {id} 1 1 7 open 1 title")));
+    assert_eq!(fixture.failures, [(view, get_record_version(21), ViewError::TooManyIntermediateRows { limit: 20 })]);
+}

@@ -150,3 +150,17 @@ fn keep_the_result_of_a_paused_plan_while_others_advance() {
     assert!(!fixture.step(usize::MAX));
     assert_eq!(fixture.format_result(views[0]), "1");
 }
+
+#[test]
+fn advance_every_instance_while_commits_exceed_the_fuel() {
+    let mut fixture = Fixture::from_query("SELECT id, priority FROM issues WHERE team_id = :team");
+    let views = ["team=2", "team=3"].map(|arguments| fixture.subscribe("main", arguments));
+    assert_eq!(fixture.dataflow.get_statistics().instance_count, 2);
+    for priority in 0..60 {
+        fixture.database.commit(&format!("put issues 1 2 1 7 open {priority}; put issues 2 3 1 7 open {priority}"));
+        fixture.deliver_except(&[]);
+        fixture.step(1);
+    }
+    let delta_counts = views.map(|view| fixture.subscriptions[&view].deltas.len());
+    assert!(delta_counts[0] >= 10 && delta_counts[0].abs_diff(delta_counts[1]) <= 1, "{delta_counts:?}");
+}
