@@ -197,8 +197,8 @@ impl Engine {
         let (Some(placement), Some(replica)) = (&self.placement, &mut self.replica) else { return };
         let partition_count = replica.application.get_schema().partition_count;
         let partitions = placement.compute_loaded_partitions(&self.config.name, partition_count);
-        let has_views = replica.views.get_view_count() > 0;
-        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_views, now);
+        let has_served = replica.views.has_had_views();
+        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_served, now);
     }
 
     /// Removes a bounded number of closed subscribers, and returns when to call again.

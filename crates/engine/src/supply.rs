@@ -3,8 +3,8 @@
 //! The inputs of owned partitions are loaded in the background, so that a failover rebuilds views from memory. Any
 //! other input is loaded when a fetch asks for it, because the gateway's placement may differ from the engine's.
 //!
-//! An engine gains partitions when another one fails, which is also when it has to rebuild that engine's views. So an
-//! engine that has views defers these loads, and then runs only a few at a time.
+//! An engine gains partitions when another one fails, which is also when it has to rebuild that engine's views, and gains
+//! all of them while it is isolated. So an engine that has served views defers these loads, and runs a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -22,7 +22,7 @@ const RELEASE_DELAY: Duration = Duration::from_secs(30);
 const RELEASE_COUNT_MAX: usize = 16;
 /// The number of inputs that are reloaded at a time after a deploy has added columns to them.
 const RELOAD_COUNT_MAX: usize = 4;
-/// An engine with views starts to load new partitions after this time, which exceeds a failover.
+/// An engine that has served views starts to load new partitions after this time, which exceeds a failover.
 const DEFERRED_LOAD_DELAY: Duration = Duration::from_secs(5);
 /// The number of deferred inputs that start to load at a time, once no other load is active.
 const DEFERRED_LOAD_COUNT_MAX: usize = 4;
@@ -73,7 +73,7 @@ impl Supply {
         reader: &mut LogReader,
         application: &Application,
         partitions: &[PartitionId],
-        has_views: bool,
+        has_served: bool,
         now: Instant,
     ) {
         let mut owned = BTreeSet::new();
@@ -84,7 +84,7 @@ impl Supply {
                 let source = create_source(application.get_schema(), input);
                 match self.followed.get_mut(&input) {
                     Some(tenure) => *tenure = Tenure::Owned,
-                    None if has_views => _ = self.deferred.insert(input, source),
+                    None if has_served => _ = self.deferred.insert(input, source),
                     None => self.follow_owned_input(reader, source),
                 }
             }

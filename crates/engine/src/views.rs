@@ -98,6 +98,10 @@ impl Views {
         self.queries.values().map(|state| state.view_count).sum()
     }
 
+    pub fn has_had_views(&self) -> bool {
+        !self.views.is_empty()
+    }
+
     pub fn add_subscriber(&mut self, id: ViewId, plan: PlanId, subscriber: Subscriber) {
         if self.views.len() <= id.0 as usize {
             self.views.resize_with(id.0 as usize + 1, || None);
