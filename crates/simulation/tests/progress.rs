@@ -36,6 +36,10 @@ fn measure_traffic(stream_count: u32, (engine_count, gateway_count): (usize, usi
         ..SimulationConfig::default()
     };
     let mut simulation = Simulation::new(config, 1);
+    // The assignment decides how often a link is idle for long enough to get a heartbeat, so all runs use the same one.
+    for (tab, node) in simulation.tabs.iter_mut().zip(simulation.cluster.list_nodes(Role::Gateway).cycle()) {
+        tab.gateway_node = Some(node);
+    }
     simulation.wait_until_ready();
     for (&team_id, tab) in team_ids.iter().zip(&mut simulation.tabs) {
         tab.subscribe([create_view(Query::Board, team_id), create_view(Query::IssueCounts, team_id)]);
@@ -66,7 +70,6 @@ fn measure_traffic(stream_count: u32, (engine_count, gateway_count): (usize, usi
 
 #[test]
 fn send_no_more_progress_messages_for_more_streams() {
-    // With several nodes of both roles, the random gateway of each tab would decide how many links carry views.
     for node_counts in [(1, 2), (3, 1)] {
         let [(few_records, few), (many_records, many)] = STREAM_COUNTS.map(|count| measure_traffic(count, node_counts));
         println!(

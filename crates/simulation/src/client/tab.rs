@@ -49,6 +49,8 @@ pub struct Tab {
     pub stalled_until: Duration,
     /// The tab does not connect before this time.
     pub offline_until: Duration,
+    /// The only gateway that the tab connects to. Without one, each attempt picks a random gateway.
+    pub gateway_node: Option<usize>,
     user_id: i64,
     connection: Option<Connection>,
     subscriptions: BTreeMap<u64, Subscription>,
@@ -64,6 +66,7 @@ impl Tab {
             statistics: TabStatistics::default(),
             stalled_until: Duration::ZERO,
             offline_until: Duration::ZERO,
+            gateway_node: None,
             user_id,
             connection: None,
             subscriptions: BTreeMap::new(),
@@ -182,7 +185,7 @@ impl Tab {
 
     fn connect(&mut self, cluster: &mut Cluster) {
         self.offline_until = cluster.network.now + cluster.network.random.random_range(1..30) * TICK_INTERVAL;
-        let node = cluster.choose_node(Role::Gateway);
+        let node = self.gateway_node.unwrap_or_else(|| cluster.choose_node(Role::Gateway));
         let start_count = cluster.hosts[node].start_count;
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };
         let Ok(id) = gateway.open_connection(&endpoint) else { return };
