@@ -15,6 +15,7 @@ use crate::fetches::{FetchContext, Fetches};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, Subscriber};
 use crate::metrics::EngineMetrics;
+use crate::partitions::Partitions;
 use crate::releases::Releases;
 use crate::replica::Replica;
 use crate::verification::Verification;
@@ -50,6 +51,7 @@ pub struct Engine {
     placement: Option<Placement>,
     verification: Verification,
     releases: Releases,
+    partitions: Partitions,
     gauges_due_at: Option<Instant>,
 }
 
@@ -67,6 +69,7 @@ impl Engine {
             placement: None,
             verification: Verification::default(),
             releases: Releases::default(),
+            partitions: Partitions::default(),
             gauges_due_at: None,
             config,
             metrics,
@@ -230,7 +233,10 @@ impl Engine {
 
     /// Sends the batches that are due, and returns when to call again.
     fn publish(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        let Self { reader, replica: Some(replica), gateways, published, .. } = self else { return None };
+        let Self { reader, replica: Some(replica), gateways, published, partitions, .. } = self else { return None };
+        if partitions.update_report(&mut replica.supply, reader, environment.get_time()) {
+            gateways.invalidate_partition_reports();
+        }
         published.advance(
             environment.get_time(),
             reader.get_committed_frontier(),
@@ -250,7 +256,7 @@ impl Engine {
         };
         let is_following_log = reader.get_current_feed().is_some();
         let (batch_count, heartbeat_deadline) =
-            gateways.send_batches(environment, published, is_following_log, create_context);
+            gateways.send_batches(environment, published, &partitions.report, is_following_log, create_context);
         self.metrics.batches.inc_by(batch_count);
         heartbeat_deadline.into_iter().chain(published.get_deadline()).min()
     }

@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::view::{Batch, HEARTBEAT_INTERVAL, LogContext, ViewEvent, ViewId, ViewResponse};
+use livejoin_protocol::view::{
+    Batch, HEARTBEAT_INTERVAL, LogContext, PartitionReport, ViewEvent, ViewId, ViewResponse,
+};
 use rustc_hash::FxHashMap;
 
 use crate::frontier::PublishedFrontier;
@@ -37,6 +39,7 @@ pub(crate) struct GatewayLink {
     due_versions: BTreeSet<Version>,
     is_batch_urgent: bool,
     has_context: bool,
+    has_partition_report: bool,
     /// The frontier and time of the newest batch.
     sent: Option<(Frontier, Instant)>,
 }
@@ -95,17 +98,25 @@ impl Gateways {
         self.links.values_mut().for_each(GatewayLink::invalidate_context);
     }
 
+    pub fn invalidate_partition_reports(&mut self) {
+        self.links.values_mut().for_each(|link| (link.has_partition_report, link.is_batch_urgent) = (false, true));
+    }
+
     /// Sends the batches that are due. Returns their number, and the time of the next heartbeat.
     pub fn send_batches(
         &mut self,
         environment: &mut dyn Environment,
         published: &PublishedFrontier,
+        partition_report: &PartitionReport,
         is_following_log: bool,
         create_context: impl Fn() -> LogContext,
     ) -> (u64, Option<Instant>) {
         let (now, frontier) = (environment.get_time(), published.frontier);
         let mut batch_count = 0;
         for (id, link) in self.links.iter_mut().filter(|(_, link)| link.is_batch_due(now, frontier)) {
+            if !std::mem::replace(&mut link.has_partition_report, true) {
+                environment.send_message(*id, ViewResponse::Partitions(partition_report.clone()).into());
+            }
             if !std::mem::replace(&mut link.has_context, true) {
                 environment.send_message(*id, ViewResponse::Context(create_context()).into());
             }

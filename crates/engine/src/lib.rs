@@ -12,6 +12,7 @@ mod fetches;
 mod frontier;
 mod gateways;
 mod metrics;
+mod partitions;
 mod past_results;
 mod releases;
 mod replica;

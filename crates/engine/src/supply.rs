@@ -57,6 +57,8 @@ pub(crate) struct Supply {
     stale: BTreeSet<InputId>,
     urgently_stale: Vec<InputId>,
     reloading: BTreeSet<InputId>,
+    /// Whether an input has been added, loaded, invalidated or released since `take_change_flag`.
+    has_changed: bool,
 }
 
 impl Supply {
@@ -66,6 +68,15 @@ impl Supply {
 
     pub fn get_followed_count(&self) -> usize {
         self.followed.len()
+    }
+
+    /// Returns the inputs that are loaded or will be.
+    pub fn list_inputs(&self) -> impl Iterator<Item = InputId> {
+        self.followed.keys().chain(self.deferred.keys()).copied()
+    }
+
+    pub fn take_change_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
     }
 
     pub fn set_owned_partitions(
@@ -78,6 +89,7 @@ impl Supply {
     ) {
         let mut owned = BTreeSet::new();
         self.deferred.clear();
+        self.has_changed = true;
         for &partition in partitions {
             let queries = application.list_queries().iter().filter(|query| has_views_in(query, partition));
             for input in queries.flat_map(|query| query.get_inputs(partition)).filter(|input| owned.insert(*input)) {
@@ -113,11 +125,13 @@ impl Supply {
     }
 
     pub fn handle_input_loaded(&mut self, input: InputId) {
+        self.has_changed = true;
         self.loading.remove(&input);
         self.reloading.remove(&input);
     }
 
     pub fn handle_input_invalidated(&mut self, input: InputId) {
+        self.has_changed = true;
         self.stale.remove(&input);
         if self.followed.get(&input) == Some(&Tenure::Owned) {
             self.loading.insert(input);
@@ -171,6 +185,7 @@ impl Supply {
                 continue;
             }
             if dataflow.list_readers(input).is_empty() {
+                self.has_changed = true;
                 self.followed.remove(&input);
                 self.stale.remove(&input);
                 self.reloading.remove(&input);

@@ -345,6 +345,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         match message {
             Message::ViewResponse(response) if self.services.upstream.has_link(link) => match response {
                 ViewResponse::Context(context) => self.handle_context(environment, link, context),
+                ViewResponse::Partitions(report) => self.services.upstream.handle_partition_report(link, report),
                 ViewResponse::Batch(batch) => self.services.upstream.handle_batch(environment, link, batch),
             },
             _ => {
@@ -358,8 +359,8 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         self.services.upstream.handle_link_closed(link, environment.get_time());
     }
 
-    fn handle_members(&mut self, _environment: &mut dyn Environment, members: &[Member]) {
-        self.services.upstream.handle_members(members);
+    fn handle_members(&mut self, environment: &mut dyn Environment, members: &[Member]) {
+        self.services.upstream.handle_members(members, environment.get_time());
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {

@@ -65,6 +65,17 @@ pub enum ViewResponse {
     /// Sent first, and again before the first batch that follows a fork or a deploy.
     Context(LogContext),
     Batch(Batch),
+    /// Sent before `Context`, and again after a change. It only guides routing: an engine accepts any fetch.
+    Partitions(PartitionReport),
+}
+
+/// The partitions whose streams an engine has in memory, in ascending order. A partition in neither list is not loaded,
+/// or has lacked a part for so long that another engine should serve it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartitionReport {
+    pub current: Vec<PartitionId>,
+    /// A part has been missing briefly. When a shard fails, all engines pass through this state, so no view moves.
+    pub delayed: Vec<PartitionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

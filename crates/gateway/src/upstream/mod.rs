@@ -13,10 +13,11 @@ mod fetch;
 mod link;
 mod prefetch;
 mod queue;
+mod router;
 mod routing;
 mod view;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
@@ -29,7 +30,7 @@ use slotmap::SlotMap;
 use self::cursor::Cursor;
 pub(crate) use self::cursor::{CursorRole, CursorStart, CursorStatus, VERSION_MAX};
 use self::link::{Link, Waiter};
-use self::routing::Router;
+use self::router::Router;
 use self::view::View;
 use crate::catalog::ViewSpec;
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
@@ -58,6 +59,13 @@ pub(crate) struct Upstream {
     links: SlotMap<LinkKey, Link>,
     links_by_id: FxHashMap<LinkId, LinkKey>,
     router: Router,
+    /// Spreads the gateways' spare links over the engines.
+    seed: u64,
+    /// Views that are on a working engine other than their route.
+    misplaced_views: Vec<ViewKey>,
+    next_move_at: Option<Instant>,
+    /// The highest frontier of any link at recent ticks, the oldest first.
+    recent_frontiers: VecDeque<(Instant, Option<Version>)>,
     /// The source of view ids and request ids.
     next_id: u64,
     buffered_bytes: usize,
@@ -80,7 +88,11 @@ impl Upstream {
             unrouted_views: BTreeSet::new(),
             links: SlotMap::default(),
             links_by_id: FxHashMap::default(),
-            router: Router::new(seed),
+            router: Router::default(),
+            seed,
+            misplaced_views: Vec::new(),
+            next_move_at: None,
+            recent_frontiers: VecDeque::new(),
             next_id: 0,
             buffered_bytes: 0,
             context_version: Version::INITIAL,

@@ -1,21 +1,17 @@
-//! The choice of an engine for each view, and the health of links.
+//! The health of links, and the moves of views to the engines that `Router` chooses.
 //!
-//! A view goes to the healthiest replica of its partition, the placement's first choice among equals. Views leave an
-//! unhealthy engine at once if the other replica is better, and follow every other change gradually. Timers here
-//! decide only whom to ask: a wrong decision costs fetches, never a right answer.
+//! Views leave at once an engine that is unhealthy or cannot serve their partition, and follow every other change
+//! gradually. Timers here decide only whom to ask: a wrong decision costs fetches, never a right answer.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, MemberState, Placement};
-use livejoin_data::PartitionId;
+use livejoin_cluster::{Environment, LinkId, Member, MemberState};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::view::ViewId;
-use rustc_hash::FxHashMap;
-use serde::Serialize;
+use livejoin_protocol::view::{PartitionReport, ViewId};
 
 use super::link::Link;
+use super::router::{Availability, Health};
 use super::view::Opening;
 use super::{LinkKey, Upstream, ViewKey};
 
@@ -39,81 +35,15 @@ const LINK_COUNT_MIN: usize = 2;
 const MOVE_STEP_VIEW_COUNT: usize = 16;
 const MOVE_STEP_INTERVAL: Duration = Duration::from_millis(2);
 
-/// From best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Health {
-    /// Also an engine that has not been tried.
-    Healthy,
-    Recovering,
-    /// The link is open, and silent or behind.
-    Lagging,
-    /// The link has closed, and no new one has delivered a batch.
-    Down,
-}
-
-pub(super) struct Router {
-    /// Spreads the gateways' spare links over the engines.
-    seed: u64,
-    placement: Placement,
-    /// The engines that are not `Healthy`, each with the time of its last failure.
-    failures: BTreeMap<Address, (Health, Instant)>,
-    routes: FxHashMap<PartitionId, Option<Address>>,
-    have_routes_changed: bool,
-    /// Views that are on a working engine other than their route.
-    misplaced_views: Vec<ViewKey>,
-    next_move_at: Option<Instant>,
-    /// The highest frontier of any link at recent ticks, the oldest first.
-    recent_frontiers: VecDeque<(Instant, Option<Version>)>,
-}
-
-impl Router {
-    pub fn new(seed: u64) -> Self {
-        Self {
-            seed,
-            placement: Placement::default(),
-            failures: BTreeMap::new(),
-            routes: FxHashMap::default(),
-            have_routes_changed: false,
-            misplaced_views: Vec::new(),
-            next_move_at: None,
-            recent_frontiers: VecDeque::new(),
-        }
-    }
-
-    pub fn get_health(&self, address: &Address) -> Health {
-        self.failures.get(address).map_or(Health::Healthy, |&(health, _)| health)
-    }
-
-    /// Returns `None` if every replica is down.
-    fn get_route(&mut self, partition: PartitionId) -> Option<&Address> {
-        if !self.routes.contains_key(&partition) {
-            let replicas = self.placement.get_replicas(partition).map(|member| &member.address);
-            let route = replicas.min_by_key(|address| self.get_health(address));
-            self.routes.insert(partition, route.filter(|address| self.get_health(address) != Health::Down).cloned());
-        }
-        self.routes[&partition].as_ref()
-    }
-
-    fn invalidate_routes(&mut self) {
-        self.routes.clear();
-        self.have_routes_changed = true;
-    }
-
-    /// Returns the highest frontier that any link had at least `LAG_TIMEOUT` ago.
-    fn record_frontier(&mut self, now: Instant, frontier: Option<Version>) -> Option<Version> {
-        self.recent_frontiers.push_back((now, frontier));
-        let expired = std::iter::from_fn(|| self.recent_frontiers.pop_front_if(|(time, _)| now >= *time + LAG_TIMEOUT));
-        let oldest = expired.last()?;
-        self.recent_frontiers.push_front(oldest);
-        oldest.1
-    }
-}
-
 impl Upstream {
-    pub fn handle_members(&mut self, members: &[Member]) {
-        self.router.placement.update_members(members);
-        self.router.invalidate_routes();
+    pub fn handle_members(&mut self, members: &[Member], now: Instant) {
+        self.router.set_members(members, now);
+    }
+
+    pub fn handle_partition_report(&mut self, link_id: LinkId, report: PartitionReport) {
+        if let Some(&key) = self.links_by_id.get(&link_id) {
+            self.router.set_report(&self.links[key].address, report);
+        }
     }
 
     /// Lets the link carry requests, after the gateway has accepted its context.
@@ -150,7 +80,7 @@ impl Upstream {
     pub fn close_links_with_context(&mut self, environment: &mut dyn Environment) {
         let keys: Vec<LinkKey> = self.links.iter().filter(|(_, link)| link.has_context()).map(|(key, _)| key).collect();
         keys.into_iter().for_each(|key| environment.close_link(self.remove_link(key).id));
-        self.router.recent_frontiers.clear();
+        self.recent_frontiers.clear();
     }
 
     fn remove_link(&mut self, key: LinkKey) -> Link {
@@ -159,6 +89,7 @@ impl Upstream {
         views.into_iter().for_each(|view| self.reopen_view(view, None));
         let link = self.links.remove(key).expect("the link exists");
         self.links_by_id.remove(&link.id);
+        self.router.remove_report(&link.address);
         let version = link.get_complete_version().max(link.context_version);
         if let (Some((_, highest_version)), Some(version)) = (&mut self.highest_version, version) {
             *highest_version = version.max(*highest_version);
@@ -180,15 +111,10 @@ impl Upstream {
     }
 
     fn set_health(&mut self, address: &Address, health: Health, failed_at: Instant) {
-        let previous_health = self.router.get_health(address);
-        match health {
-            Health::Healthy => self.router.failures.remove(address),
-            _ => self.router.failures.insert(address.clone(), (health, failed_at)),
-        };
+        let previous_health = self.router.set_health(address, health, failed_at);
         if health != previous_health {
             tracing::info!(engine = address, ?health, ?previous_health, "engine health changed");
             self.metrics.engine_failures.inc_by((previous_health == Health::Healthy).into());
-            self.router.invalidate_routes();
         }
     }
 
@@ -197,12 +123,12 @@ impl Upstream {
         for link in self.links.values_mut() {
             (link.heard_at, link.followed_log_at) = (now, now);
         }
-        self.router.recent_frontiers.clear();
+        self.recent_frontiers.clear();
     }
 
     pub fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
-        let expected_frontier = self.router.record_frontier(now, self.get_highest_frontier());
+        let expected_frontier = self.record_frontier(now, self.get_highest_frontier());
         let is_log_followed = self.is_log_followed(now);
         for key in self.links.keys().collect::<Vec<_>>() {
             let has_spare_links = self.count_working_links() > LINK_COUNT_MIN;
@@ -216,7 +142,7 @@ impl Upstream {
                 self.abandon_link(environment, link_id);
             } else if is_lagging {
                 self.set_health(&address, Health::Lagging, now);
-            } else if let Some(&(_, failed_at)) = self.router.failures.get(&address) {
+            } else if let Some(failed_at) = self.router.get_failure_time(&address) {
                 if link.frontier.is_some() {
                     let health = if now >= failed_at + RECOVERY_PERIOD { Health::Healthy } else { Health::Recovering };
                     self.set_health(&address, health, failed_at);
@@ -228,6 +154,15 @@ impl Upstream {
         self.open_spare_links(environment);
     }
 
+    /// Returns the highest frontier that any link had at least `LAG_TIMEOUT` ago.
+    fn record_frontier(&mut self, now: Instant, frontier: Option<Version>) -> Option<Version> {
+        self.recent_frontiers.push_back((now, frontier));
+        let expired = std::iter::from_fn(|| self.recent_frontiers.pop_front_if(|(time, _)| now >= *time + LAG_TIMEOUT));
+        let oldest = expired.last()?;
+        self.recent_frontiers.push_front(oldest);
+        oldest.1
+    }
+
     fn count_working_links(&self) -> usize {
         self.links.values().filter(|link| self.router.get_health(&link.address) <= Health::Recovering).count()
     }
@@ -235,12 +170,13 @@ impl Upstream {
     /// Opens links without views: to failed engines, to notice their recovery, and up to `LINK_COUNT_MIN`.
     fn open_spare_links(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
-        let members = self.router.placement.get_members();
         let is_linked = |address: &Address| self.links.values().any(|link| link.address == *address);
-        self.router.failures.retain(|address, _| is_linked(address) || members.iter().any(|m| m.address == *address));
-        let failures = self.router.failures.iter().filter(|(_, (_, failed_at))| now >= *failed_at + RECONNECT_DELAY);
-        let mut addresses: Vec<Address> = failures.map(|(address, _)| address.clone()).collect();
-        let first_index = self.router.seed as usize % members.len().max(1);
+        let failures = self.router.list_failures(now, is_linked).into_iter();
+        let mut addresses: Vec<Address> = failures
+            .filter_map(|(address, failed_at)| (now >= failed_at + RECONNECT_DELAY).then_some(address))
+            .collect();
+        let members = self.router.get_members();
+        let first_index = self.seed as usize % members.len().max(1);
         let untried_addresses = (members[first_index..].iter().chain(&members[..first_index]))
             .filter(|member| member.state != MemberState::Draining)
             .map(|member| &member.address)
@@ -253,13 +189,13 @@ impl Upstream {
 
     /// Gives links to the views that need one. Returns a deadline while misplaced views remain.
     pub(super) fn route_views(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        if std::mem::take(&mut self.router.have_routes_changed) {
+        if self.router.take_change_flag() {
             self.review_routes();
         }
         let now = environment.get_time();
-        if !self.router.misplaced_views.is_empty() && Some(now) >= self.router.next_move_at {
+        if !self.misplaced_views.is_empty() && Some(now) >= self.next_move_at {
             self.move_misplaced_views(environment);
-            self.router.next_move_at = Some(now + MOVE_STEP_INTERVAL);
+            self.next_move_at = Some(now + MOVE_STEP_INTERVAL);
         }
         // A view without a route leaves the set, and `review_routes` puts it back when the routes change.
         while let Some(key) = self.unrouted_views.pop_first() {
@@ -272,12 +208,12 @@ impl Upstream {
                 self.queue_fetches(key);
             }
         }
-        self.router.next_move_at.filter(|_| !self.router.misplaced_views.is_empty())
+        self.next_move_at.filter(|_| !self.misplaced_views.is_empty())
     }
 
-    /// Compares every view with its route. Runs once per change of membership or health.
+    /// Compares every view with its route. Runs once per change of the routes.
     fn review_routes(&mut self) {
-        self.router.misplaced_views.clear();
+        self.misplaced_views.clear();
         for key in self.views.keys().collect::<Vec<_>>() {
             let view = &self.views[key];
             let Some(opening) = &view.opening else {
@@ -292,11 +228,15 @@ impl Upstream {
             if self.router.get_health(&route) >= Health::Lagging {
                 continue;
             }
-            if self.router.get_health(address) >= Health::Lagging {
+            let get_availability = |address| self.router.get_availability(address, view.spec.partition);
+            if self.router.get_health(address) >= Health::Lagging
+                || (get_availability(address) == Availability::Unavailable
+                    && get_availability(&route) == Availability::Current)
+            {
                 self.metrics.moved_views.inc();
                 self.reopen_view(key, None);
             } else {
-                self.router.misplaced_views.push(key);
+                self.misplaced_views.push(key);
             }
         }
     }
@@ -304,7 +244,7 @@ impl Upstream {
     /// Moves a view only to a link that is established and has no backlog, because its connections wait meanwhile.
     fn move_misplaced_views(&mut self, environment: &mut dyn Environment) {
         for _ in 0..MOVE_STEP_VIEW_COUNT {
-            let Some(&key) = self.router.misplaced_views.last() else { return };
+            let Some(&key) = self.misplaced_views.last() else { return };
             if let Some(view) = self.views.get(key)
                 && let Some(current_link) = view.opening.as_ref().map(|opening| opening.link)
                 && let Some(address) = self.router.get_route(view.spec.partition).cloned()
@@ -318,7 +258,7 @@ impl Upstream {
                 self.metrics.moved_views.inc();
                 self.reopen_view(key, None);
             }
-            self.router.misplaced_views.pop();
+            self.misplaced_views.pop();
         }
     }
 }
