@@ -29,6 +29,8 @@ const ADMITTED_COUNT_MAX: usize = 32;
 const LINK_QUEUE_BYTES_MAX: usize = 8 << 20;
 /// A blocked fetch is tried after every input while it is younger than this, and then at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval grows by this much per blocked fetch, so that retries take a small share of the thread.
+const RETRY_INTERVAL_PER_FETCH: Duration = Duration::from_micros(10);
 /// A fetch that has waited this long for its resume version asks the log whether that version exists. Until the answer
 /// it occupies one of its gateway's fetch slots, and any client can send such a version.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
@@ -90,7 +92,8 @@ pub(crate) struct Fetches {
     /// Blocked fetches by age: below and above `RETRY_INTERVAL`.
     recently_blocked: Vec<PendingFetch>,
     long_blocked: Vec<PendingFetch>,
-    retry_at: Option<Instant>,
+    /// When the first fetch since the last retry was blocked.
+    blocked_at: Option<Instant>,
     confirmation: HeadConfirmation,
     next_generation: u64,
     slice_rows_max: usize,
@@ -140,7 +143,8 @@ impl Fetches {
     pub fn poll(&mut self, context: &mut FetchContext<'_>) -> Option<Instant> {
         let now = context.environment.get_time();
         let mut candidates = std::mem::take(&mut self.recently_blocked);
-        if self.retry_at.take_if(|time| *time <= now).is_some() {
+        if self.get_retry_time().is_some_and(|time| time <= now) {
+            self.blocked_at = None;
             candidates.append(&mut self.long_blocked);
         }
         candidates.append(&mut context.replica.past_results.evaluate_results());
@@ -171,11 +175,15 @@ impl Fetches {
         metrics.log_reads.inc_by(replica.past_results.start_reads(reader, &replica.application, gateways) as u64);
         let has_work = has_work || replica.past_results.has_complete_read();
         let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
-        if has_work || has_large_results || !self.queue.is_empty() { Some(now) } else { self.retry_at }
+        if has_work || has_large_results || !self.queue.is_empty() { Some(now) } else { self.get_retry_time() }
+    }
+
+    fn get_retry_time(&self) -> Option<Instant> {
+        Some(self.blocked_at? + RETRY_INTERVAL.max(RETRY_INTERVAL_PER_FETCH * self.long_blocked.len() as u32))
     }
 
     fn block_fetch(&mut self, fetch: PendingFetch, now: Instant) {
-        self.retry_at.get_or_insert(now + RETRY_INTERVAL);
+        self.blocked_at.get_or_insert(now);
         let is_recent = now < fetch.received_at + RETRY_INTERVAL;
         if is_recent { &mut self.recently_blocked } else { &mut self.long_blocked }.push(fetch);
     }

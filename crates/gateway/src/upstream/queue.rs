@@ -1,10 +1,10 @@
 //! The order in which a link's waiting fetches are sent.
 //!
-//! Active subscriptions come first, because their connections are stopped. Among them, the connection that was updated
-//! last is the most likely to have a change pending. First results are sent in rounds, in which each partition has the
-//! same quota, so that one tenant's requests delay other tenants by at most one round.
+//! Half of the turns go to the active subscriptions whose connection was updated last, since it is the most likely to
+//! have a change pending. A quarter go to those whose connection is furthest behind, and a quarter to first results, so
+//! that nothing starves under overload. First results are sent in rounds, in which each partition has the same quota, so
+//! that one tenant's requests delay other tenants by at most one round.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use livejoin_data::PartitionId;
@@ -16,22 +16,18 @@ use super::ViewKey;
 /// Exceeds the subscriptions of a typical connection, which is answered only once all of them are.
 const ROUND_FETCH_COUNT_MAX: u64 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
-    Active { connection_version: Reverse<Version> },
-    FirstResult { round: u64 },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct QueueKey {
-    priority: Priority,
-    request_id: u64,
+#[derive(Clone, Copy)]
+pub(super) enum QueueKey {
+    Active { connection_version: Version, request_id: u64 },
+    FirstResult { round: u64, request_id: u64 },
 }
 
 /// Needs no bound of its own, because it holds at most one entry per cursor.
 #[derive(Default)]
 pub(super) struct FetchQueue {
-    entries: BTreeMap<QueueKey, ViewKey>,
+    active: BTreeMap<(Version, u64), ViewKey>,
+    first_results: BTreeMap<(u64, u64), ViewKey>,
+    turn_count: u64,
     current_round: u64,
     /// The quota that each partition has used since round 0.
     used_quotas: FxHashMap<PartitionId, u64>,
@@ -39,7 +35,7 @@ pub(super) struct FetchQueue {
 
 impl FetchQueue {
     pub fn get_length(&self) -> usize {
-        self.entries.len()
+        self.active.len() + self.first_results.len()
     }
 
     /// `connection_version` is `None` for a first result.
@@ -49,34 +45,42 @@ impl FetchQueue {
         (view, partition): (ViewKey, PartitionId),
         connection_version: Option<Version>,
     ) -> QueueKey {
-        if self.entries.is_empty() {
+        if let Some(connection_version) = connection_version {
+            self.active.insert((connection_version, request_id), view);
+            return QueueKey::Active { connection_version, request_id };
+        }
+        if self.first_results.is_empty() {
             (self.current_round, self.used_quotas) = (0, FxHashMap::default());
         }
-        let priority = match connection_version {
-            Some(version) => Priority::Active { connection_version: Reverse(version) },
-            None => {
-                let used_quota = self.used_quotas.entry(partition).or_default();
-                let index = (*used_quota).max(self.current_round * ROUND_FETCH_COUNT_MAX);
-                *used_quota = index + 1;
-                Priority::FirstResult { round: index / ROUND_FETCH_COUNT_MAX }
-            }
-        };
-        let key = QueueKey { priority, request_id };
-        self.entries.insert(key, view);
-        key
+        let used_quota = self.used_quotas.entry(partition).or_default();
+        let index = (*used_quota).max(self.current_round * ROUND_FETCH_COUNT_MAX);
+        *used_quota = index + 1;
+        let round = index / ROUND_FETCH_COUNT_MAX;
+        self.first_results.insert((round, request_id), view);
+        QueueKey::FirstResult { round, request_id }
     }
 
     pub fn remove_fetch(&mut self, key: QueueKey) {
-        self.entries.remove(&key);
+        match key {
+            QueueKey::Active { connection_version, request_id } => {
+                self.active.remove(&(connection_version, request_id))
+            }
+            QueueKey::FirstResult { round, request_id } => self.first_results.remove(&(round, request_id)),
+        };
     }
 
     /// Returns the request id and the view of the next fetch.
     pub fn pop_fetch(&mut self) -> Option<(u64, ViewKey)> {
-        let (key, view) = self.entries.pop_first()?;
-        if let Priority::FirstResult { round } = key.priority {
+        let turn = self.turn_count % 4;
+        self.turn_count += u64::from(self.get_length() > 0);
+        if (turn == 3 || self.active.is_empty())
+            && let Some(((round, request_id), view)) = self.first_results.pop_first()
+        {
             self.current_round = round;
+            return Some((request_id, view));
         }
-        Some((key.request_id, view))
+        let ((_, request_id), view) = if turn == 2 { self.active.pop_first() } else { self.active.pop_last() }?;
+        Some((request_id, view))
     }
 }
 
@@ -94,12 +98,11 @@ mod tests {
     }
 
     #[test]
-    fn send_active_subscriptions_first_and_the_newest_connection_version_first() {
+    fn prefer_the_newest_connection_versions_and_starve_no_other_fetch() {
         let mut queue = FetchQueue::default();
-        for (request_id, position) in [(1, None), (2, Some(10)), (3, Some(30)), (4, Some(10))] {
-            push_fetch(&mut queue, request_id, 0, position);
-        }
-        assert_eq!(pop_request_ids(&mut queue, usize::MAX), [3, 2, 4, 1]);
+        (1..=100).for_each(|position| push_fetch(&mut queue, position, 0, Some(position)));
+        push_fetch(&mut queue, 200, 0, None);
+        assert_eq!(pop_request_ids(&mut queue, 8), [100, 99, 1, 200, 98, 97, 2, 96]);
     }
 
     #[test]
