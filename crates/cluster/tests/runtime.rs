@@ -80,7 +80,7 @@ impl RunningNode {
         name: &str,
         seed: Option<&RunningNode>,
         extra_argument: Option<&str>,
-        link_thread_count: Option<NonZeroUsize>,
+        link_threads: Option<(NonZeroUsize, bool)>,
     ) -> Self {
         let (link_port, http_port) = (ReservedPort::reserve(0).unwrap(), ReservedPort::reserve(0).unwrap());
         let (link_address, http_address) = (link_port.get_address().to_string(), http_port.get_address());
@@ -101,7 +101,9 @@ impl RunningNode {
         let role = if seed.is_some() { Role::Engine } else { Role::Log };
         let node = TestNode { should_echo: seed.is_none(), ..TestNode::default() };
         let mut runtime = NodeRuntime::new(&arguments.node, role, node, Default::default()).unwrap();
-        link_thread_count.into_iter().for_each(|count| runtime.start_link_threads(count).unwrap());
+        if let Some((thread_count, is_compressing)) = link_threads {
+            runtime.start_link_threads(thread_count, is_compressing).unwrap();
+        }
         let (handle, (shutdown, receiver)) = (runtime.get_local_handle(), oneshot::channel());
         tokio::task::spawn_local(runtime.run_until(async { _ = receiver.await }));
         Self { handle, link_address, http_address, _shutdown: shutdown }
@@ -144,10 +146,9 @@ fn run_test(test: impl AsyncFnOnce(RunningNode)) {
 
 /// Runs `test` with a server and a client, once without link threads in the client and once with them.
 fn run_link_test(client_argument: Option<&str>, test: impl AsyncFn(RunningNode, RunningNode)) {
-    for link_thread_count in [None, NonZeroUsize::new(2)] {
+    for link_threads in [None, NonZeroUsize::new(2).zip(Some(false))] {
         run_test(async |server| {
-            let client =
-                RunningNode::start_with_link_threads("engine", Some(&server), client_argument, link_thread_count);
+            let client = RunningNode::start_with_link_threads("engine", Some(&server), client_argument, link_threads);
             test(server, client).await;
         });
     }
@@ -176,6 +177,20 @@ fn check_message_delivery(encryption_argument: &str) {
         client.send_messages(&server, &messages);
         client.wait_until(|node| node.received.len() == messages.len()).await;
         assert!(client.handle.inspect_node(|node| node.received == messages));
+    });
+}
+
+#[test]
+fn compress_large_messages_on_link_threads() {
+    run_test(async |server| {
+        let client =
+            RunningNode::start_with_link_threads("engine", Some(&server), None, Some((NonZeroUsize::MIN, true)));
+        // Uncompressed, they would exceed the link's queue limit.
+        let messages = vec![build_message(1, LINK_QUEUE_BYTES_MAX / 16); 16];
+        server.handle.call(|node, _| node.should_echo = false);
+        client.send_messages(&server, &messages);
+        server.wait_until(|node| node.received.len() == messages.len()).await;
+        assert!(server.handle.inspect_node(|node| node.received == messages));
     });
 }
 

@@ -43,6 +43,7 @@ impl Outbox {
 impl LinkThreads {
     pub fn start(
         thread_count: NonZeroUsize,
+        is_compressing: bool,
         authenticator: &Authenticator,
         metrics: &RuntimeMetrics,
     ) -> std::io::Result<Self> {
@@ -51,7 +52,7 @@ impl LinkThreads {
             let (authenticator, metrics) = (authenticator.clone(), metrics.clone());
             let run_tasks = async move {
                 while let Some(task) = receiver.recv().await {
-                    spawn_local(task.run(authenticator.clone(), metrics.clone()));
+                    spawn_local(task.run(is_compressing, authenticator.clone(), metrics.clone()));
                 }
                 Ok(())
             };
@@ -77,9 +78,12 @@ struct LinkTask {
 }
 
 impl LinkTask {
-    async fn run(self, authenticator: Authenticator, metrics: RuntimeMetrics) {
+    async fn run(self, is_compressing: bool, authenticator: Authenticator, metrics: RuntimeMetrics) {
         let Self { address, mut output, input } = self;
         let link = std::cell::RefCell::new(Link::default());
+        if is_compressing {
+            link.borrow_mut().encoder.enable_compression();
+        }
         let write_messages = poll_fn(|context| poll_output(context, &mut output, &mut link.borrow_mut(), &metrics));
         let read_messages = async {
             let connection = authenticator.connect_to(&address, Purpose::Link).await?;

@@ -124,10 +124,12 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     /// Moves the I/O of the links that the node opens from now on to `thread_count` other threads.
     /// `Environment::get_queued_bytes` is 0 for them, so the node must pace its output by acknowledgements.
-    pub fn start_link_threads(&mut self, thread_count: NonZeroUsize) -> std::io::Result<()> {
+    /// With `is_compressing`, the threads also compress the large messages that they send.
+    pub fn start_link_threads(&mut self, thread_count: NonZeroUsize, is_compressing: bool) -> std::io::Result<()> {
         let driver = &self.local_handle.0;
         let table = &mut driver.state.borrow_mut().table;
-        table.link_threads = Some(LinkThreads::start(thread_count, &driver.authenticator, &table.metrics)?);
+        table.link_threads =
+            Some(LinkThreads::start(thread_count, is_compressing, &driver.authenticator, &table.metrics)?);
         Ok(())
     }
 

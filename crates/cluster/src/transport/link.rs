@@ -41,7 +41,7 @@ pub(crate) struct Link {
     pub is_paced: Cell<bool>,
     /// The connection and the waker of the task that reads it. `None` until the handshake completes.
     connection: Option<(Connection, Waker)>,
-    encoder: FrameEncoder,
+    pub encoder: FrameEncoder,
     /// Written from `written_bytes` on. New frames go to `queued`, so that a partial write moves no bytes.
     writing: Vec<u8>,
     written_bytes: usize,

@@ -71,6 +71,11 @@ pub struct PrimaryOptions {
     #[arg(long, env = "LIVEJOIN_HTTP_THREADS", value_name = "COUNT", default_value = "4")]
     pub http_threads: NonZeroUsize,
 
+    /// Compress the parts that are sent to the log; for a network that is slow or is billed by the byte
+    // Off because it adds CPU time and latency where the network keeps up. journal/write-path.md has the figures.
+    #[arg(long, env = "LIVEJOIN_COMPRESS_PARTS")]
+    pub compress_parts: bool,
+
     #[command(flatten)]
     pub node: NodeOptions,
 }
@@ -88,7 +93,7 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
         std::thread::available_parallelism()?.get().saturating_sub(2).clamp(1, BULK_THREAD_COUNT_MAX);
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
-    runtime.start_link_threads(LINK_THREAD_COUNT)?;
+    runtime.start_link_threads(LINK_THREAD_COUNT, options.compress_parts)?;
     let (encoding_sender, encoding) = watch::channel(None);
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
