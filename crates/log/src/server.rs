@@ -15,7 +15,7 @@ use crate::consensus::{
     Command, Confirmations, Consensus, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request,
 };
 use crate::replica::Replica;
-use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, ReadTask, Reads, Repair, Retention, Writers};
+use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers};
 use crate::storage::open_storage;
 use crate::{Disk, LogConfig, LogError, LogMetrics};
 
@@ -151,6 +151,14 @@ impl LogServer {
             ReplicationMessage::CopyShard { request_id, gap, after_stream } => {
                 reads.add_task(replica, link, ReadTask::Copy(CopyTask { request_id, gap, after_stream }));
             }
+            ReplicationMessage::PartsStored { record_index, digest } => {
+                self.writers.handle_part_report(PartReport {
+                    server_index: sender,
+                    link: Some(link),
+                    record_index,
+                    digest,
+                });
+            }
             _ => replica.reject_link(link, "it sent a response where a request is expected"),
         }
     }
@@ -237,6 +245,7 @@ impl LogServer {
         replica.confirmations.start_round(&mut replica.consensus, environment.get_time());
         // Before entries of another leader are applied: they may grant the epoch number that a writer here awaits.
         writers.update_leadership(environment, replica);
+        writers.append_stored_records(replica);
         let decisions = replica.consensus.run_round(environment, &mut replica.storage, &replica.peers)?;
         if decisions.is_snapshot_installed {
             feeds.handle_snapshot_installed();

@@ -60,6 +60,11 @@ pub enum ReplicationMessage {
         request_id: u64,
         outcome: CopyOutcome,
     },
+    /// Sent to the leader with each `WriterResponse::PartsStored`. `digest` identifies the parts by their content.
+    PartsStored {
+        record_index: u64,
+        digest: u64,
+    },
 }
 
 /// Identifies a Raft entry. Of two logs, the one whose last entry has the greater id is the newer.

@@ -32,6 +32,9 @@ pub enum WriterRequest {
     /// Sent to the leader. Answered by `EpochConfirmed` once a quorum has confirmed, after this request was sent, that
     /// `epoch` is current; otherwise by `Fenced` or `NotLeader`. It makes reads of the writer's state linearizable.
     ConfirmEpoch { epoch: u64, request_id: u64 },
+    /// Sent to the leader with a record's parts. The leader may append the record as soon as their replicas have sent it
+    /// `ReplicationMessage::PartsStored`. Only that success is answered, so `Append` must follow as usual.
+    AppendWhenStored(Record),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use livejoin_protocol::record::{LogId, Record, RecordPoint};
 use livejoin_protocol::writer::{RefusalCause, WriterResponse};
 
+use super::early_records::EarlyRecords;
 use crate::consensus::{Command, ReplicatedState};
 use crate::replica::Replica;
 
@@ -17,13 +18,14 @@ pub struct Leader {
     pub tail: ReplicatedState,
     /// The points of the proposed records that are not yet applied.
     proposed_points: VecDeque<RecordPoint>,
+    pub early_records: EarlyRecords,
 }
 
 impl Leader {
     /// Creates the log with `new_log_id` if no earlier leader has.
     pub fn new(replica: &mut Replica, new_log_id: LogId) -> Option<Self> {
         let (term, tail) = (replica.consensus.get_term(), replica.get_state().clone());
-        let mut leader = Self { term, tail, proposed_points: VecDeque::new() };
+        let mut leader = Self { term, tail, proposed_points: VecDeque::new(), early_records: EarlyRecords::default() };
         (leader.tail.log_id.is_some() || leader.propose_command(replica, &Command::CreateLog(new_log_id)))
             .then_some(leader)
     }
@@ -39,6 +41,15 @@ impl Leader {
     pub fn propose_horizon(&mut self, replica: &mut Replica, horizon: RecordPoint) {
         if horizon.index > self.tail.horizon.index && !self.tail.timelines.is_discarded(horizon.version) {
             self.propose_command(replica, &Command::AdvanceHorizon(horizon));
+        }
+    }
+
+    /// Proposes the early records that are due. A refusal is reported when the writer's `Append` repeats the record.
+    pub fn append_stored_records(&mut self, replica: &mut Replica) {
+        while let Some(record) = self.early_records.take_stored_record(&replica.config.topology, self.tail.head) {
+            if record.writer_epoch == self.tail.writer_epoch {
+                self.append_record(replica, record);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a log server does for writers, readers and peers, on top of its `Replica`.
 
+mod early_records;
 mod feeds;
 mod leader;
 mod pacing;
@@ -10,6 +11,7 @@ mod retention;
 mod subscriptions;
 mod writers;
 
+pub use early_records::PartReport;
 pub use feeds::Feeds;
 pub use read_tasks::{CopyTask, FetchTask, LoadTask, ReadTask};
 pub use reads::Reads;

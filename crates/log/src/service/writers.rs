@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::ChangeReader;
 use livejoin_protocol::record::{LogId, Part, Record, RecordPoint};
+use livejoin_protocol::replication::ReplicationMessage;
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
 
+use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, RETRY_RESPONSE};
 use crate::consensus::{Command, Waiter};
 use crate::replica::Replica;
@@ -30,13 +32,19 @@ struct WriterLink {
     awaited_epoch: Option<u64>,
 }
 
+struct StoredBatch {
+    id: u64,
+    /// Its record's index and the digest of its parts, unless they belong to no record or to several.
+    content: Option<(u64, u64)>,
+}
+
 pub struct Writers {
     new_log_id: LogId,
     links: BTreeMap<LinkId, WriterLink>,
     leader: Option<Leader>,
     deferred_requests: Vec<(LinkId, WriterRequest)>,
-    /// Each `batch_id` with the sequence at which its parts are durable.
-    unsent_acknowledgements: VecDeque<(Sequence, LinkId, u64)>,
+    /// Each batch with the sequence at which its parts are durable.
+    unsent_acknowledgements: VecDeque<(Sequence, LinkId, StoredBatch)>,
     /// The newest applied record that its writer has not been told of, with its epoch.
     unannounced_record: Option<(u64, RecordPoint)>,
     /// Renewed when the active writer is heard, and when this server starts.
@@ -57,6 +65,7 @@ impl Writers {
     }
 
     pub fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Instant) {
+        self.leader.iter_mut().for_each(|leader| leader.early_records.handle_link_closed(link));
         let Some(writer) = self.links.remove(&link) else { return };
         self.deferred_requests.retain(|(other, _)| *other != link);
         self.unsent_acknowledgements.retain(|(_, other, _)| *other != link);
@@ -76,7 +85,7 @@ impl Writers {
         let (now, current_epoch) = (environment.get_time(), replica.get_state().writer_epoch);
         let epoch = match &request {
             WriterRequest::AcquireEpoch { .. } => None,
-            WriterRequest::Append(record) => Some(record.writer_epoch),
+            WriterRequest::Append(record) | WriterRequest::AppendWhenStored(record) => Some(record.writer_epoch),
             WriterRequest::Heartbeat { epoch }
             | WriterRequest::StoreParts { epoch, .. }
             | WriterRequest::ConfirmEpoch { epoch, .. } => Some(*epoch),
@@ -97,6 +106,7 @@ impl Writers {
             WriterRequest::StoreParts { batch_id, parts, .. } => {
                 return self.store_parts(replica, link, batch_id, parts);
             }
+            WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -130,8 +140,28 @@ impl Writers {
             return replica.reject_link(link, "the buffer for parts is full");
         }
         replica.metrics.received_part_bytes.inc_by(parts.iter().map(|part| part.changes.len() as u64).sum());
-        let parts = parts.into_iter().map(|part| (part.compute_id(), part.changes)).collect();
-        self.unsent_acknowledgements.push_back((replica.record_event(Event::Parts(parts)), link, batch_id));
+        let parts: Vec<_> = parts.into_iter().map(|part| (part.compute_id(), part.changes)).collect();
+        let record_index = parts.first().map(|(id, _)| id.record_index);
+        let record_index = record_index.filter(|index| parts.iter().all(|(id, _)| id.record_index == *index));
+        let digest = parts.iter().fold(0, |digest, (id, _)| add_to_digest(digest, id.stream, id.checksum));
+        let batch = StoredBatch { id: batch_id, content: record_index.map(|index| (index, digest)) };
+        self.unsent_acknowledgements.push_back((replica.record_event(Event::Parts(parts)), link, batch));
+    }
+
+    fn add_early_record(&mut self, replica: &Replica, link: LinkId, record: Record) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.tail.writer_epoch == record.writer_epoch) {
+            self.links.entry(link).or_default().is_appending = true;
+            leader.early_records.add_record(record, &replica.config.topology, leader.tail.head.index);
+        }
+    }
+
+    pub fn handle_part_report(&mut self, report: PartReport) {
+        self.leader.iter_mut().for_each(|leader| leader.early_records.add_report(report, leader.tail.head.index));
+    }
+
+    /// Must follow `update_leadership`.
+    pub fn append_stored_records(&mut self, replica: &mut Replica) {
+        self.leader.iter_mut().for_each(|leader| leader.append_stored_records(replica));
     }
 
     fn acquire_epoch(
@@ -225,9 +255,20 @@ impl Writers {
             return;
         }
         let is_durable =
-            |(sequence, ..): &mut (Sequence, LinkId, u64)| *sequence <= replica.storage.journal.durable_sequence;
-        while let Some((_, link, batch_id)) = self.unsent_acknowledgements.pop_front_if(is_durable) {
-            environment.send_message(link, WriterResponse::PartsStored { batch_id }.into());
+            |(sequence, ..): &mut (Sequence, LinkId, _)| *sequence <= replica.storage.journal.durable_sequence;
+        while let Some((_, link, batch)) = self.unsent_acknowledgements.pop_front_if(is_durable) {
+            if let (Some((record_index, digest)), Some(leader_index)) =
+                (batch.content, replica.consensus.get_leader_index())
+            {
+                let server_index = replica.config.server_index;
+                if leader_index == server_index {
+                    self.handle_part_report(PartReport { server_index, link: None, record_index, digest });
+                } else {
+                    let report = ReplicationMessage::PartsStored { record_index, digest };
+                    replica.peers.send_message(environment, leader_index, report);
+                }
+            }
+            environment.send_message(link, WriterResponse::PartsStored { batch_id: batch.id }.into());
         }
     }
 

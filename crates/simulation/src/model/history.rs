@@ -133,7 +133,7 @@ impl History {
             Message::WriterRequest(WriterRequest::StoreParts { parts, .. }) => {
                 parts.iter().for_each(|part| self.observe_part(part));
             }
-            Message::WriterRequest(WriterRequest::Append(record)) => {
+            Message::WriterRequest(WriterRequest::Append(record) | WriterRequest::AppendWhenStored(record)) => {
                 self.proposed_records.entry(record.compute_point().hash).or_insert_with(|| (record.clone(), None));
             }
             Message::WriterResponse(WriterResponse::Committed { head })

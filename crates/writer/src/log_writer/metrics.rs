@@ -21,7 +21,7 @@ impl WriterMetrics {
         let registry = registry.sub_registry_with_prefix("livejoin_writer");
         let help = "Time from sealing a record until its parts are durable on a quorum of every shard";
         registry.register("part_quorum_seconds", help, self.part_quorum_seconds.clone());
-        let help = "Time from first sending a record to the leader until its commit is reported";
+        let help = "Time from that quorum until the record's commit is reported";
         registry.register("append_seconds", help, self.append_seconds.clone());
     }
 }

@@ -4,6 +4,8 @@
 //! have been appended. A slow server delays nothing while the other replicas form a quorum: it is sent at most
 //! `SERVER_WINDOW_BYTES` ahead of its acknowledgements, skips the records that commit meanwhile, and repairs them from
 //! its peers.
+//!
+//! The leader also gets each record at once, and usually appends it sooner, on the replicas' own reports.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -46,12 +48,21 @@ pub(super) struct Pipeline {
     byte_count: usize,
     /// The newest record that has been sent to the current leader.
     appended_index: u64,
+    /// The newest record that was considered for `WriterRequest::AppendWhenStored`.
+    announced_index: u64,
     metrics: WriterMetrics,
 }
 
 impl Pipeline {
     pub fn new(committed: LogState, metrics: WriterMetrics) -> Self {
-        Self { appended_index: committed.head.index, committed, records: VecDeque::new(), byte_count: 0, metrics }
+        Self {
+            appended_index: committed.head.index,
+            announced_index: committed.head.index,
+            committed,
+            records: VecDeque::new(),
+            byte_count: 0,
+            metrics,
+        }
     }
 
     pub fn get_committed_state(&self) -> &LogState {
@@ -98,6 +109,7 @@ impl Pipeline {
         self.records.retain(|pending| pending.point.index < record_index);
         self.byte_count = self.records.iter().map(|pending| pending.byte_count).sum();
         self.appended_index = self.appended_index.min(self.get_sealed_point().index);
+        self.announced_index = self.announced_index.min(self.get_sealed_point().index);
     }
 
     pub fn get_record(&self, record_index: u64) -> Option<&Record> {
@@ -163,6 +175,15 @@ impl Pipeline {
         }
     }
 
+    /// Sends the leader each new record that has parts, once.
+    pub fn announce_records(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
+        let first_offset = self.get_offset(self.announced_index.max(self.appended_index) + 1).unwrap_or(0);
+        for pending in self.records.iter().skip(first_offset).filter(|pending| !pending.parts.is_empty()) {
+            leader.send_request(environment, WriterRequest::AppendWhenStored(pending.record.clone()));
+        }
+        self.announced_index = self.get_sealed_point().index;
+    }
+
     /// Makes `send_appends` start again at the oldest uncommitted record.
     pub fn restart_appends(&mut self) {
         self.appended_index = self.committed.head.index;
@@ -172,10 +193,9 @@ impl Pipeline {
     pub fn commit_through(&mut self, head: RecordPoint, now: Instant) -> bool {
         let Some(offset) = self.records.iter().position(|pending| pending.point == head) else { return false };
         for PendingRecord { record, byte_count, sealed_at, first_appended_at, .. } in self.records.drain(..=offset) {
-            if let Some(appended_at) = first_appended_at {
-                self.metrics.part_quorum_seconds.observe((appended_at - sealed_at).as_secs_f64());
-                self.metrics.append_seconds.observe((now - appended_at).as_secs_f64());
-            }
+            let appended_at = first_appended_at.unwrap_or(now);
+            self.metrics.part_quorum_seconds.observe((appended_at - sealed_at).as_secs_f64());
+            self.metrics.append_seconds.observe((now - appended_at).as_secs_f64());
             self.byte_count -= byte_count;
             match record.body {
                 RecordBody::Commits(_) => {}

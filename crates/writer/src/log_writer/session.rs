@@ -196,6 +196,7 @@ impl Session {
             self.pipeline.restart_appends();
         }
         self.pipeline.send_appends(environment, leader);
+        self.pipeline.announce_records(environment, leader);
         let Confirmations { requested, sent, confirmed } = self.confirmations;
         let is_confirming = requested > confirmed;
         if is_confirming && (sent == confirmed || must_retransmit) {
