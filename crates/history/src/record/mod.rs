@@ -39,6 +39,9 @@ pub struct RecordOptions {
     pub primary_urls: Vec<String>,
     #[arg(long, required = true, value_delimiter = ',')]
     pub gateway_urls: Vec<String>,
+    /// A file with the URLs of gateways that are gone for good, one per line. It may appear and grow during the run.
+    #[arg(long)]
+    pub removed_gateways: Option<PathBuf>,
     #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true)]
     pub admin_token: String,
     #[arg(long, env = "LIVEJOIN_JWT_SECRET", hide_env_values = true)]
@@ -107,7 +110,11 @@ impl Recorder {
     }
 
     fn choose_gateway_url(&self, rng: &mut StdRng) -> &str {
-        self.options.gateway_urls.choose(rng).expect("`gateway_urls` is required")
+        let path = self.options.removed_gateways.as_ref();
+        let removed_urls = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
+        let is_listed = |url: &&String| removed_urls.lines().all(|removed_url| removed_url != *url);
+        let urls: Vec<&String> = self.options.gateway_urls.iter().filter(is_listed).collect();
+        urls.choose(rng).expect("`removed_gateways` must leave one of `gateway_urls`")
     }
 
     async fn send_query(&self, rng: &mut StdRng, claims: Claims, request: Value) -> Response {
