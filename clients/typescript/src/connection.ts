@@ -60,7 +60,7 @@ export class Connection {
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #attempt: Attempt | undefined;
   #failureCount = 0;
-  #urlIndex: number;
+  #urlIndex = 0;
 
   constructor(
     urls: readonly URL[],
@@ -68,8 +68,12 @@ export class Connection {
     socketClass: WebSocketConstructor,
     handlers: ConnectionHandlers,
   ) {
-    [this.#urls, this.#tokens, this.#socketClass, this.#handlers] = [urls, tokens, socketClass, handlers];
-    this.#urlIndex = Math.floor(Math.random() * urls.length);
+    [this.#tokens, this.#socketClass, this.#handlers] = [tokens, socketClass, handlers];
+    // With one order for all clients, those of a failed gateway would all move to the same successor.
+    this.#urls = urls
+      .map((url) => ({ url, rank: Math.random() }))
+      .sort((left, right) => left.rank - right.rank)
+      .map(({ url }) => url);
     if (typeof document !== "undefined") {
       window.addEventListener("online", this.#handleWake);
       document.addEventListener("visibilitychange", this.#handleWake);
@@ -160,7 +164,9 @@ export class Connection {
     if (attempt !== this.#attempt) return;
     this.#dropAttempt();
     if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    const delayMaxMs = Math.min(BACKOFF_INITIAL_MS * 2 ** this.#failureCount++, BACKOFF_MAX_MS);
+    // A full gateway says nothing about the others, so the delay doubles only after all have been tried.
+    const roundCount = Math.floor(this.#failureCount++ / this.#urls.length);
+    const delayMaxMs = Math.min(BACKOFF_INITIAL_MS * 2 ** roundCount, BACKOFF_MAX_MS);
     this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
     this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
 

@@ -40,17 +40,32 @@ describe("reconnecting", () => {
     expect(fixtures.every(({ getToken }) => getToken.mock.calls.length === 1)).toBe(true);
   });
 
-  test("the delay doubles up to 15 s, and gateways are tried in turn", async () => {
+  test("gateways are tried in turn, and the delay doubles after each round, up to 15 s", async () => {
     vi.spyOn(Math, "random").mockReturnValue(0.5);
     const { sockets, recordResults, waitForSocket } = createFakeClient("token", [
       "https://a.test/live",
       "ws://b.test/v1/live",
     ]);
     recordResults("first");
-    for (let index = 0; index < 7; index++) (await waitForSocket()).emitEvent("close");
+    for (let index = 0; index < 13; index++) (await waitForSocket()).emitEvent("close");
     const delaysMs = sockets.slice(1).map((socket, index) => socket.creationTime - (sockets[index]?.creationTime ?? 0));
-    expect(delaysMs).toEqual([500, 1_000, 2_000, 4_000, 7_500, 7_500]);
-    expect(sockets.slice(0, 2).map(({ url }) => url)).toEqual(["ws://b.test/v1/live", "wss://a.test/live/v1/live"]);
+    expect(delaysMs).toEqual([500, 1_000, 2_000, 4_000, 7_500, 7_500].flatMap((delayMs) => [delayMs, delayMs]));
+    expect(sockets.slice(0, 2).map(({ url }) => url)).toEqual(["wss://a.test/live/v1/live", "ws://b.test/v1/live"]);
+  });
+
+  test("the clients of a failed gateway spread over all others", async () => {
+    const routeCounts = new Map<string, number>();
+    for (let index = 0; index < 600; index++) {
+      const { client, recordResults, waitForSocket } = createFakeClient("token", ["ws://a", "ws://b", "ws://c"]);
+      recordResults("first");
+      const failedSocket = await waitForSocket();
+      failedSocket.emitEvent("close");
+      const route = `${failedSocket.url} ${(await waitForSocket()).url}`;
+      routeCounts.set(route, (routeCounts.get(route) ?? 0) + 1);
+      client.close();
+    }
+    expect(routeCounts.size).toBe(6);
+    for (const clientCount of routeCounts.values()) expect(Math.abs(clientCount - 100)).toBeLessThan(40);
   });
 
   test("a handshake that never completes is abandoned", async () => {

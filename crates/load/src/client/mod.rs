@@ -40,9 +40,10 @@ pub(crate) async fn connect_gateway(url: &str, token: &str) -> anyhow::Result<So
     Ok(socket)
 }
 
-/// Returns the delay before a reconnect: exponential in `failure_count`, with full jitter.
-pub(crate) fn draw_backoff(random: &mut impl Rng, failure_count: u32) -> Duration {
-    BACKOFF_INITIAL.saturating_mul(1 << failure_count.min(8)).min(BACKOFF_MAX).mul_f64(random.random())
+/// Returns the delay before a reconnect: with full jitter, and doubled after each `gateway_count` failures.
+pub(crate) fn draw_backoff(random: &mut impl Rng, failure_count: u32, gateway_count: usize) -> Duration {
+    let round_count = failure_count as usize / gateway_count;
+    BACKOFF_INITIAL.saturating_mul(1 << round_count.min(8)).min(BACKOFF_MAX).mul_f64(random.random())
 }
 
 /// Keeps subscriptions current across disconnects, rotating through the gateways.
@@ -110,7 +111,7 @@ impl LiveClient {
     async fn attempt_connection(&mut self) -> anyhow::Result<()> {
         anyhow::ensure!(!self.gateway_urls.is_empty(), "the list of gateway URLs is empty");
         if self.has_connected {
-            let delay = draw_backoff(&mut rand::rng(), self.consecutive_failure_count);
+            let delay = draw_backoff(&mut rand::rng(), self.consecutive_failure_count, self.gateway_urls.len());
             tokio::time::sleep(delay).await;
         }
         let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];

@@ -26,7 +26,7 @@ impl SessionHandle {
             };
             gateway_index = (gateway_index + rand::random_range(1..gateway_urls.len().max(2))) % gateway_urls.len();
             if cause == Disconnect::Failed {
-                let delay = draw_backoff(&mut rand::rng(), failure_count);
+                let delay = draw_backoff(&mut rand::rng(), failure_count, gateway_urls.len());
                 failure_count += 1;
                 tokio::time::sleep(delay).await;
             }
