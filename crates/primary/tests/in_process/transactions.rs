@@ -98,6 +98,22 @@ fn pace_records_by_the_commit_interval() {
     assert_eq!(cluster.metrics[primary_index].committed_record_index.get(), 32);
 }
 
+/// A hop takes 10 ms on average in simulated time. A path through the writer would take six of them.
+#[test]
+fn commit_in_five_hops() {
+    let mut cluster = Cluster::start(7);
+    let primary_index = cluster.wait_for_active();
+    cluster.network.conditions.delay_max = Duration::from_millis(20);
+    let measure_commit = |id| {
+        cluster.run_for(Duration::from_millis(50));
+        let transaction = json!({"operations": [create_insert(id, id)]});
+        let request_id = cluster.submit_request(primary_index, create_commit(&transaction, Precondition::default()));
+        cluster.wait_until(|cluster| cluster.responses.contains_key(&request_id))
+    };
+    let mean_latency = (1..=300).map(measure_commit).sum::<Duration>() / 300;
+    assert!(mean_latency < Duration::from_millis(55), "{mean_latency:?}");
+}
+
 #[test]
 fn replay_an_idempotency_key_across_restarts_until_it_expires() {
     let mut cluster = Cluster::start(6);
