@@ -70,7 +70,7 @@ impl<'a> ChangeReader<'a> {
         Some(value)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_change(&mut self) -> Option<Change<'a>> {
         let position = self.read_varint()?;
         let key_length = self.read_varint()? as usize;
@@ -86,7 +86,7 @@ impl<'a> ChangeReader<'a> {
 impl<'a> Iterator for ChangeReader<'a> {
     type Item = Change<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Change<'a>> {
         (!self.0.is_empty()).then(|| self.read_change().expect("verified changes are well formed"))
     }

@@ -15,7 +15,7 @@ use crate::program::{InputKind, Program};
 use crate::stored_row::StoredRow;
 use crate::tuple::Source;
 
-const RELEASED_ROWS_PER_BATCH: usize = 8 * BATCH_LENGTH;
+const RELEASED_ROWS_PER_BATCH: usize = 4 * BATCH_LENGTH;
 const RETAINED_RELEASED_ROWS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
@@ -28,8 +28,8 @@ pub(crate) struct Inputs {
     /// Every retained record of every input, in arrival order, with its arrangement. If that key was reused, the entry
     /// compacts another input through the same version, which is always allowed.
     compaction_queue: VecDeque<(Version, usize)>,
-    /// Empty between compactions.
-    released_rows: Vec<StoredRow>,
+    /// The old and new row of each discarded update. Empty between compactions.
+    released_rows: Vec<[Option<StoredRow>; 2]>,
     history_bytes: usize,
     /// The rows of removed inputs. Later steps free them, since an input can have millions.
     discarded_rows: Vec<Vec<Source>>,
@@ -200,7 +200,7 @@ impl Inputs {
             // Dropping a row reads its reference count.
             while !self.released_rows.is_empty() {
                 let start = self.released_rows.len().saturating_sub(RELEASED_ROWS_PER_BATCH);
-                self.released_rows[start..].iter().for_each(StoredRow::prefetch);
+                self.released_rows[start..].as_flattened().iter().flatten().for_each(StoredRow::prefetch);
                 self.released_rows.truncate(start);
             }
             self.released_rows.shrink_to(RETAINED_RELEASED_ROWS_MAX);

@@ -4,6 +4,8 @@
 //! input, so one batch spans several inputs, and each pass over it prefetches what the next pass reads. The passes are
 //! short loops, since the address translations of prefetches overlap only if they are close together.
 
+use std::ops::Range;
+
 use livejoin_data::{Change, EncodedValue, Row};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -21,9 +23,9 @@ struct StagedChange {
     position: u64,
     hash: u32,
     new: Option<StoredRow>,
-    /// Empty if `new` holds the key.
-    deleted_key: SmallVec<[u8; 16]>,
-    /// A hint for prefetching. An earlier change of the batch can invalidate it.
+    /// A range of [`ChangeBatch::deleted_keys`]. Empty if `new` holds the key.
+    deleted_key: Range<usize>,
+    /// A hint. An earlier change of the batch can invalidate it.
     likely_slot: Option<Slot>,
 }
 
@@ -31,6 +33,7 @@ struct StagedChange {
 #[derive(Default)]
 pub(crate) struct ChangeBatch {
     changes: Vec<StagedChange>,
+    deleted_keys: Vec<u8>,
     buffer: Vec<u8>,
 }
 
@@ -51,7 +54,11 @@ impl ChangeBatch {
     ) {
         let hash = hasher.hash_bytes(key) as u32;
         let new = row.map(|row| StoredRow::new(target.select_columns(Row::new(row), &mut self.buffer), key));
-        let deleted_key = if new.is_none() { SmallVec::from_slice(key) } else { SmallVec::new() };
+        let key_start = self.deleted_keys.len();
+        if new.is_none() {
+            self.deleted_keys.extend_from_slice(key);
+        }
+        let deleted_key = key_start..self.deleted_keys.len();
         self.changes.push(StagedChange { arrangement, record, position, hash, new, deleted_key, likely_slot: None });
     }
 
@@ -59,9 +66,16 @@ impl ChangeBatch {
     pub fn apply_staged(&mut self, arrangements: &mut Slab<Arrangement>, hasher: &KeyedHasher) -> usize {
         self.prefetch_old_rows(arrangements, hasher);
         let mut history_bytes = 0;
-        for StagedChange { arrangement, record, position, hash, new, deleted_key, .. } in self.changes.drain(..) {
+        for StagedChange { arrangement, record, position, hash, new, deleted_key, likely_slot } in
+            self.changes.drain(..)
+        {
             let arrangement = &mut arrangements[arrangement];
-            let slot = arrangement.find_slot(hash, new.as_ref().map_or(&deleted_key, StoredRow::get_key));
+            let key = new.as_ref().map_or(&self.deleted_keys[deleted_key], StoredRow::get_key);
+            let has_key = |slot: Slot| {
+                arrangement.rows[slot as usize].as_ref().is_some_and(|row| are_bytes_equal(row.get_key(), key))
+            };
+            let slot =
+                likely_slot.filter(|&slot| has_key(slot)).or_else(|| arrangement.primary_index.find(hash, has_key));
             let is_unchanged = match (slot.map(|slot| arrangement.get_row(slot)), &new) {
                 (Some(old), Some(new)) => are_bytes_equal(old.get_values().as_bytes(), new.get_values().as_bytes()),
                 (old, new) => old.is_none() && new.is_none(),
@@ -72,6 +86,7 @@ impl ChangeBatch {
                 history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update));
             }
         }
+        self.deleted_keys.clear();
         history_bytes
     }
 
@@ -116,14 +131,9 @@ impl ChangeBatch {
 }
 
 impl Arrangement {
-    #[inline]
-    pub(super) fn find_slot(&self, hash: u32, key: &[u8]) -> Option<Slot> {
-        self.primary_index.find(hash, |slot| are_bytes_equal(self.get_row(slot).get_key(), key))
-    }
-
     /// Inserts, updates or deletes the row whose primary key has `hash`, and returns the old row.
     #[inline]
-    pub(super) fn replace_row(
+    fn replace_row(
         &mut self,
         existing_slot: Option<Slot>,
         hash: u32,

@@ -156,16 +156,16 @@ impl History {
     }
 
     /// Discards the records at or below `version`, and appends their rows to `released_rows`.
-    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<StoredRow>) {
+    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<[Option<StoredRow>; 2]>) {
         while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
             self.oldest_version = self.oldest_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
-        for Update { position, old, new } in self.updates.drain(..(start - self.start) as usize) {
+        let updates = self.updates.drain(..(start - self.start) as usize);
+        released_rows.extend(updates.map(|Update { position, old, new }| {
             self.oldest_position = position;
-            released_rows.extend(old);
-            released_rows.extend(new);
-        }
+            [old, new]
+        }));
         self.start = start;
         shrink_if_sparse(&mut self.updates);
         shrink_if_sparse(&mut self.records);

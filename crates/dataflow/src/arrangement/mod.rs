@@ -197,7 +197,7 @@ impl Arrangement {
     }
 
     /// Discards the records at or below `version`, and returns the bytes that they retained.
-    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<StoredRow>) -> usize {
+    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<[Option<StoredRow>; 2]>) -> usize {
         let previous_bytes = self.history.get_retained_bytes();
         self.history.compact(version, released_rows);
         self.indexes.iter_mut().flatten().for_each(|index| index.compact(self.history.get_start()));

@@ -63,10 +63,9 @@ impl HashIndex {
             && entry.slot != NO_SLOT
         {
             // An entry moves back unless its home index lies cyclically after the vacancy.
-            if index.wrapping_sub(self.get_home_index(entry.hash)) >= index.wrapping_sub(vacancy) {
-                self.entries[vacancy] = entry;
-                vacancy = index;
-            }
+            let does_move = index.wrapping_sub(self.get_home_index(entry.hash)) >= index.wrapping_sub(vacancy);
+            self.entries[vacancy] = entry;
+            vacancy = std::hint::select_unpredictable(does_move, index, vacancy);
             index = self.get_next_index(index);
         }
         self.entries[vacancy] = VACANT_ENTRY;

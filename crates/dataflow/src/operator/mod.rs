@@ -112,7 +112,7 @@ pub(crate) const RETRACT: i64 = -1;
 pub(crate) const INSERT: i64 = 1;
 
 impl Context<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn emit(&mut self, binding: Slot, id: RowId, old: Option<Tuple>, new: Option<Tuple>) {
         if old.is_some() || new.is_some() {
             self.output.push_back(RowChange::new(binding, id, old, new));
@@ -120,7 +120,7 @@ impl Context<'_> {
     }
 
     /// Emits a change that counts toward the limit on intermediate rows.
-    #[inline]
+    #[inline(always)]
     pub fn emit_counted(&mut self, binding: Slot, id: RowId, old: Option<Tuple>, new: Option<Tuple>) {
         self.bindings.add_row_count(self.scope, binding, i32::from(new.is_some()) - i32::from(old.is_some()));
         self.emit(binding, id, old, new);

@@ -61,7 +61,13 @@ impl Lookup {
 
     #[inline]
     pub fn has_key(&self, left: Environment<'_>, key: &[u8], buffer: &mut Vec<u8>, arena: &Bump) -> bool {
-        self.encode_key(left, buffer, arena).is_some_and(|left_key| are_bytes_equal(left_key, key))
+        // A value whose bytes start a key is that key's next value, which is canonical and not NULL.
+        let remainder = self.key.iter().try_fold(key, |key, scalar| {
+            let value = Some(left.read(*scalar.as_column()?)).filter(|value| !value.is_null())?.as_bytes();
+            key.split_at_checked(value.len()).filter(|(head, _)| are_bytes_equal(head, value)).map(|(_, tail)| tail)
+        });
+        remainder.is_some_and(<[u8]>::is_empty)
+            || self.encode_key(left, buffer, arena).is_some_and(|left_key| are_bytes_equal(left_key, key))
     }
 
     #[inline]
