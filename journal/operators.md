@@ -152,7 +152,18 @@ freeing a dropped input over several steps.
 - **Prefetching the next instance does help.** The first attempt was probably lost in the noise.
 - **Transparent huge pages** needed no work: mimalloc already had them for 97% of the benchmark's memory.
 
-### What remains
+### What remained
+
+Thousands of commits per second on an idle machine, one per seed:
+
+| Projects | Commits per record | livejoin | differential-dataflow 0.26 | Ratio | livejoin at tag `baseline` |
+| ---: | ---: | --- | --- | --- | --- |
+| 100 | 10 | 384, 281, 318 | 52, 42, 46 | 7.4, 6.6, 6.9 | 181, 208, 224 |
+| 100 | 100 | 371, 430, 434 | 133, 108, 126 | 2.8, 4.0, 3.4 | 199, 200, 165 |
+| 100 | 1,000 | 439, 576, 520 | 237, 247, 244 | 1.85, 2.3, 2.1 | 254, 264, 328 |
+| 3,000 | 10 | 181, 179, 219 | 28, 30, 35 | 6.3, 5.9, 6.1 | 88, 108, 105 |
+| 3,000 | 100 | 225, 187, 185 | 70, 69, 58 | 3.2, 2.7, 3.2 | 76, 93, 84 |
+| 3,000 | 1,000 | 236, 190, 181 | 100, 93, 83 | 2.4, 2.0, 2.2 | 120, 120, 113 |
 
 On an idle machine, the second version is 1.5 to 2.2 times as fast as the first, and 1.85 to 7.4 times as fast as
 differential-dataflow. On the shared machine, 3 of 12 runs at 1,000 commits per record had a ratio of 1.9. A replica fell
@@ -166,3 +177,99 @@ classes of 8 bytes would save about 12 bytes per row, or 2 GiB per replica, but 
 
 Reading the rows of one key and `evaluate_at` still do not yield. Hydration costs up to 0.5 µs per row read, so a key with
 20,000 rows would stall an engine for 10 ms.
+
+## The third version
+
+The ratio to differential-dataflow at 1,000 commits per record was 1.8 to 2.1, with no margin, and engines needed a few
+percent less memory. The machine's load average was 40 to 150 throughout.
+
+### Two measurements that set the direction
+
+**The roofline's instruction count was four times too low.** Callgrind counted 12,250 instructions per commit at 100
+projects and 1,000 commits per record, not 2,800. Walking rows to their columns took a sixth of them. But removing 20%
+of the instructions, together with the allocator's misses, gained only about 18%, and the last 1,300 gained 6%.
+
+**A dependent miss costs fifty prefetches.** On the loaded machine, a random read of 64 to 512 MiB took 210 to 350 ns if
+it depended on the previous one, and a prefetch in a short loop took 3 to 7 ns. With 400 other instructions between two
+prefetches, each cost up to 38 ns, probably because their page walks no longer overlap. So it pays to prefetch lines that
+may not be needed, in short loops, and across as many independent chains as possible.
+
+An instance with one commit has one chain of about twenty loads. `interleave.rs` therefore takes 16 ready instances
+through their record together: load their state, feed the updates, run the operators, and prefetch the results, with
+passes of prefetches before each. Instances could already be suspended at these points, so this is only a schedule.
+
+### What each change gained
+
+Each row is compared with the last kept row above it. The variants shared one CPU at the same time, which resolves about
+2%, but only within a row. Figures are thousands of commits per CPU second for three seeds, at 1,000 commits per record.
+
+| Change | 100 projects: before | after | 3,000 projects: before | after | Gain |
+| --- | --- | --- | --- | --- | --- |
+| Column offsets in stored rows | 230, 316, 346 | 249, 350, 369 | 129, 96, 120 | 133, 98, 123 | 8%, 3% |
+| Reuse the most recently freed row | 249, 350, 369 | 261, 360, 389 | 133, 98, 123 | 146, 108, 135 | 4%, 10% |
+| Index keys with NULL instead of testing for it | 389, 337, 325 | 392, 341, 337 | 128, 113, 111 | 130, 115, 113 | 2%, 2% |
+| A tuple type instead of `SmallVec` | 392, 341, 337 | 393, 343, 334 | 130, 115, 113 | 131, 116, 113 | none |
+| Results: shared hash seeds, branch-free search and sort | 393, 343, 334 | 412, 355, 347 | 131, 116, 113 | 130, 117, 115 | 4%, 1% |
+| Interleaved instances, and short prefetch loops for changes and compaction | 444, 368, 369 | 529, 436, 424 | 134, 152, 133 | 198, 241, 202 | 17%, 53% |
+| Freed rows in an array; prefetch parameters | 416, 449, 465 | 415, 460, 465 | 233, 203, 163 | 242, 209, 166 | 1%, 3% |
+| `=` and `<>` on encoded values | 415, 460, 465 | 429, 464, 478 | 242, 209, 166 | 244, 210, 167 | 2%, 1% |
+| Not kept: probe 8 hash entries at once with SSE2 | 429, 464, 478 | 436, 477, 482 | 244, 210, 167 | 246, 208, 165 | 2%, none |
+| Not kept: also batches of 32 instead of 16 | 436, 477, 482 | 429, 478, 486 | 246, 208, 165 | 240, 199, 155 | none, -4% |
+| `mi_malloc` instead of `mi_malloc_aligned` | 593, 561, 344 | 600, 570, 349 | 317, 210, 319 | 319, 211, 322 | 1%, 1% |
+| Rows in pages of 8-byte size classes (run before the row above) | 307, 519, 376 | 303, 513, 371 | 187, 226, 172 | 188, 225, 174 | -1%, none |
+| Fewer copies of staged changes; try the prefetched slot first | 306, 400, 397 | 311, 397, 406 | 195, 159, 186 | 200, 161, 191 | 1%, 2% |
+| Branch-free hash removal; compare keys without encoding | 311, 397, 406 | 319, 414, 415 | 200, 161, 191 | 202, 161, 188 | 3%, none |
+
+The tuple type stays because a queued change is 80 bytes instead of 96. Interleaving gained 77% at 3,000 projects and 10
+commits per record, which is closest to an engine's load. Its parts were not measured separately. All changes together:
+
+| Projects, commits per record | Second version | Third version | Gain |
+| --- | --- | --- | --- |
+| 100, 10 | 169, 193, 190 | 279, 302, 299 | 1.6x |
+| 100, 100 | 225, 175, 251 | 350, 262, 346 | 1.5x |
+| 100, 1,000 | 308, 295, 298 | 453, 441, 430 | 1.5x |
+| 3,000, 10 | 92, 114, 84 | 190, 199, 184 | 2.0x |
+| 3,000, 100 | 95, 98, 79 | 190, 201, 158 | 2.0x |
+| 3,000, 1,000 | 125, 144, 154 | 256, 312, 284 | 2.0x |
+
+**The cost:** a record with one change on cached data pays for the passes without any overlap. In the operator benchmark,
+a filter over 1,000 rows went from 1.23 to 1.41 µs, and a moved row from 1.89 to 2.09 µs. With a million rows they are
+within 6% of before. The other cases were not run side by side.
+
+**Fairness:** differential-dataflow shares the benchmark's allocator. With the old and the new benchmark on one CPU, it
+ran at 125, 126, 127 against 123, 121, 123 (100 projects, 1,000 per record), and 63, 66, 72 against 63, 65, 69 (100 per
+record). The second version's ratios were then 2.1 to 2.2 and 3.6 to 3.7, as on the idle machine. The third version was
+not measured on an idle machine, where misses are cheaper and its gain may be smaller.
+
+### Memory
+
+| Change | MiB in the memory benchmark |
+| --- | ---: |
+| Second version | 2,333 |
+| A smaller row header, without a copy of a key that starts the row | 2,329 |
+| The same with rows in pages of 8-byte size classes | 2,391 |
+| The smaller header with `mi_malloc` | 2,293 |
+| The smaller header, `mi_malloc` and the pages (kept) | 2,205 |
+| All three, and arrays that grow by one size class | 2,160 |
+
+**The pages first made memory worse, at every page size that was tried.** The loss was always one size class. The
+`mimalloc` crate passes each request to `mi_malloc_aligned`, which pads it unless its class is a small power of two, so a
+request that fills a class takes the next one: 192 bytes took 224, and 56 KiB took 64 KiB. This affected every role.
+`crates/allocator` now calls `mi_malloc` for ordinary alignments.
+
+The second version rejected 8-byte classes because they would never return memory. These pages return to the allocator
+when they are empty, and only an overflow of the per-class cache searches for a block's page. A size class whose rows are
+mostly deleted at random still keeps its pages, as mimalloc's own classes do.
+
+**The benchmark hid changes of a few bytes.** All its rows had one length, and at 1% of the workload partly used pages
+were several percent of the total. It now varies text lengths as the peak workload does, and loads 5%.
+
+Growth by one size class is in `experiments/size-class-growth.patch`. It ran at 373, 518, 296 against 382, 523, 302 with
+100 projects, and no slower with 3,000. It is not applied, since the extrapolated total meets the goal without it.
+
+### What remains
+
+At 1,000 commits per record the ratio is 3.0 to 4.4, below the goal of 5. A commit still takes about 10,000 instructions,
+a third of them to store its three rows, and no source line has more than about 2% of the samples. Untried: interleaving
+the later joins of a plan (only its first is prefetched across instances), prefetching the inputs of a whole record, which
+needs the engine to announce them, and sharing one row table between the last join and the result.

@@ -37,7 +37,9 @@ the sibling hardware thread was busy. Each range is the best pass of each of fiv
 
 - **Offset table: rejected.** It saves about 9 ns on the last column and costs 23% more bytes, or 2.6 GB per replica at
   peak, where memory is the first limit. It also makes concatenation more than a copy. It would pay for rows of dozens
-  of columns, but arrangements keep only the columns that plans use.
+  of columns, but arrangements keep only the columns that plans use. Later, walking rows proved to be a sixth of the
+  operators' instructions, so a row that an engine stores now has one offset byte per leading column. That gained 3 to 8%,
+  and a smaller header paid for the bytes ([operators](operators.md#the-third-version)). The encoding is unchanged.
 - **`&str` in `Datum`: rejected.** It needs either validation on each read, three times the cost, or an `unsafe`
   constructor at every site that wraps stored bytes. `Datum::Text` holds bytes instead. Comparison, keys, `LIKE` and
   JSON output work on bytes, only character-based functions validate, and the crate has no `unsafe`.
