@@ -213,7 +213,10 @@ impl Engine {
         for (id, subscriber) in
             std::iter::from_fn(|| self.releases.pop_due_subscriber(now)).take(RELEASED_VIEW_COUNT_MAX)
         {
-            replica.remove_subscriber(id, subscriber);
+            // A fetch that crossed `ViewEvent::Ended` has opened the subscriber again. Its `Close` releases it.
+            if self.gateways.get_view(subscriber).is_none_or(|link_view| link_view.view != Some(id)) {
+                replica.remove_subscriber(id, subscriber);
+            }
         }
         self.releases.get_deadline(now)
     }
