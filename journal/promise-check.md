@@ -20,12 +20,12 @@ These choices are reasoning; no alternative was built.
 - **Half the tabs are passive.** A `sync` or a resubscription could deliver a change that would not have come.
 - **A rewind is not a fault.** Its resets are held to 2 s, although the target for a rewind at peak is 10 s.
 
-## Runs
+## Runs at 3% of peak
 
 Eleven virtual machines: 3 log servers, 2 primaries, 3 engines and 2 gateways with 2 cores each, and one for the clients.
 Development builds with debug assertions, and about 2 ms per round trip. The recorder ran 16 writers (about 400 commits/s)
 and 100 tabs. Beside it, `livejoin bench --scale 0.02 --history-scale 0.1` added 1,200 commits/s and 40,000 subscriptions.
-That is under 3% of the peak; larger loads have not been run with these faults.
+That is under 3% of the peak; [larger runs](#runs-at-a-quarter-of-peak) followed.
 
 The **fixed schedule** (255 s) has, in order: each log server isolated in turn, and so the leader; a one-way partition from
 two log servers to two engines and a primary; power loss on one log server, and then on all ten machines; a disk 87 s old;
@@ -120,3 +120,73 @@ defects that the same review found.
 
 After the speed work, the fixed schedule ran again on 11 machines with a development build. It found no violation in 2.23M
 results, 87,568 commits and 21 forks. The slowest healthy delivery took 0.54 s. The random schedule was not repeated.
+
+## Runs at a quarter of peak
+
+Sixteen virtual machines with 62 cores, release builds: 4 for log servers, 2 primaries, 3 with 2 engines each, 3 with 4
+gateways each, 3 with 3 load workers each, and the recorder. Beside the recorder ran `livejoin bench --scale 0.25
+--history-scale 0.25`: 100,000 connections, 500,000 subscriptions, 15,000 commits/s offered, and 17M rows instead of 40M. The
+recorder requested a rewind or failover about every 10 s, which cancelled about 9% of the benchmark's commits. The load
+machines ran at up to 90% CPU, and the generator lagged by up to 6.7 s in the first run, so its times in a storm include its own.
+
+The schedules, seeds and limits were set before the first run. The limits are those above, with two additions:
+
+- A cold start, after all machines lose power, gets 60 s, the target for all tabs reconnecting at once. Every primary has to
+  load all rows first. At 3% of peak that fitted into 10 s; here the first commit came after 39 s in one run, and about 47 s in another.
+- The benchmark's slowest delivery, acknowledgement and disconnects of each second are held to the same deadlines. Its tabs get
+  30 s more when a gateway vanishes, which is their silence timeout. The recorder's tabs, which notice after 4 s, do not.
+
+The **fixed schedule** (590 s, 3 log servers, seed 1) has the faults of the earlier one, 20 to 30 s apart, so that half of the
+time is healthy. It adds power loss on an engine machine and on a primary, an isolated gateway machine, and an engine machine and a
+gateway machine that are destroyed for good. The **random schedule** (235 s, 4 log servers, 2 minutes of retention, seed 2) has 36
+faults of 1 to 5 s with 2 s between them: power losses, partitions in one or both directions, pauses and packet loss.
+
+| Run | Commit | Results verified: recorder, benchmark | Forks | Outcome |
+| --- | --- | --- | --- | --- |
+| Random | `038f3b5` | 0.9M, 58M | 22 | **Failed**: current 77 s after the last fault, and 8,582 `expired` resets (5); rewinds over 2 s (6) |
+| Fixed | `038f3b5` | 1.6M, 61M | 26 | **Failed** (5, 6, 7), and void from 277 s on (8) |
+| Fixed | `d6e5b0d` | 3.5M, 159M | 53 | **Failed**: rewinds took up to 3.3 s (6); a delivery came 25 s after a partition had healed (7); false reports (9) |
+| Random | `c36a54f` | 1.2M, 63M | 21 | **Failed**: 489 `expired` resets in the benchmark (5). The recorder passed: slowest healthy delivery 0.27 s, current 2.8 s after the last fault |
+| Fixed | `cf7c0c9` | 3.7M, 160M | 53 | **Failed**: a delivery came 17 s after a partition had healed (7). The benchmark's violations were at 207 to 237 s and 318 to 330 s (7), and in three seconds after the log server was destroyed, which are unexplained |
+
+No run had a wrong result or a lost commit, and no node counted a frontier violation or a broken chain. Every failure of the
+service was one of time, and no run passed. `c2f32a8`, which addresses what remained of 5 and 7, came after these runs.
+
+### 5. Resumes that missed an engine's history starved
+
+An engine that has just loaded a partition has no history of it, so it reads a resume's version from the log. It read all streams
+of the partition once per distinct version, 8 reads at a time, and kept cancelled requests in the queue. On a busy partition
+every tab has its own version. Two of the recorder's tabs waited 64 and 78 s for `subscribed`, while a new subscription took
+0.1 s; tokens expired as they waited.
+
+Since `fafa3c3` one read serves all waiting versions of a partition. Recovery after the last fault fell from 77 s to under 10 s, but
+some subscriptions still made no progress for 2 minutes while faults continued. Two engines were then at a full core with up to
+56,000 waiting fetches. `c2f32a8` reserves turns for the oldest connections and retries blocked fetches less often.
+
+### 6. A rewind fetched every view of the touched partitions again
+
+A rewind of one second touches all busy partitions. It ended about 50,000 views, and fetching them again kept the engines busy for
+2 to 3 s. Commits on the new timeline waited as long. Since `c36a54f` the views stay alive, and the slowest healthy delivery of
+the random run fell from 4.0 s to 0.27 s.
+
+### 7. Fetches went to engines that did not have the partition
+
+A rewind came one second after an 8 s partition healed. The two engines that had been cut off still lacked parts, so each reloaded
+about 270 busy inputs and lost their history. That took up to 37 s, because the log merges all retained parts for a load. Meanwhile 15,000
+fetches waited on one of them, although the other replica was loaded. After a gateway machine was isolated for 6 s, four engines
+gained views and read 5,000 resumes from the log; the guess is that its gateways routed by a partial member list.
+
+Since `c2f32a8` engines report their loaded partitions, and gateways route to one that has the partition. The reload remains.
+
+### 8. The schedule restored a backup that it had not synced
+
+The old disk was a copy made after one power loss and restored after the next, which had emptied its `checkpoint`. That server
+refused to start, as documented. When the full disk restarted another voter, commits stopped for good, and the schedule went on to
+destroy the third. The copy is now synced when it is made; the restored files still are not, as in failure 3. This is the second
+time that one bad file became a total outage.
+
+### 9. Clients kept a destroyed gateway in their lists
+
+The recorder counted each query to it as a violation, and the benchmark's tabs spent 10 s per attempt on it, up to 100 s in all.
+Both measured the clients. The third run was checked without those 183 queries. Now the address leaves the recorder's list
+2 s after the loss (`--removed-gateways`), and the benchmark's connections to it fail at once. No limit changed.
