@@ -27,6 +27,7 @@ One entry per key decision, with what was tried and what failed.
 - [Checking the guarantees from outside](promise-check.md)
 - [The Raft library](raft-library.md)
 - [Tail latency and CPU time of the read path](read-path.md)
+- [Recovery under load](recovery-under-load.md)
 - [Row encoding](row-encoding.md)
 - [The writer's row store](row-store.md)
 - [The whole-cluster simulation](simulation.md)

@@ -36,7 +36,8 @@ Reading found all four, and the first fuzzer none. Each has a test that failed b
    did not require an answer. It now does, and finds the defect in 7 of 221 seeds if the fix is removed.
 4. **Resumes from versions that do not exist delayed other clients.** Each held one of a link's 128 fetch slots until the
    engine asked the log, after 250 ms. Behind 1,000 of them, a first result took 1.15 s in the simulation. With a first
-   request after 20 ms it takes 0.3 s. The slots are still shared, so enough connections can fill them.
+   request after 20 ms it takes 0.3 s. The slots are shared, and are now handed out in rounds per partition
+   ([recovery-under-load.md](recovery-under-load.md)).
 
 A wrong guess: JSON nested in the strings of that reserved key looked like a way past the parser's depth limit, and to a
 stack overflow before authentication. The library refuses that nesting.

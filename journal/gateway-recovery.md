@@ -55,11 +55,10 @@ busy shared machine. No run had a wrong result or a reset.
 | An engine is killed (two runs) | No disconnect; slowest delivery 983 ms and 1,016 ms. About 12,000 views moved. |
 | All tabs reconnect at once (one run) | All current after 5.2 s, with the gateway at about half a core. |
 
-It is not known whether the engines' speed or the window of 128 fetches per link limits these times.
+[recovery-under-load.md](recovery-under-load.md) has later profiles of these faults, and the changes that they led to.
 
 ## Known limits
 
-- A view that one replica reports as stalled is not tried on the other replica. Only a link's own frontier is compared.
 - While one view does not move for 3 s, the other views of its connections are suspended once they hold more than 4 deltas.
 - If one view stays behind by more than another view's buffer limit, the connection does not advance until the lag ends.
 - Fetch answers are not counted in the buffer limits. There is at most one per subscription.

@@ -21,4 +21,4 @@ pub use runtime::{
     LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,
 };
 pub use secret::Secret;
-pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort, bind_listener};
+pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort, accept_connection, bind_listener};

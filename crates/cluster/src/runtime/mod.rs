@@ -27,14 +27,11 @@ use crate::membership::{Identity, MembershipService, NodeState};
 use crate::metrics::RuntimeMetrics;
 use crate::monitor::{MemberSource, Monitor};
 use crate::report::Reporter;
-use crate::transport::{Authenticator, Purpose, bind_link_sockets, bind_listener};
+use crate::transport::{Authenticator, Purpose, accept_connection, bind_link_sockets, bind_listener};
 use crate::{ClientOptions, Environment, HttpServer, Member, Node, NodeOptions, Role, ServerTls};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The pause after a failed `accept`, whose usual cause is the descriptor limit.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Applies only until an engine is ready for the first time.
 const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -235,14 +232,8 @@ async fn accept_connections<N: Node + 'static>(
     listener: tokio::net::TcpListener,
 ) {
     loop {
-        let (stream, peer_address) = match listener.accept().await {
-            Ok((stream, peer_address)) => (stream, peer_address.to_string()),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let (stream, peer_address) = accept_connection(&listener).await;
+        let peer_address = peer_address.to_string();
         let (driver, membership, reporter) = (driver.clone(), membership.clone(), reporter.clone());
         tokio::task::spawn_local(async move {
             match driver.authenticator.accept_stream(stream).await {

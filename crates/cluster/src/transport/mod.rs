@@ -7,6 +7,7 @@ mod tls;
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::time::Duration;
 
 use anyhow::Context;
 pub(crate) use handshake::{Authenticator, HandshakeError, Purpose};
@@ -18,6 +19,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Large enough for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+
+/// The pause after a failed `accept`, whose usual cause is the descriptor limit.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
 
@@ -38,6 +42,17 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
         Ok(socket.into())
     };
     bind_socket().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Returns the next connection and its peer's address. Logs and retries every error.
+pub async fn accept_connection(listener: &tokio::net::TcpListener) -> (tokio::net::TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(error) => tracing::warn!(address = ?listener.local_addr().ok(), %error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
 }
 
 /// Binds the link listener and the gossip socket, which have the same port number.

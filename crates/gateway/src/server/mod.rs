@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{LocalHandle, NodeOptions, NodeRuntime, Role, ServerTls, bind_listener};
+use livejoin_cluster::{LocalHandle, NodeOptions, NodeRuntime, Role, ServerTls, accept_connection, bind_listener};
 use prometheus_client::registry::Registry;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,9 +19,6 @@ use tokio::task::spawn_local;
 use self::keys::AuthenticationOptions;
 use self::socket::SocketTransport;
 use crate::{Gateway, GatewayConfig, GatewayMetrics};
-
-/// The pause after a failed `accept`, whose usual cause is the descriptor limit.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The kernel closes a connection whose peer has accepted no data for this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(120);
@@ -88,13 +85,7 @@ fn bind_client_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 async fn accept_clients(server: Rc<Server>, listener: TcpListener) {
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(spawn_local(serve_client(server.clone(), stream))),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+        spawn_local(serve_client(server.clone(), accept_connection(&listener).await.0));
     }
 }
 
