@@ -14,6 +14,8 @@ engine and on each gateway link, so the record rate must be bounded, while a lon
   undo log, kept for 128 MiB past the commit, makes a short rewind a local operation.
 - Parts go to all replicas and a record waits for a quorum. A server is sent at most 16 MiB ahead of its acknowledgements,
   and skips what commits meanwhile. In simulated time, commits take under 20 ms with any one server paused.
+- The leader gets each record with its parts, and proposes it once the replicas report a quorum to it. The writer's own
+  `Append` follows as the fallback, so the direct path may drop anything. See [write-path.md](write-path.md).
 - An answer that commits nothing (a 409, a replay, a status) waits for the commit of what it saw and for an epoch
   confirmation that was sent after it. A record already in flight is no such proof: it may have committed before the
   epoch was lost.

@@ -75,12 +75,74 @@ Most were measured in groups, with one run per step. A gain below a quarter is n
   In one run at 60,000 commits/s with 8 log servers it then fetched 219 parts instead of 119,000, a rewind of 2 s delayed
   acknowledgements by 0.14 s, and a failover by 0.54 s.
 
+## Where an acknowledgement's time goes
+
+All runs from here on had an otherwise idle 32-vCPU EPYC virtual machine, unless they say otherwise. They use the command
+above for 8 to 70 s, with temporary probes around each stage. `livejoin_writer_part_quorum_seconds` and
+`livejoin_writer_append_seconds` remain of those. Cells are p50 / p99 in milliseconds, from one run each, before the changes
+of the next section except in the last column.
+
+| Stage, at 60,000 commits/s | Write path alone | 10 log servers, compacting | With 400,000 tabs on the same machine | Separate machines, means |
+| --- | --- | --- | --- | --- |
+| The generator's tick | 0.5 / 1.1 | 0.5 / 1.1 | 0.6 / 9.7 | |
+| Queue, execution and the wait for the seal (by difference) | 1.9 | 2.0 | 4.4 | 2.4 |
+| Part quorum | 1.1 / 1.6 | 1.3 / 3.3 | 3.8 / 11.2 | 6.6 |
+| Raft append | 1.0 / 1.6 | 1.3 / 3.3 | 4.9 / 13.7 | 8.6 |
+| One journal write, of which each of those has one | 0.5 / 1.0 | 0.6 / 1.7 | 1.1 / 6.6 | 0.9 |
+| Inside the primary | 4.0 / 6.0 | 4.6 / 8.2 | 13.1 / 25.2 | 17.6 |
+| Acknowledgement | 4.9 / 7.3 | 5.5 / 10.2 | 16.0 / 33.5 | |
+
+- **The write path alone meets the 10 ms goal.** None of the suspects reaches p99. The 1,000-row transaction is the likely
+  cause of the one stall of 2.7 ms on the serial thread in 20 s. With key expiry and compaction running (both retentions cut
+  to 20 s), p99 is 9.2 ms. The worst stalls are then deletions of data files, which held up a journal write for up to 17 ms
+  on a disk that all servers shared.
+- **With all tabs on the same machine, it is the scheduler.** The primary's serial thread and the log's event loops and
+  journal threads spend as long in the run queue as running (`/proc/PID/task/*/schedstat`: 0.40 s against 0.41 s per second).
+- **On the separate machines, it is the primary's network.** Its tunnel in user space used 90 to 95% of a core, and a bare UDP
+  round trip from there took 5 ms at the median and 13 ms at p99. A commit crossed that tunnel six times. The serial thread
+  was 39% busy.
+
+## Changes for latency and three times the peak
+
+| Change | Gain |
+| --- | --- |
+| The primary's links run on three threads of their own, and a poll executes 256 operations instead of 1,024 | The serial thread costs 4.7 to 4.9 µs per commit at 180,000/s. It was saturated, or nearly, at 5.1 to 5.6. No gain in latency at 60,000/s on loopback |
+| Prefetching the undo log's tail, the next free block and the next batch of transactions | 4.9, 4.7 and 4.9 µs became 4.5, 4.6 and, under the profiler, 5.2. Not established |
+| Replicas report stored parts to the leader, which has had the record since its seal | Five hops instead of six inside the cluster, and four crossings of the primary's interface instead of six. In simulated time with hops of 10 ms on average: 63.2 ms became 49.5. On loopback: nothing (p99 9.8, 7.4, 7.4 against 7.3, 7.5, 7.7). It costs the leader one message per server and record |
+| Followers omit repeated Raft acknowledgements, and learners send every eighth | By count, the leader of 10 servers receives about 3 per record instead of 18. Not timed |
+| Loads are paced by the delay that they add to commits, at most about 2 MiB per poll; load and maintenance threads run at nice 5 | Four of 12 engines killed, with TLS, one run each: the worst second's acknowledgement p99 fell from 156 ms to 27, and the log's longest poll from 54 ms to 7. The loads last about twice as long, and the slowest subscription recovered in 1.0 s instead of 0.6 |
+| `--compress-parts` (LZ4 on the link threads), off by default | 43 MB/s less of the primary's roughly 110. It costs 0.3 cores, and 0.5 ms on loopback |
+| A record's responses are released newest first, so that a connection writes once | None: 44,000 TCP segments/s before and after. A connection rarely woke before its last response was ready |
+
+Together, in alternating runs of 10 s at 180,000 commits/s (`--commit-rate-factor 15`):
+
+| | Acknowledgement p50 (ms) | p99 (ms) | Serial thread busy |
+| --- | --- | --- | --- |
+| Before | 131, 94, 10.1 | 230, 196, 55 | 100%, 98%, 92% |
+| After | 7.3, 7.0, 8.7 | 14, 11, 196 | 84%, 85%, 84% |
+
+Three times the peak is held, without slack: some runs have a few seconds in which the serial thread falls behind, for a
+cause that was not found. A run with key expiry had one that reached 0.5 s. One run held 240,000/s at p99 94 ms, and
+another was up to 1.3 s behind at 216,000/s. The separate machines held 120,000/s at p99 150 ms.
+
+## What did not work
+
+- `top -H` showed the serial thread at 99.9% on the separate machines, which motivated the link threads. That row was the
+  whole process. The threads help at 180,000/s, but were not the remedy for the latency there.
+- A scheduler slice of 0.3 ms (`sched_setattr`) for the write path's threads seemed to lower the p99 with all tabs from 33 ms to
+  27. Switched on and off every 6 s within one run, it changed nothing.
+- Appending the record while its parts are still being stored would hide a whole round. It was rejected by reasoning. A new
+  writer would have to abort a record whose parts never reached a quorum, and only the word of all three replicas proves
+  that, since one may have lost its disk. A writer and a log server that fail together would stop commits.
+- Putting the parts into the Raft entry needs one round and no abort, but only works while the voters store every shard.
+- Letting followers acknowledge to the writer would save a hop of the acknowledgement, and add it to the delivery latency.
+
 ## Open
 
-- Latency and maximum throughput have not been measured on an idle machine. On the loaded one, the best run with three log
-  servers held 60,000 commits/s at p50 6.3 ms and p99 13 ms, but its log servers had restarted on a full disk during
-  the load; most runs had a p99 of hundreds of milliseconds. The bulk load reached 530,000 rows/s at best. An offered
-  180,000 commits/s was not held, and at 6 µs per commit it needs more than one serial core.
-- Engines keep the eager fetching, so one that falls behind triples the traffic of its missing parts.
+- The p99 of 25 ms has not been shown on separate machines, nor with all tabs on one machine (27 to 39 ms in three runs).
+- One serial thread bounds the rate, at 4 to 5 µs per commit here and about twice that on the separate machines. Its profile is
+  flat: prefetching 12%, copies 12%, nothing else above 9%. Going further needs the row store sharded by key.
+- A log server writes to its readers on its event loop, so 1,000 engines on three servers delay acknowledgements. Link
+  threads serve only links that a node opens.
+- Loading a busy stream merges all its retained parts, which takes 0.1 to 0.3 s of CPU.
 - A large transaction cannot be overtaken: its parts carry their record's index and position, so they cannot be stored ahead.
-- No run lasted the 330 s after which idempotency keys expire, or the 6 minutes after which compaction starts by default.

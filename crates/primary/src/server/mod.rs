@@ -72,7 +72,8 @@ pub struct PrimaryOptions {
     pub http_threads: NonZeroUsize,
 
     /// Compress the parts that are sent to the log; for a network that is slow or is billed by the byte
-    // Off because it adds CPU time and latency where the network keeps up. journal/write-path.md has the figures.
+    // It saves about 40% of the bytes. It is off because it adds 0.5 ms and 0.3 cores at peak where the network keeps
+    // up (journal/write-path.md).
     #[arg(long, env = "LIVEJOIN_COMPRESS_PARTS")]
     pub compress_parts: bool,
 
