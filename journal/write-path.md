@@ -92,7 +92,7 @@ of the next section except in the last column.
 | Inside the primary | 4.0 / 6.0 | 4.6 / 8.2 | 13.1 / 25.2 | 17.6 |
 | Acknowledgement | 4.9 / 7.3 | 5.5 / 10.2 | 16.0 / 33.5 | |
 
-- **The write path alone meets the 10 ms goal.** None of the suspects reaches p99. The 1,000-row transaction is the likely
+- **The write path alone meets the 10 ms goal.** The 1,000-row transaction is the likely
   cause of the one stall of 2.7 ms on the serial thread in 20 s. With key expiry and compaction running (both retentions cut
   to 20 s), p99 is 9.2 ms. The worst stalls are then deletions of data files, which held up a journal write for up to 17 ms
   on a disk that all servers shared.
@@ -106,15 +106,16 @@ of the next section except in the last column.
 
 | Change | Gain |
 | --- | --- |
-| The primary's links run on three threads of their own, and a poll executes 256 operations instead of 1,024 | The serial thread costs 4.7 to 4.9 µs per commit at 180,000/s. It was saturated, or nearly, at 5.1 to 5.6. No gain in latency at 60,000/s on loopback |
+| The primary's links run on three threads of their own, and a poll executes 256 operations instead of 1,024 | The serial thread costs 4.2 to 5.5 µs per commit at 180,000/s, typically 4.8. It was saturated, or nearly, at 5.1 to 5.6. No gain in latency at 60,000/s on loopback |
 | Prefetching the undo log's tail, the next free block and the next batch of transactions | 4.9, 4.7 and 4.9 µs became 4.5, 4.6 and, under the profiler, 5.2. Not established |
 | Replicas report stored parts to the leader, which has had the record since its seal | Five hops instead of six inside the cluster, and four crossings of the primary's interface instead of six. In simulated time with hops of 10 ms on average: 63.2 ms became 49.5. On loopback: nothing (p99 9.8, 7.4, 7.4 against 7.3, 7.5, 7.7). It costs the leader one message per server and record |
 | Followers omit repeated Raft acknowledgements, and learners send every eighth | By count, the leader of 10 servers receives about 3 per record instead of 18. Not timed |
-| Loads are paced by the delay that they add to commits, at most about 2 MiB per poll; load and maintenance threads run at nice 5 | Four of 12 engines killed, with TLS, one run each: the worst second's acknowledgement p99 fell from 156 ms to 27, and the log's longest poll from 54 ms to 7. The loads last about twice as long, and the slowest subscription recovered in 1.0 s instead of 0.6 |
-| `--compress-parts` (LZ4 on the link threads), off by default | 43 MB/s less of the primary's roughly 110. It costs 0.3 cores, and 0.5 ms on loopback |
+| Loads are paced by the delay that they add to commits, at most about 2 MiB per poll; load and maintenance threads run at nice 5 | Four of 12 engines killed, with TLS, one run each: the worst second's acknowledgement p99 fell from 156 ms to 27, and the log's longest poll from 54 ms to 7. The loads take longer, and the slowest subscription recovered in 1.0 s instead of 0.6 |
+| `--compress-parts` (LZ4 on the link threads), off by default | 43 MB/s less, of the roughly 100 that the primary sends. It costs 0.3 cores, and 0.5 ms on loopback |
 | A record's responses are released newest first, so that a connection writes once | None: 44,000 TCP segments/s before and after. A connection rarely woke before its last response was ready |
 
-Together, in alternating runs of 10 s at 180,000 commits/s (`--commit-rate-factor 15`):
+Together, in alternating runs of 10 s at 180,000 commits/s (`--commit-rate-factor 15`), and with the other crates'
+changes of the same period:
 
 | | Acknowledgement p50 (ms) | p99 (ms) | Serial thread busy |
 | --- | --- | --- | --- |
