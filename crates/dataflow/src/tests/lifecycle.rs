@@ -123,6 +123,7 @@ fn undo_discarded_changes_and_keep_the_older_history() {
         assert_eq!(result.checksum, subscription.results[&expected_record].checksum, "position {position}");
     }
     fixture.dataflow.compact(fork, usize::MAX);
+    assert_eq!(fixture.dataflow.get_history_bytes(), 0);
     assert!(fixture.dataflow.rewind_input(input, fork, Version::new(3, get_record_version(1).position)).is_err());
 }
 
