@@ -237,7 +237,7 @@ impl Engine {
     /// Sends the batches that are due, and returns when to call again.
     fn publish(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let Self { reader, replica: Some(replica), gateways, published, partitions, .. } = self else { return None };
-        if partitions.update_report(&mut replica.supply, reader, environment.get_time()) {
+        if partitions.update_report(&replica.application, &mut replica.supply, reader, environment.get_time()) {
             gateways.invalidate_partition_reports();
         }
         published.advance(

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use livejoin_data::{InputId, PartitionId};
 use livejoin_protocol::view::PartitionReport;
 use livejoin_reader::LogReader;
+use livejoin_sql::Application;
 
 use crate::supply::Supply;
 
@@ -31,7 +32,13 @@ pub(crate) struct Partitions {
 
 impl Partitions {
     /// Returns whether `report` has changed. Visits the inputs only after a load or during a stall.
-    pub fn update_report(&mut self, supply: &mut Supply, reader: &LogReader, now: Instant) -> bool {
+    pub fn update_report(
+        &mut self,
+        application: &Application,
+        supply: &mut Supply,
+        reader: &LogReader,
+        now: Instant,
+    ) -> bool {
         if Some(now) < self.next_update_at {
             return false;
         }
@@ -44,15 +51,61 @@ impl Partitions {
             return false;
         }
         let get_state = |input| (input, if reader.is_input_loaded(input) { State::Current } else { State::Omitted });
-        let mut states = BTreeMap::<PartitionId, State>::new();
-        for (input, state) in supply.list_inputs().map(get_state).chain(stalls) {
-            if let InputId::Stream(stream) = input {
-                states.entry(stream.partition).and_modify(|worst| *worst = state.max(*worst)).or_insert(state);
+        let report = build_report(application, supply.list_inputs().map(get_state).chain(stalls).collect());
+        std::mem::replace(&mut self.report, report) != self.report
+    }
+}
+
+/// `input_states` may list an input twice.
+fn build_report(application: &Application, input_states: Vec<(InputId, State)>) -> PartitionReport {
+    let mut states = BTreeMap::<PartitionId, State>::new();
+    let mut add_state = |partition, state: State| {
+        states.entry(partition).and_modify(|worst| *worst = state.max(*worst)).or_insert(state);
+    };
+    for &(input, state) in &input_states {
+        if let InputId::Stream(stream) = input {
+            add_state(stream.partition, state);
+        }
+    }
+    // Without a confined scan no input is a stream, and a partition has the worst state of the tables of its queries.
+    let queries = application.list_queries();
+    if queries.iter().all(|query| query.partition_value.is_none()) {
+        for query in queries {
+            let partition = query.get_partition(&[]);
+            add_state(partition, State::Current);
+            for input in query.get_inputs(partition) {
+                let worst_state = input_states.iter().filter(|entry| entry.0 == input).map(|entry| entry.1).max();
+                add_state(partition, worst_state.unwrap_or(State::Omitted));
             }
         }
-        let list_partitions = |state| states.iter().filter(|entry| *entry.1 == state).map(|entry| *entry.0).collect();
-        let report =
-            PartitionReport { current: list_partitions(State::Current), delayed: list_partitions(State::Delayed) };
-        std::mem::replace(&mut self.report, report) != self.report
+    }
+    let list_partitions = |state| states.iter().filter(|entry| *entry.1 == state).map(|entry| *entry.0).collect();
+    PartitionReport { current: list_partitions(State::Current), delayed: list_partitions(State::Delayed) }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_sql::ApplicationSource;
+
+    use super::*;
+
+    #[test]
+    fn report_the_partition_of_an_application_without_partitioning() {
+        let source = ApplicationSource {
+            schema_sql: "CREATE TABLE notes (id bigint PRIMARY KEY)".to_owned(),
+            queries_sql: "-- name: notes\nSELECT id FROM notes;".to_owned(),
+            config_toml: None,
+        };
+        let application = Application::compile(&source, None).unwrap();
+        let input = application.list_queries()[0].get_inputs(PartitionId(0))[0];
+        for (states, expected_counts) in [
+            (&[State::Current][..], (1, 0)),
+            (&[State::Current, State::Delayed], (0, 1)),
+            (&[State::Omitted], (0, 0)),
+            (&[], (0, 0)),
+        ] {
+            let report = build_report(&application, states.iter().map(|state| (input, *state)).collect());
+            assert_eq!((report.current.len(), report.delayed.len()), expected_counts);
+        }
     }
 }
