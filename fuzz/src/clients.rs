@@ -105,6 +105,10 @@ fn generate_message(random: &mut StdRng, id: usize, resume_tokens: &[Value]) -> 
     if random.random_bool(0.5) {
         resume["version"][1] = json!(*choose_item(random, &numbers));
     }
+    if let Some(handle) = resume["handle"].as_str().filter(|_| random.random_bool(0.2)) {
+        let corpus = [handle.as_bytes().to_vec()];
+        resume["handle"] = json!(String::from_utf8_lossy(&mutate_bytes(random, &corpus[0], &corpus, TOKENS)));
+    }
     match random.random_range(0..10) {
         0 => json!({"type": "refresh", "token": sign_token(random.random_range(0..4))}),
         1 => json!({"type": "unsubscribe", "ids": [random.random_range(0..MESSAGE_COUNT)]}),

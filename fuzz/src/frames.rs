@@ -1,55 +1,98 @@
-//! Mutates the messages that the nodes of a simulated cluster exchange.
+//! Mutates the messages that the nodes of a simulated cluster exchange. Every kind of message gets an equal share.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FRAME_HEADER_BYTES, FrameDecoder, FrameEncoder};
+use livejoin_simulation::{Fault, Injector, heal_faults};
 use rand::prelude::*;
 
 use crate::mutation::{BINARY_TOKENS, choose_item, mutate_bytes};
 
-const INPUT_COUNT: usize = 100_000;
+const INPUT_COUNT: usize = 1_000_000;
+const FAULT_COUNT: usize = 8;
+
+const FAULTS: &[Fault] = &[
+    Fault::Restart,
+    Fault::Pause,
+    Fault::Partition,
+    Fault::PartitionWriter,
+    Fault::LoseDisk,
+    Fault::RestoreBackup,
+    Fault::WithholdStreams,
+    Fault::DisconnectTab,
+    Fault::Rewind,
+    Fault::Failover,
+    Fault::Deploy,
+];
+
+/// The first two bytes of a payload: the variant index of `Message`, and that of the enum inside it.
+type MessageKind = [u8; 2];
 
 pub fn fuzz_frames(random: &mut StdRng) -> usize {
-    let corpus = collect_frames(random);
+    let mut frames_by_kind: BTreeMap<MessageKind, Vec<Vec<u8>>> = BTreeMap::new();
+    for message in record_messages(random).into_iter().chain(list_minimal_messages()) {
+        let frame = encode_frame(&message);
+        frames_by_kind.entry([frame[FRAME_HEADER_BYTES], frame[FRAME_HEADER_BYTES + 1]]).or_default().push(frame);
+    }
+    let corpora: Vec<_> = frames_by_kind.into_values().collect();
     for _ in 0..INPUT_COUNT {
-        let original = choose_item(random, &corpus);
-        let mut frame = mutate_bytes(random, original, &corpus, BINARY_TOKENS);
-        if let Some(payload_bytes) = frame.len().checked_sub(FRAME_HEADER_BYTES).filter(|_| random.random_bool(0.9)) {
-            frame[..FRAME_HEADER_BYTES].copy_from_slice(&(payload_bytes as u64).to_le_bytes());
+        let (corpus, other_corpus) = (choose_item(random, &corpora), choose_item(random, &corpora));
+        let original = choose_item(random, corpus);
+        let mut frame = mutate_bytes(random, original, other_corpus, BINARY_TOKENS);
+        if random.random_bool(0.9) {
+            repair_header(&mut frame);
         }
-        if let Ok(Some(DecodedFrame::Message(message))) = FrameDecoder::default().decode_frame(&mut &frame[..]) {
-            frame.clear();
-            FrameEncoder::default().append_frame(&message, &mut frame).expect("the message is small");
-            assert_eq!(FrameDecoder::default().decode_frame(&mut &frame[..]), Ok(Some(DecodedFrame::Message(message))));
+        if let Some(message) = decode_frame(&frame) {
+            assert_eq!(decode_frame(&encode_frame(&message)), Some(message));
         }
     }
     INPUT_COUNT
 }
 
-/// Returns the distinct frames that a loaded cluster sends after a restart of some nodes.
-fn collect_frames(random: &mut StdRng) -> Vec<Vec<u8>> {
-    let mut simulation = crate::start_simulation(random);
-    simulation.run_for(Duration::from_millis(random.random_range(500..1000)));
-    let cluster = &mut simulation.cluster;
-    for node in 0..cluster.hosts.len() {
-        if random.random_bool(0.3) {
-            cluster.crash_process(node, false);
-            cluster.start_process(node).expect("an intact disk opens");
-        }
+fn encode_frame(message: &Message) -> Vec<u8> {
+    let mut frame = Vec::new();
+    FrameEncoder::default().append_frame(message, &mut frame).expect("the message is below the size limit");
+    frame
+}
+
+fn decode_frame(mut frame: &[u8]) -> Option<Message> {
+    match FrameDecoder::default().decode_frame(&mut frame) {
+        Ok(Some(DecodedFrame::Message(message))) => Some(message),
+        _ => None,
     }
-    // Long enough for a heartbeat, so that the corpus is not empty.
-    let end = cluster.network.now + Duration::from_millis(random.random_range(500..2000));
-    while let Some((time, node)) = cluster.find_next_run().filter(|(time, _)| *time < end) {
-        cluster.network.now = time.max(cluster.network.now);
-        cluster.run_host(node);
+}
+
+/// Writes the payload's length and the sequence number 0.
+fn repair_header(frame: &mut [u8]) {
+    if let Some((header, payload)) = frame.split_first_chunk_mut::<FRAME_HEADER_BYTES>() {
+        *header = (payload.len() as u64).to_le_bytes();
     }
-    let mut frames = Vec::new();
-    for sent in cluster.network.sent_messages.iter().flatten() {
-        let mut frame = Vec::new();
-        FrameEncoder::default().append_frame(&sent.message, &mut frame).expect("the message was sent");
-        frames.push(frame);
+}
+
+/// Returns a message of every kind, with all fields zero. It covers the kinds that a seed's faults do not cause.
+fn list_minimal_messages() -> impl Iterator<Item = Message> {
+    let kinds = (0..16).flat_map(|outer_index| (0..32).map(move |inner_index| [outer_index, inner_index]));
+    kinds.filter_map(|kind: MessageKind| {
+        (0..64).find_map(|zero_count| {
+            let mut frame = [&[0; FRAME_HEADER_BYTES][..], &kind, &vec![0; zero_count]].concat();
+            repair_header(&mut frame);
+            decode_frame(&frame)
+        })
+    })
+}
+
+/// Returns the messages that a loaded cluster sends during and after some faults.
+fn record_messages(random: &mut StdRng) -> Vec<Message> {
+    let (mut simulation, mut injector) = (crate::start_simulation(random), Injector::default());
+    simulation.recorded_messages = Some(Vec::new());
+    injector.take_backup(&mut simulation);
+    for _ in 0..FAULT_COUNT {
+        injector.inject_fault(&mut simulation, *choose_item(random, FAULTS));
+        simulation.run_for(Duration::from_millis(random.random_range(0..2000)));
+        heal_faults(&mut simulation);
+        simulation.run_for(Duration::from_millis(random.random_range(0..1000)));
     }
-    frames.sort();
-    frames.dedup();
-    frames
+    simulation.recorded_messages.unwrap_or_default()
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Role;
 use livejoin_data::StreamId;
+use livejoin_protocol::Message;
 
 use crate::SimulationConfig;
 use crate::client::{OneShotClient, Rules, Tab};
@@ -30,6 +31,8 @@ pub struct Simulation {
     pub history: History,
     pub writers: Writers,
     pub tabs: Vec<Tab>,
+    /// If present, every message between nodes is appended to it.
+    pub recorded_messages: Option<Vec<Message>>,
     pub(crate) one_shot_client: OneShotClient,
     pub(crate) membership: Membership,
     /// The sum of all jumps of the log servers' monotonic clocks, by which retention may end early.
@@ -50,6 +53,7 @@ impl Simulation {
             cluster,
             history: History::default(),
             writers: Writers::default(),
+            recorded_messages: None,
             one_shot_client: OneShotClient::default(),
             membership: Membership::default(),
             skipped_retention: Duration::ZERO,
@@ -168,6 +172,9 @@ impl Simulation {
             let traffic = self.traffic.entry((sent.sender, sent.recipient)).or_default();
             traffic.message_count += 1;
             traffic.byte_count += sent.byte_count as u64;
+            if let Some(messages) = &mut self.recorded_messages {
+                messages.push(sent.message);
+            }
         }
     }
 }
