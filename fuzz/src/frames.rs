@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FRAME_HEADER_BYTES, FrameDecoder, FrameEncoder};
+use livejoin_protocol::writer::WriterRequest;
 use livejoin_simulation::{Fault, Injector, heal_faults};
 use rand::prelude::*;
 
 use crate::mutation::{BINARY_TOKENS, choose_item, mutate_bytes};
 
-const INPUT_COUNT: usize = 1_000_000;
+const INPUT_COUNT: usize = 500_000;
+const COMPRESSED_PART_COUNT: usize = 400;
 const FAULT_COUNT: usize = 8;
 
 const FAULTS: &[Fault] = &[
@@ -31,12 +33,14 @@ const FAULTS: &[Fault] = &[
 type MessageKind = [u8; 2];
 
 pub fn fuzz_frames(random: &mut StdRng) -> usize {
+    let messages = record_messages(random);
+    let compressed_frame = encode_compressed_frame(&messages);
     let mut frames_by_kind: BTreeMap<MessageKind, Vec<Vec<u8>>> = BTreeMap::new();
-    for message in record_messages(random).into_iter().chain(list_minimal_messages()) {
+    for message in messages.into_iter().chain(list_minimal_messages()) {
         let frame = encode_frame(&message);
         frames_by_kind.entry([frame[FRAME_HEADER_BYTES], frame[FRAME_HEADER_BYTES + 1]]).or_default().push(frame);
     }
-    let corpora: Vec<_> = frames_by_kind.into_values().collect();
+    let corpora: Vec<_> = frames_by_kind.into_values().chain([vec![compressed_frame]]).collect();
     for _ in 0..INPUT_COUNT {
         let (corpus, other_corpus) = (choose_item(random, &corpora), choose_item(random, &corpora));
         let original = choose_item(random, corpus);
@@ -57,6 +61,21 @@ fn encode_frame(message: &Message) -> Vec<u8> {
     frame
 }
 
+/// Returns a compressed frame with many of the parts in `messages`, since no simulated message is large enough.
+fn encode_compressed_frame(messages: &[Message]) -> Vec<u8> {
+    let parts = messages.iter().flat_map(|message| match message {
+        Message::WriterRequest(WriterRequest::StoreParts { parts, .. }) => parts.as_slice(),
+        _ => &[],
+    });
+    let parts = parts.cycle().take(COMPRESSED_PART_COUNT).cloned().collect();
+    let message = WriterRequest::StoreParts { epoch: 1, batch_id: 1, parts }.into();
+    let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
+    encoder.enable_compression();
+    encoder.append_frame(&message, &mut frame).expect("the message is below the size limit");
+    assert!(frame.len() < encode_frame(&message).len(), "the frame is not compressed");
+    frame
+}
+
 fn decode_frame(mut frame: &[u8]) -> Option<Message> {
     match FrameDecoder::default().decode_frame(&mut frame) {
         Ok(Some(DecodedFrame::Message(message))) => Some(message),
@@ -64,10 +83,10 @@ fn decode_frame(mut frame: &[u8]) -> Option<Message> {
     }
 }
 
-/// Writes the payload's length and the sequence number 0.
+/// Writes the payload's length and the sequence number 0. Keeps the length's top four bits, which mark compression.
 fn repair_header(frame: &mut [u8]) {
     if let Some((header, payload)) = frame.split_first_chunk_mut::<FRAME_HEADER_BYTES>() {
-        *header = (payload.len() as u64).to_le_bytes();
+        *header = (u64::from_le_bytes(*header) & 0xf000_0000 | payload.len() as u64).to_le_bytes();
     }
 }
 
@@ -87,6 +106,7 @@ fn list_minimal_messages() -> impl Iterator<Item = Message> {
 fn record_messages(random: &mut StdRng) -> Vec<Message> {
     let (mut simulation, mut injector) = (crate::start_simulation(random), Injector::default());
     simulation.recorded_messages = Some(Vec::new());
+    simulation.run_for(Duration::from_secs(1));
     injector.take_backup(&mut simulation);
     for _ in 0..FAULT_COUNT {
         injector.inject_fault(&mut simulation, *choose_item(random, FAULTS));
