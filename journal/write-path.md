@@ -111,7 +111,7 @@ of the next section except in the last column.
 | Replicas report stored parts to the leader, which has had the record since its seal | Five hops instead of six inside the cluster, and four crossings of the primary's interface instead of six. In simulated time with hops of 10 ms on average: 63.2 ms became 49.5. On loopback: nothing (p99 9.8, 7.4, 7.4 against 7.3, 7.5, 7.7). It costs the leader one message per server and record |
 | Followers omit repeated Raft acknowledgements, and learners send every eighth | By count, the leader of 10 servers receives about 3 per record instead of 18. Not timed |
 | Loads are paced by the delay that they add to commits, at most about 2 MiB per poll; load and maintenance threads run at nice 5 | Four of 12 engines killed, with TLS, one run each: the worst second's acknowledgement p99 fell from 156 ms to 27, and the log's longest poll from 54 ms to 7. The loads take longer, and the slowest subscription recovered in 1.0 s instead of 0.6 |
-| `--compress-parts` (LZ4 on the link threads), off by default | 43 MB/s less, of the roughly 100 that the primary sends. It costs 0.3 cores, and 0.5 ms on loopback |
+| `--compress-parts` (LZ4 on the link threads), off by default | 43 MB/s less, of the roughly 100 that the primary sends. It costs 0.3 cores, and 0.5 ms on loopback. One comparison on separate machines, on two different sets of them, showed no gain |
 | A record's responses are released newest first, so that a connection writes once | None: 44,000 TCP segments/s before and after. A connection rarely woke before its last response was ready |
 
 Together, in alternating runs of 10 s at 180,000 commits/s (`--commit-rate-factor 15`), and with the other crates'
@@ -140,7 +140,10 @@ another was up to 1.3 s behind at 216,000/s. The separate machines held 120,000/
 
 ## Open
 
-- The p99 of 25 ms has not been shown on separate machines, nor with all tabs on one machine (27 to 39 ms in three runs).
+- The p99 of 25 ms is missed on the separate machines (56 ms with six log servers), and with all tabs on one machine (27 to
+  39 ms in three runs). The direct reports to the leader have not been compared with their absence on a real network.
+- That run on separate machines had a p99 of 35 to 43 ms in most seconds, and 60 to 106 about every 5.2 s. The cause is
+  unknown. A flush is due about every 2 s there, and its steps on the event loop took at most 7 ms on an idle machine.
 - One serial thread bounds the rate, at 4 to 5 µs per commit here and about twice that on the separate machines. Its profile is
   flat: prefetching 12%, copies 12%, nothing else above 9%. Going further needs the row store sharded by key.
 - A log server writes to its readers on its event loop, so 1,000 engines on three servers delay acknowledgements. Link
