@@ -30,9 +30,11 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 /// One link tells the application and the frontier. The second one reveals when the first is behind.
 const LINK_COUNT_MIN: usize = 2;
 
-/// A gradual move takes at most this many views per interval, 8,000 per second, and only to a link with fewer
-/// unanswered fetches than that. All gateways move views to a restarted engine at once, and share its queue.
-const MOVE_STEP_VIEW_COUNT: usize = 16;
+/// A gradual move takes one window of views per interval, and only to a link with fewer unanswered fetches than that.
+/// The window is this total divided by the number of engines. In a large cluster, many gateways share the queue of a
+/// restarted engine; in a small one, each has many views to move before a drain times out.
+const MOVE_WINDOW_TOTAL: usize = 384;
+const MOVE_WINDOW_MIN: usize = 16;
 const MOVE_STEP_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Upstream {
@@ -243,7 +245,8 @@ impl Upstream {
 
     /// Moves a view only to a link that is established and has no backlog, because its connections wait meanwhile.
     fn move_misplaced_views(&mut self, environment: &mut dyn Environment) {
-        for _ in 0..MOVE_STEP_VIEW_COUNT {
+        let window = (MOVE_WINDOW_TOTAL / self.router.get_members().len().max(1)).max(MOVE_WINDOW_MIN);
+        for _ in 0..window {
             let Some(&key) = self.misplaced_views.last() else { return };
             if let Some(view) = self.views.get(key)
                 && let Some(current_link) = view.opening.as_ref().map(|opening| opening.link)
@@ -252,7 +255,7 @@ impl Upstream {
             {
                 let link = self.get_or_open_link(environment, &address);
                 let Link { frontier, queued_fetches, fetches_in_flight, .. } = &self.links[link];
-                if frontier.is_none() || queued_fetches.get_length() + fetches_in_flight.len() >= MOVE_STEP_VIEW_COUNT {
+                if frontier.is_none() || queued_fetches.get_length() > 0 || fetches_in_flight.len() >= window {
                     return;
                 }
                 self.metrics.moved_views.inc();
