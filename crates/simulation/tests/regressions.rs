@@ -77,6 +77,29 @@ fn fork_a_restored_log_while_the_only_primary_is_loading() {
 }
 
 #[test]
+fn fork_a_restored_log_whose_lost_timeline_only_the_writer_knows() {
+    let config = SimulationConfig { undo_bytes_max: 0, ..SimulationConfig::default() };
+    let (mut simulation, mut injector) = (start_simulation(config), Injector::default());
+    injector.take_backup(&mut simulation);
+    run_load(&mut simulation, SECOND);
+    // No reader sees the fork: the others are down, and the restore precedes the feed of the writer's replica.
+    let primaries = simulation.cluster.list_nodes(Role::Primary);
+    let writer = primaries.clone().find(|&node| simulation.cluster.get_status(node)["state"] == "active").unwrap();
+    for node in primaries.chain(simulation.cluster.list_nodes(Role::Engine)).filter(|&node| node != writer) {
+        simulation.cluster.crash_process(node, false);
+    }
+    simulation.cluster.network.conditions.delay_max = Duration::from_millis(40);
+    rewind_log(&mut simulation, 5);
+    while simulation.cluster.get_status(writer)["state"] == "active" {
+        assert!(simulation.get_time() < 30 * SECOND, "the primary did not start to reload its rows");
+        simulation.run_for(Duration::from_millis(1));
+    }
+    injector.inject_fault(&mut simulation, Fault::RestoreBackup);
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+}
+
+#[test]
 fn fork_a_restored_log_whose_lost_timeline_only_gateways_know() {
     let (mut simulation, mut injector) = (start_simulation(SimulationConfig::default()), Injector::default());
     injector.take_backup(&mut simulation);

@@ -162,6 +162,9 @@ impl Source {
             self.generation += 1;
             self.active = Some(Active::restore(&self.replica, head.version));
             self.writer.set_candidate(false);
+        } else {
+            self.writer.enforce_catch_up_timeout(environment);
+            self.handle_writer_events(environment);
         }
     }
 }

@@ -229,6 +229,9 @@ impl<Caller> Primary<Caller> {
             let executor = Executor::new(head.version.position, self.config.seed, now);
             self.active = Some(Active { executor, barrier: None, is_advance_requested: false, is_stalled: false });
             self.writer.set_candidate(false);
+        } else if self.writer.is_flushed() {
+            self.writer.enforce_catch_up_timeout(environment);
+            self.handle_writer_events();
         }
     }
 

@@ -26,6 +26,9 @@ pub use self::metrics::WriterMetrics;
 use self::servers::Server;
 use self::session::Session;
 
+/// How long a loaded replica may take to reach the head of its writer's epoch.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Debug)]
 pub struct WriterConfig {
     /// Unique among the writers of a log, and stable across restarts.
@@ -56,6 +59,8 @@ pub struct LogWriter {
     config: WriterConfig,
     servers: Vec<Server>,
     is_candidate: bool,
+    /// Set by `enforce_catch_up_timeout`, and cleared when the epoch or the candidacy ends.
+    catch_up_deadline: Option<Instant>,
     session: Option<Session>,
     events: VecDeque<WriterEvent>,
     metrics: WriterMetrics,
@@ -68,6 +73,7 @@ impl LogWriter {
             config,
             servers,
             is_candidate: false,
+            catch_up_deadline: None,
             session: None,
             events: VecDeque::new(),
             metrics: WriterMetrics::default(),
@@ -82,6 +88,7 @@ impl LogWriter {
     /// Sets whether to keep requesting an epoch while this writer has none.
     pub fn set_candidate(&mut self, is_candidate: bool) {
         self.is_candidate = is_candidate;
+        self.catch_up_deadline.take_if(|_| !is_candidate);
     }
 
     pub fn get_epoch(&self) -> Option<u64> {
@@ -174,8 +181,21 @@ impl LogWriter {
     pub fn end_session(&mut self, environment: &mut dyn Environment, cause: &str) {
         if let Some(session) = self.session.take() {
             tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
+            self.catch_up_deadline = None;
             self.close_links(environment);
             self.events.push_back(WriterEvent::Fenced(session.pipeline.get_committed_state().clone()));
+        }
+    }
+
+    /// Ends the epoch of a candidate that has not reached the log's head within `CATCH_UP_TIMEOUT`. The owner calls it at
+    /// each poll in which it holds an epoch and waits for that head.
+    ///
+    /// If the log has gone back, the head no longer exists. Only an append or a new epoch reveals that, and an owner
+    /// that is catching up appends nothing.
+    pub fn enforce_catch_up_timeout(&mut self, environment: &mut dyn Environment) {
+        let now = environment.get_time();
+        if self.is_candidate && now >= *self.catch_up_deadline.get_or_insert(now + CATCH_UP_TIMEOUT) {
+            self.end_session(environment, "the replica did not reach the log's head");
         }
     }
 
