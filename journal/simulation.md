@@ -34,7 +34,8 @@ messages, seed 899 passed although its bug was untouched. The seeds below identi
 ## Bugs found
 
 None of these gave a wrong result. The first 3,800 seeds found bugs 1 to 4, and the first run of 10,000 found bug 6.
-A later run of 9,000 found a second case of bug 4. Each scenario was confirmed to fail with its fix disabled.
+A later run of 9,000 found a second case of bug 4, and one of 10,000 found bug 7.
+Each scenario was confirmed to fail with its fix disabled.
 
 | | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- | --- |
@@ -44,9 +45,13 @@ A later run of 9,000 found a second case of bug 4. Each scenario was confirmed t
 | 4 | 1236, 1754 | A `rewind` reset of a tab whose version survived | The gateway raises a resume point to the view's frontier, to share fetches. The result was equal at positions 105 and 109, and different at the fork, 106. | On such a reset the cursor fetches again from the tab's own version. That first fix missed unanswered subscriptions; their resume point is no longer raised. |
 | 5 | The scenario for bug 3 | With 5 servers, no commit although a quorum was reachable | Two learners kept reporting the deposed leader, and tied the writer's vote. | Only voters' reports count. |
 | 6 | 6316 | `query_failed` for a query that did not fail at the tab's version | With a lagging input, the view hydrated at position 136 and failed there. That ended a subscription of a connection at 220. | A failure below a cursor's minimum version causes another fetch, and an engine creates a view only once its inputs have reached that version. |
+| 7 | 4638 | No commit after a restore | The disks went back just after a rewind's fork, while the writer was reloading its rows. Only the writer had seen the new timeline, so it ignored the readers' requests to fork the old one, and it appended nothing that the log could refuse. | A writer whose loaded replica does not reach the head within 5 s ends its epoch and asks for a new one, which returns the log's true head. |
 
 For bug 3, refusing parts while out of contact was considered. It does not suffice: the parts acknowledged just before that
 are still named by records that get trimmed.
+
+For bug 7, honoring the request for the older timeline was considered. It misses a log that goes back to a point that no
+reader has passed, since then nobody asks for a fork.
 
 Random seeds could not find bug 5, because they check liveness only after all faults have ended.
 
