@@ -53,3 +53,47 @@ neither the test nor the change, found it as strict as before:
 - `detect_withheld_updates` starts at position 50, and `accept_unmodified_output` changes nothing. Neither is affected.
 - No test covers a failed check while the tabs open, and none did before: that case ended without a report, and failed
   the test by accident.
+
+## Second review: the changes for speed and recovery
+
+A reader who wrote none of them read every change after `038f3b5` to `engine`, `gateway`, `reader`, `dataflow`, `data`,
+`allocator`, `writer`, `primary`, `log` and `cluster`, against the seven guarantees. The verdicts below rest on reading,
+and on 3,000 new seeds (700,000 to 702,999), none of which failed. The unsafe code was read, not run under Miri.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| An engine panicked. A fetch that crossed a rewind's `Ended` opened the same subscriber again. The release of the detached subscriber, 10 s later, removed both, so the link named a dropped view | A scenario in `simulation/tests/rewind.rs`. It needs a gateway that is paused or cut off for 10 s | A release skips a subscriber that is open again |
+| An application without a confined scan, which includes any without `livejoin.toml`, had an empty partition report. Gateways waited 2 s for a recovering engine | Three kills of the only engine of `livejoin up`: first answer after 2.02 to 2.07 s, and 0.53 to 0.58 s with the fix | Such a partition has the worst state of its queries' tables |
+
+The simulation could not find the second one, because its application is always partitioned.
+
+| Change | Why it holds |
+| --- | --- |
+| A rewind as inverse changes | A view is detached if it changed above the fork, or when it changes at or below it. Discarded updates and their inverse share one position, so no read falls between them, also after compaction or a second fork |
+| One log read for many versions | A commit has one change per stream and key, so merging the repeats of a retry leaves the same rows |
+| Records appended on the replicas' reports | Pending parts are kept by record index whatever their epoch, so a matching digest from an earlier writer still names a stored copy. A report ends with its link |
+| Omitted Raft acknowledgements | A voter omits only exact repeats, and each tick clears the filter |
+| Link threads, paced and deferred loads | Each queue has a bound, and each wait has a deadline or ends with a message |
+| Equality on encoded values, and NULL in indexes | Both operands have one type, types with several spellings are excluded, and no lookup's key contains NULL |
+| The row allocator and the row formats | Rows cannot leave their thread, and each format gives back the size that was allocated |
+
+Left: a log read evaluates with the application that was current at its start. If a query is dropped and deployed again
+during one read, a resume that joins the read gets a reset that it does not need. This was found by reading only.
+
+### Existing tests that changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `send_no_more_progress_messages_for_more_streams` | Tabs have fixed gateways, after the test failed with random ones | As strict. Limits, seed and commits are the same, and the two runs now differ only in their streams. It also passes on seeds 2 to 6, with message counts within 1% |
+| `undo_discarded_changes_and_keep_the_older_history` | Expects an inverse delta instead of an ended view | Stricter on results, but it had lost its check of the history's bytes. It now requires 0 bytes after compaction |
+| `require_hello_first_and_in_time` | A late hello gives `unavailable` | As strict; the behavior changed |
+| The client's test of reconnect delays | Each delay occurs once per gateway | As strict: the same exact values, for 12 attempts instead of 6 |
+| The order of `FetchQueue` | Expects turns of 2:1:1 instead of strict priority | As strict: an exact order of the new behavior |
+| `validate_rows_against_the_table` | Removed with its function | No product code called that function |
+| The purge delay of the allocator | Moved to `allocator` | Unchanged |
+| `cluster/tests/runtime.rs` | The link tests also run with link threads | Stricter |
+| The tests of faults in PostgreSQL and of a restore | Added checks | Stricter |
+| The launchers in `bench.rs`, `guarantees.rs`, `gateway_sockets.rs` and `postgres` | Shared helpers | The same assertions, timeouts and faults |
+| The recorder of `history` | Can drop destroyed gateways from its list | Off by default, and the checker is unchanged |
+
+All other edits of tests only follow a rename or a new field.
