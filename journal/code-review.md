@@ -97,3 +97,9 @@ during one read, a resume that joins the read gets a reset that it does not need
 | The recorder of `history` | Can drop destroyed gateways from its list | Off by default, and the checker is unchanged |
 
 All other edits of tests only follow a rename or a new field.
+
+### Planted bugs
+
+Two patches had gone stale. One still applied, with fuzz and in the wrong function, so the script did not compile. Both
+were updated, and the simulation finds all 11 bugs within 300 seeds. Three bugs of the log fail in only 1 to 3
+of them, so a later change of the random stream can hide one at that seed count.
