@@ -56,7 +56,7 @@ neither the test nor the change, found it as strict as before:
 
 ## Second review: the changes for speed and recovery
 
-A reader who wrote none of them read every change after `038f3b5` to `engine`, `gateway`, `reader`, `dataflow`, `data`,
+An independent review read every change after `038f3b5` to `engine`, `gateway`, `reader`, `dataflow`, `data`,
 `allocator`, `writer`, `primary`, `log` and `cluster`, against the seven guarantees. The verdicts below rest on reading,
 and on 3,000 new seeds (700,000 to 702,999), none of which failed. The unsafe code was read, not run under Miri.
 
@@ -93,7 +93,7 @@ during one read, a resume that joins the read gets a reset that it does not need
 | The purge delay of the allocator | Moved to `allocator` | Unchanged |
 | `cluster/tests/runtime.rs` | The link tests also run with link threads | Stricter |
 | The tests of faults in PostgreSQL and of a restore | Added checks | Stricter |
-| The launchers in `bench.rs`, `guarantees.rs`, `gateway_sockets.rs` and `postgres` | Shared helpers | The same assertions, timeouts and faults |
+| The launchers in `bench.rs`, `guarantees.rs`, `gateway_sockets.rs` and `postgres` | Shared functions | The same assertions, timeouts and faults |
 | The recorder of `history` | Can drop destroyed gateways from its list | Off by default, and the checker is unchanged |
 
 All other edits of tests only follow a rename or a new field.

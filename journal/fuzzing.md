@@ -10,7 +10,7 @@ A seeded mutation loop, in `fuzz/`. It uses the stable toolchain, and can put a 
 decoder, which then also checks the results of other clients. cargo-fuzz was not tried. Without coverage guidance the
 loop finds less per input.
 
-## Runs
+## First runs
 
 Ten minutes each on one core, with overflow checks and debug assertions.
 
@@ -21,6 +21,31 @@ Ten minutes each on one core, with overflow checks and debug assertions.
 | `values` | 273M | No defect |
 | `log-files` | 15,308 restarts with up to three damaged files | No defect |
 | `clients` | 1.6M, and 2.0M with the check that every subscription is answered | No defect; the second run came after the fixes below |
+
+## Runs after the changes for speed and recovery
+
+The link protocol had gained four messages and compressed frames, which `frames` could not all reach. It had collected its
+corpus while no tab or writer acted, so it lacked resumes, and its repair of the header cleared the compression flag.
+`clients` mutated a handle only as part of a whole message, and then required no answer.
+
+- `frames` now records a cluster through eight faults, and gives each of the 56 kinds of message and one compressed frame an
+  equal share of the mutations.
+- The faults alone did not suffice: 268 seeds produced no `RequestFork`, `AdvanceRequested` or `Unfollow`. So each corpus also
+  has every kind with all fields zero, found by decoding each pair of variant indexes. That includes future messages.
+- `clients` mutates the handle of a fifth of its resume tokens, and requires an answer.
+
+Temporary counters showed what the first 61 seeds reach. Their corpora had 13,641 `AppendWhenStored`, 25,826 `PartsStored`
+between log servers, 882 `Partitions` and 14 `SnapshotChanges`. The decoder accepted 91,957 mutated compressed frames.
+
+Ten minutes each at `35ddc0e`, from seed 1,000,000, in the same profile on a busy 32-vCPU machine. No seed failed.
+
+| Target | Seeds | Inputs |
+| --- | ---: | ---: |
+| `frames` | 486 | 243M |
+| `rows` | 11,068 | 221M |
+| `values` | 11,907 | 238M |
+| `log-files` | 3,193 | 12,772 restarts |
+| `clients` | 7,473 | 1.3M |
 
 ## Defects
 
