@@ -23,3 +23,21 @@ primaries (2.3) brought the machine to 26 busy cores, and the median acknowledge
 
 A simulated 20 s at 20 records/s sent 2,025 messages from the log to the engines with 300 streams, and 2,034 with
 30,000. From engines to gateways it sent 826 and 833.
+
+## The comparison at `fe1c285`
+
+Three alternating pairs are in [docs/benchmarks/baseline.md](../docs/benchmarks/baseline.md).
+
+- **The single run above makes the baseline look slower than it is.** Its delivery p99 of 82 ms and acknowledgement p50 of
+  55 ms are worse than all three repetitions, which ran for 30 s instead of 20. Set against a kernel-timestamp p99, it would
+  suggest a gain of about 4x. With the same end point and alternating runs, the medians differ by 1.3x.
+- **The generator changed with the service.** Kernel timestamps and reading once per tick came after the tag
+  ([read-path.md](read-path.md#cpu-time)). Running the current generator against the baseline's cluster would separate the
+  two, and was not tried.
+- **Faster operators did not reduce the engines' CPU time at full rates:** 4.42 to 4.43 cores before, 4.27 to 4.47 after.
+  The gateways went from 7.1 to 7.2 cores to 6.7 to 6.9. One possible reason is that the current service coalesces less: with
+  the same commits, tabs verified 5 to 13% more versions. These runs were not profiled.
+- **Memory moved between roles.** At full rates the engines fell from 32.0 to 32.3 GiB to 26.8 to 27.0, and the log servers
+  rose from 1.2 to 1.4 GiB to 2.9 to 3.0. The rise matches the allocator setting that stopped page faults during loads
+  ([write-path.md](write-path.md)).
+- **Opening all tabs showed no clear gain:** 28, 25 and 17 s before, and 15, 20 and 21 s after.
