@@ -238,8 +238,26 @@ within 6% of before. The other cases were not run side by side.
 
 **Fairness:** differential-dataflow shares the benchmark's allocator. With the old and the new benchmark on one CPU, it
 ran at 125, 126, 127 against 123, 121, 123 (100 projects, 1,000 per record), and 63, 66, 72 against 63, 65, 69 (100 per
-record). The second version's ratios were then 2.1 to 2.2 and 3.6 to 3.7, as on the idle machine. The third version was
-not measured on an idle machine, where misses are cheaper and its gain may be smaller.
+record). The second version's ratios were then 2.1 to 2.2 and 3.6 to 3.7, as on the idle machine.
+
+### A loaded machine inflated the ratio
+
+The third version was first compared at a load average of 50 to 115, with each configuration pinned to its own CPU:
+
+| Projects | Commits per record | livejoin | differential-dataflow 0.26 | Ratio |
+| ---: | ---: | --- | --- | --- |
+| 100 | 10 | 287, 301, 275 | 26, 33, 26 | 10.9, 9.0, 10.7 |
+| 100 | 100 | 349, 391, 390 | 53, 63, 64 | 6.6, 6.2, 6.1 |
+| 100 | 1,000 | 445, 384, 426 | 119, 116, 122 | 3.7, 3.3, 3.5 |
+| 3,000 | 10 | 185, 195, 221 | 18, 17, 19 | 10.5, 11.7, 11.9 |
+| 3,000 | 100 | 203, 180, 238 | 34, 33, 33 | 6.1, 5.4, 7.3 |
+| 3,000 | 1,000 | 220, 149, 258 | 53, 49, 59 | 4.2, 3.0, 4.4 |
+
+From this we concluded that the goal of 5 held at 100 commits per record. It does not: on an otherwise idle machine
+([current figures](../docs/benchmarks/operators.md#board-query-against-differential-dataflow)), the ratio there is 3.7 to
+4.6. By the medians of that record size, differential-dataflow ran 2.0 to 2.2 times as fast as on the loaded machine, and
+livejoin only 1.4 times. Thread CPU time and alternating runs did not cancel the contention. The two machines also report
+different L2 sizes (1 MiB per vCPU on the loaded one, 512 KiB on the idle one), so load may not be the only cause.
 
 ### Memory
 
@@ -269,7 +287,7 @@ Growth by one size class is in `experiments/size-class-growth.patch`. It ran at 
 
 ### What remains
 
-At 1,000 commits per record the ratio is 3.0 to 4.4, below the goal of 5. A commit still takes about 10,000 instructions,
+At 100 and 1,000 commits per record the ratio is below the goal of 5. A commit still takes about 10,000 instructions,
 a third of them to store its three rows, and no source line has more than about 2% of the samples. Untried: interleaving
 the later joins of a plan (only its first is prefetched across instances), prefetching the inputs of a whole record, which
 needs the engine to announce them, and sharing one row table between the last join and the result.
