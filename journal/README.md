@@ -45,7 +45,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The baseline](baseline.md)
 - [The write path at peak](write-path.md)
 - [Tail latency and CPU time of the read path](read-path.md)
-- [The first runs at peak](peak-load.md)
+- [The runs at peak](peak-load.md)
 
 ## Correctness
 

@@ -1,24 +1,69 @@
-# The first runs at peak
+# The runs at peak
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the current figures and the layouts A and B. No run had a wrong result. Latencies
+are in milliseconds, and each row is one run.
 
 ## Steps
 
-| Run | Outcome |
-| --- | --- |
-| Full rates on one machine, history 0, at the [baseline](baseline.md) | 13.8 cores, delivery p99 82 ms, acknowledgement p50 55 ms. The primary's serial thread was saturated: see [write-path.md](write-path.md). |
-| Scale 1 on 37 machines, at `1395366` | The figures are in [docs/benchmarks.md](../docs/benchmarks.md). The rates held for 10 minutes, through key expiry and the first compactions. |
+| Commit | Machines, history | Delivery p99 | Acknowledgement p50 / p99 | Cores | Note |
+| --- | --- | ---: | --- | ---: | --- |
+| [Baseline](baseline.md) | 1, none | 82 | 55 / 101 | 13.8 | The primary's serial thread was saturated: [write-path.md](write-path.md) |
+| `1395366` | 37, all | 67 | 21.5 / 61 | 18.8 | 10 log servers, 96.8 GiB. The closing `sync` timed out, and the standby reported false violations |
+| `642820c` | 31, none | 54 | 18.6 / 57 | 14.8 | 4 log servers; 3 gateways or 4 workers per machine |
+| `3950ac3` | B, none | 61 | 31 / 91 | | One process per machine |
+| `cf7c0c9` | B, all | 56 | 22 / 45 | | Link threads in the primary; faster operators |
+| `0c78779` | A, none | 52 | 23 / 56 | 15.3 | 12 engines instead of 18 |
+| `0c78779` | A, none | 51 | 20 / 50 | 14.8 | `--compress-parts` |
+| `fe1c285` | B, all | 61 | 17 / 40 | | Replicas report parts to the leader |
 
-## What the 37-machine run showed
+Rows without cores are the first 40 s of a fault run, timed until the generator read the message. Equal builds differ by up
+to 2x in the acknowledgement p99, with the neighbors' load, so only the first step is an established gain in latency.
 
-- **Latency misses its targets.** The primary's own commit latency averaged about 18 ms, against a whole acknowledgement of 5 ms on
-  loopback at a tenth of the load. A commit crosses at least six tunnelled hops, and the tunnels took about as much CPU as the
-  nodes. How much of the p99 is the network's and how much is ours has not been profiled.
-- **The standby primary fell behind** and logged 2,460 false frontier violations, each with a reload. Engines logged none. The
-  same fault was found with 8 log servers on one machine and fixed after this build, but not rerun at this scale.
-- **The closing `sync` timed out** for 11,334 of 400,000 tabs. Each worker repeats `sync` for all its late tabs every 100 ms,
-  which is up to 4M requests/s through the tunnels, so the guess is that the generator overloaded itself and the gateways. It is
-  only a guess: the two gateways that were inspected had refused nothing. Until it is explained, a gateway fault is possible.
-- Service memory rose from 100 to 105 GiB, most of it in the first two minutes. Each log server's disk held 6 GB after the load and 8 GB later.
-- About 0.8% of one engine's parts were fetched because no push had arrived.
+## What limits latency on these machines
+
+A UDP echo beside the load showed a round trip of 4 to 7 ms, 17 to 30 ms at p99, and single stalls of 65 ms. One tunnel process
+per machine carries all traffic. The primary's is saturated at peak, by 122 MB/s out and 55,000 packets/s.
+
+- **Wrong guess: the primary's serial thread is saturated.** `top -H` showed 99.9% in the main thread's row, which was the
+  whole process. `/proc/PID/task` showed 39 to 49%. Moving link I/O off that thread was started for this wrong reason; it did
+  raise the highest rate on one machine.
+- **Wrong guess: BBR's pacing and its RTT probes make the tail.** With CUBIC, the per-second p99 was the same.
+- **Wrong guess: one process per machine shortens the queues.** It did not, since more peers mean more packets at the primary.
+- **Compressing parts** sends 39% fewer bytes. It gave a p99 of 50 against 56 on A, and 112 against 81 on B. It stays off.
+- **A probe can be the load.** 78 machines that each probed the primary 100 times per second doubled its round trip.
+- Spikes of 60 to 100 ms every 5 s appeared in one run on A. They were not explained.
+
+Not built: spreading a popular board's 2,000 tabs over the load machines. It would lower the reported p99 by about 7 ms without
+changing the service, and rewinds could no longer be checked on those boards.
+
+## The closing `sync`
+
+At `1395366`, 11,334 tabs did not answer it. Each worker repeated `sync` for all late tabs every 100 ms, up to 4M requests/s. It
+now sends one per connection, which is stricter, since a lost one is not repaired. No healthy run has failed since.
+
+## Failures
+
+| With all rows, on B | `3950ac3` | `cf7c0c9` | `fe1c285` |
+| --- | ---: | ---: | ---: |
+| Rewind of 2 s | 7.9 s | 1.0 s | 1.5 s |
+| Frozen engine machine | 15.9 s | 3.0 s | 3.4 s |
+| All tabs reconnect | 15.1 s | | 10.6 s |
+
+[recovery-under-load.md](recovery-under-load.md) has the changes. These runs found four more things.
+
+- **A reconnect storm can collapse the network.** With 40,000 tabs per load machine, each tunnel dropped 120,000 packets, TCP
+  backed off, and recovery took over 50 s. With 10,000 per machine it took 9 s.
+- **Full gateways.** Killing 3 of 27 left room for 393,000 of 400,000 tabs. In a rolling restart, the others filled to their
+  limit, a tab's backoff doubled with each refusal, and deliveries took up to 85 s. The delay now doubles once per round of
+  all gateways, which gave 14.9 s. The TypeScript client also moved all tabs of a failed gateway to the same successor; it now shuffles its list.
+- **A late `hello` was answered with `unauthorized`,** which clients show to users. Packet loss caused 117 of them. It is now
+  `unavailable`.
+- **A rolling restart stopped commits for 43 s.** Four log servers restarted within 8 s, the standby's feed was answered
+  `Expired`, and it began to reload all rows. The active primary was stopped 3 s later. By the code, a restarted log server keeps only
+  2 MiB of records, under a second at peak, and the standby lagged by more. The procedure now waits for `livejoin status --check`
+  after each node. The reload itself remains; a reader could first ask the other servers, or servers could keep more records.
+  The new procedure has not been run at peak. In the same run, the worker of the hot team fell 165 s behind after the outage, and
+  its deliveries with it.
 
 ## A lagging input
 
