@@ -2,6 +2,8 @@
 
 mod http;
 mod keys;
+#[cfg(target_os = "linux")]
+mod retransmission;
 mod socket;
 mod websocket;
 
@@ -80,6 +82,8 @@ fn bind_client_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     SockRef::from(&listener).set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_TIMEOUT))?;
     #[cfg(target_os = "linux")]
     SockRef::from(&listener).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    retransmission::limit_retransmission_timeout(&listener);
     Ok(TcpListener::from_std(listener)?)
 }
 
