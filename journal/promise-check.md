@@ -148,9 +148,14 @@ faults of 1 to 5 s with 2 s between them: power losses, partitions in one or bot
 | Fixed | `d6e5b0d` | 3.5M, 159M | 53 | **Failed**: rewinds took up to 3.3 s (6); a delivery came 25 s after a partition had healed (7); false reports (9) |
 | Random | `c36a54f` | 1.2M, 63M | 21 | **Failed**: 489 `expired` resets in the benchmark (5). The recorder passed: slowest healthy delivery 0.27 s, current 2.8 s after the last fault |
 | Fixed | `cf7c0c9` | 3.7M, 160M | 53 | **Failed**: a delivery came 17 s after a partition had healed (7). The benchmark's violations were at 207 to 237 s and 318 to 330 s (7), and in three seconds after the log server was destroyed, which are unexplained |
+| Random | `e111173` | 1.3M, 69M | 22 | Passed. Slowest healthy delivery 0.40 s, and 1.1 s in the benchmark; current 1.5 s after the last fault |
+| Fixed | `e111173` | 5.1M, 172M | 53 | **Failed**: the benchmark missed a limit in 82 seconds, with deliveries of up to 31 s (10, 11). The recorder passed: slowest healthy delivery 0.82 s |
+| Fixed | `f75ea00` | 4.9M, 177M | 53 | **Failed**: the benchmark missed a limit in 12 seconds, with deliveries of up to 4.5 s (10, 11). The recorder passed, with 116 `indeterminate_results`: slowest healthy delivery 0.64 s |
+| Random | `f75ea00` | 1.7M, 69M | 22 | Passed. Slowest healthy delivery 0.47 s, and 0.88 s in the benchmark; current 1.5 s after the last fault, and up to 45 s late during the faults |
 
 No run had a wrong result or a lost commit, and no node counted a frontier violation or a broken chain. Every failure of the
-service was one of time, and no run passed. `c2f32a8`, which addresses what remained of 5 and 7, came after these runs.
+service was one of time. The fixed schedule has not passed at this load. Two starts of the random schedule were abandoned before
+any fault or recording, because the faults could not be started in time.
 
 ### 5. Resumes that missed an engine's history starved
 
@@ -190,3 +195,59 @@ time that one bad file became a total outage.
 The recorder counted each query to it as a violation, and the benchmark's tabs spent 10 s per attempt on it, up to 100 s in all.
 Both measured the clients. The third run was checked without those 183 queries. Now the address leaves the recorder's list
 2 s after the loss (`--removed-gateways`), and the benchmark's connections to it fail at once. No limit changed.
+
+### 10. A rewind's resets lost packets, and TCP backed off
+
+The benchmark had late deliveries before the first fault, while the recorder on the same gateways had none. The first guess was
+failure 5 again, but no engine read a resume from the log in the periods examined. The gateways' counters showed the resets of each
+rewind written within one or two seconds, about 100 MB per machine. The benchmark received the last of them in groups, 3.0, 6.3 and
+12.6 s later, which are the sums of TCP's doubling timeouts from 0.2 s.
+
+Over all runs until then, a gateway machine had counted 165,000 retransmission timeouts and 39,000 packets dropped by its interface's
+queue, and each load machine 140,000 to 180,000 drops. An engine machine had under 1,400 timeouts and 2 drops. The guess for the repeated
+losses is that sockets which lose a packet together also retransmit together.
+
+Since `f75ea00` the gateway sets `TCP_RTO_MAX_MS` to 1 s, the lowest value that Linux accepts.
+
+| Fixed schedule | Seconds with a benchmark violation | Slowest delivery without a fault | Delivery p99.9, faults included |
+| --- | ---: | ---: | ---: |
+| Default, 120 s | 82 | 31 s | 12.3 s |
+| 1 s | 12 | 4.5 s | 5.7 s |
+
+Each row is one run, and two machines were replaced between them, so some of the gain may be noise. The stragglers now arrive 1 s apart.
+A connection that loses three retransmissions in a row still misses 2 s. The limit costs a client with a round trip over 1 s duplicate
+packets, and a vanished client one packet per second for 120 s; neither was measured.
+
+Not built:
+
+- `TCP_THIN_LINEAR_TIMEOUTS` would retry every 0.2 s. Linux skips it during the initial slow start, which by reasoning a mostly idle
+  connection never leaves under BBR, the congestion control of these machines.
+- Pacing the resets would avoid the loss, but needs the link's capacity, which a gateway does not know.
+- Sending a reset as a difference would remove most of the bytes, but changes the protocol.
+
+Rejected: counting the loss as a fault, or larger load machines. Either might pass, and would change the test.
+
+### 11. Late seconds that are not explained
+
+- At 21 s in both runs, deliveries took 2.2 and 2.6 s. Two failovers in a row had stopped commits for 3 s, and the backlog was being committed.
+- In both runs tabs disconnected up to 13 s after the isolation of a gateway machine had ended: 14 and 22 of them after the 10 s limit. The
+  guess is connections opened during the isolation, whose `hello` the client's own backoff delayed beyond the gateway's timeout.
+- At `e111173` only, some of the benchmark's acknowledgements took 16 to 20 s until 67 s after the cold start, while the median was under
+  0.3 s. The generator lagged by up to 18 s in that run, so the guess is one worker's backlog.
+
+## A review of the changed limits and schedule
+
+A reader who wrote neither the product nor these four changes compared them with the guarantees and the targets.
+
+- **60 s for a cold start: justified, and weaker than the 10 s at 3% of peak.** No guarantee or target bounds recovery from the loss of all
+  machines; the 10 s target is for one machine. The limit was set before the first run, and moves deadlines only. Against 10 s, the run at
+  `f75ea00` has 77 `availability` violations, and an acknowledgement after 40 s. It includes loading 17M rows, so it says nothing about peak.
+- **30 s more for the benchmark's tabs: justified for the service, with a gap for users.** No server can reach a tab whose gateway is silent,
+  and the recorder is still held to 10 s. But the allowance covers all of the benchmark's tabs and acknowledgements, not only those of that gateway.
+  And the TypeScript client needs up to 50 s to notice, so the 10 s target for a lost machine is not met for browsers on a silent gateway.
+- **The synced backup: justified.** The step is meant to restore an old disk, and had restored a corrupt one. The restored files are still
+  not synced. The schedule therefore no longer covers a corrupt checkpoint, which the fault model lists as needing an operator.
+- **`--removed-gateways`: justified.** The time guarantee requires the client's gateway to be healthy, and the manual takes a removed gateway
+  out of the clients' list. The option changes only the choice of new connections and queries. Clients that keep the dead address are not checked.
+
+[docs/guarantees.md](../docs/guarantees.md#time-limits) now states the limits, including the client's 50 s.
