@@ -72,6 +72,8 @@ pub(crate) struct CatalogType {
     pub id: u32,
     pub name: String,
     pub is_array: bool,
+    /// Whether a value's text form is independent of other catalog rows, whose changes the stream does not report.
+    pub has_stable_text: bool,
     pub labels: Option<Vec<String>>,
     /// Of an enum's labels.
     pub revision: Option<String>,

@@ -59,6 +59,9 @@ SELECT json_build_object(
                             'id', oid::bigint,
                             'name', CASE typtype WHEN 'e' THEN typname::text ELSE format_type(oid, modifier) END,
                             'is_array', is_array,
+                            'has_stable_text', CASE WHEN typnamespace = 'pg_catalog'::regnamespace
+                                THEN typtype <> 'c' AND typname !~ '^(reg|aclitem$)'
+                                ELSE typtype = 'b' AND typcategory <> 'A' END,
                             'revision', (
                                 SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM pg_enum e WHERE enumtypid = base.oid),
                             'labels', CASE typtype WHEN 'e' THEN ARRAY(

@@ -183,14 +183,19 @@ fn build_table(
     let visible_columns =
         upstream.columns.iter().filter(|it| declared.is_none() || get_declared_type(&it.name).is_some());
     for (index, column) in visible_columns.enumerate() {
-        let text_type = get_declared_type(&column.name).filter(|it| **it == DataType::Text).cloned();
+        let text_type = get_declared_type(&column.name)
+            .filter(|it| **it == DataType::Text && column.data_type.has_stable_text)
+            .cloned();
         if let Some(data_type) = column.data_type.resolve_type().or(text_type) {
             columns[column.number - 1] =
                 Column { is_nullable: column.is_nullable, ..Column::new(&column.name, data_type) };
         } else {
             let type_name = &column.data_type.name;
-            let cause =
-                format!("type {type_name} is not supported; declare it as text in schema.sql to read its text form");
+            let cause = if column.data_type.has_stable_text {
+                format!("type {type_name} is not supported; declare it as text in schema.sql to read its text form")
+            } else {
+                format!("type {type_name} is not supported, even as text, because DDL can change its text form")
+            };
             unsupported.push(UnsupportedObject::Column {
                 table: name.clone(),
                 column: column.name.clone(),

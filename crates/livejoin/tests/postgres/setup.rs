@@ -100,6 +100,23 @@ fn never_publish_a_table_whose_updates_would_then_fail() {
 }
 
 #[test]
+fn refuse_a_text_form_that_ddl_can_change() {
+    let database = Database::start(
+        "CREATE TYPE pair AS (a int, b int); CREATE TYPE level AS ENUM ('low'); CREATE TYPE levels AS RANGE (subtype = level);
+         CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, a pair, b pair[], c levels, d regclass, e int4range)",
+    );
+    let schema_sql =
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, a text, b text, c text, d text, e text);";
+    for (column, is_accepted) in [("a", false), ("b", false), ("c", false), ("d", false), ("e", true)] {
+        let directory = create_application(&format!("SELECT id, {column} FROM items"));
+        fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+        let (is_successful, output) = run_check(directory.path(), &database.server.get_url());
+        assert_eq!(is_successful, is_accepted, "column {column}: {output}");
+        assert_eq!(output.contains("DDL can change its text form"), !is_accepted, "column {column}: {output}");
+    }
+}
+
+#[test]
 fn connect_with_tls_and_scram_and_never_reveal_the_password() {
     const PASSWORD: &str = "uncommon-passphrase";
     let Database { server, port } = &Database::start(&format!(
