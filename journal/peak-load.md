@@ -16,7 +16,7 @@ are in milliseconds, and each row is one run.
 | `0c78779` | A, none | 51 | 20 / 50 | 14.8 | `--compress-parts` |
 | `fe1c285` | B, all | 61 | 17 / 40 | | Replicas report parts to the leader |
 
-Rows without cores are the first 40 s of a fault run, timed until the generator read the message. Equal builds differ by up
+The three final runs are in the manual. Rows without cores are the first 40 s of a fault run, timed until the generator read the message. Equal builds differ by up
 to 2x in the acknowledgement p99, with the neighbors' load, so only the first step is an established gain in latency.
 
 ## What limits latency on these machines

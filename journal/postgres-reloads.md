@@ -98,6 +98,9 @@ One case is left to the definition of a table. If a first inheritance child come
 `relhassubclass` before the next check, the versions in between show the parent's own rows. The only trace is the `xmin` in
 `pg_class`, and comparing it would turn every `ADD COLUMN`, `GRANT` and `TRUNCATE` into a reload.
 
+A column declared as `text` had a similar gap, found by reading: `ALTER TYPE` changes how a composite value prints, with no
+message. Such types are now refused. Following every nested type's catalog rows in the fingerprint was not built.
+
 ## Deleting replaced rows
 
 The first version turned the row store's keys into deletes, and kept those in memory. A test that reads every table id from
