@@ -61,6 +61,9 @@ The run after these fixes (`LIVEJOIN_TEST_SEED=20000 LIVEJOIN_TEST_SCALE=50`, 19
 | Errors in both systems | 18,635 |
 | Tolerated errors only in livejoin; only in PostgreSQL | 457; 1,307 |
 
+After the third version of the operators, at `09a6a3c`, 150,000 queries from seed 1 had no failure either: 103,212 were
+compared, in 2,160,358 results.
+
 Not generated: `NATURAL`, `*` of a table, composite `USING`, negative limits, deploys and lagging inputs. Scalar functions
 are sampled; `crates/data/tests/postgres` compares all of them.
 
