@@ -118,14 +118,9 @@ impl Engine {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
                 (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
-                (ReaderEvent::Forked { previous, version, rewound_inputs }, replica) => {
+                (ReaderEvent::Forked { version, .. }, replica) => {
                     if let Some(replica) = replica {
-                        replica.rewind_inputs(
-                            &mut self.reader,
-                            &mut self.gateways,
-                            &rewound_inputs,
-                            (previous, version),
-                        );
+                        replica.start_timeline(&mut self.gateways, version);
                     }
                     self.gateways.invalidate_contexts();
                 }
@@ -143,6 +138,9 @@ impl Engine {
                 }
                 (ReaderEvent::Changes { input, previous, version, parts }, Some(replica)) => {
                     replica.apply_changes(&mut self.reader, input, (previous, version), &parts);
+                }
+                (ReaderEvent::Rewound { input, previous, version }, Some(replica)) => {
+                    replica.rewind_input(&mut self.reader, input, (previous, version));
                 }
                 (ReaderEvent::Invalidated { input, cause }, Some(replica)) => {
                     replica.drop_input(&mut self.gateways, input, cause);

@@ -36,7 +36,7 @@ pub(crate) struct Replica {
     pub views: Views,
     pub supply: Supply,
     pub past_results: PastResults,
-    /// The version of the newest fork that this replica has applied.
+    /// The version of the newest fork that the reader has seen. A lagging input may still be below it.
     pub newest_fork: Version,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
@@ -116,26 +116,20 @@ impl Replica {
         self.supply.handle_input_invalidated(input);
     }
 
-    /// Undoes the changes that `fork` discarded, and reloads each input whose history is too short for that.
-    ///
-    /// Views stay and are updated incrementally. The subscribers of those that may have shown a discarded change fetch
-    /// again, which decides their resets: here if the view has changed already, and otherwise in `step`.
-    pub fn rewind_inputs(
-        &mut self,
-        reader: &mut LogReader,
-        gateways: &mut Gateways,
-        inputs: &[InputId],
-        (previous, fork): (Version, Version),
-    ) {
+    /// Views stay across a fork and are updated incrementally. The subscribers of those that may have shown a discarded
+    /// change fetch again, which decides their resets: here if the view has changed already, and otherwise in `step`.
+    pub fn start_timeline(&mut self, gateways: &mut Gateways, fork: Version) {
+        self.newest_fork = fork;
+        self.metrics.invalidated_views.inc_by(self.views.detach_changed_views(gateways, fork));
+    }
+
+    /// Undoes the changes of `input` that `fork` discarded, or reloads it if its history is too short for that.
+    pub fn rewind_input(&mut self, reader: &mut LogReader, input: InputId, (previous, fork): (Version, Version)) {
         while !self.backlog.is_empty() {
             self.apply_backlog_slice(reader);
         }
-        self.newest_fork = fork;
-        self.metrics.invalidated_views.inc_by(self.views.detach_changed_views(gateways, fork));
-        for &input in inputs {
-            if self.dataflow.rewind_input(input, previous, fork).is_err() {
-                reader.reload_input(input, InvalidationCause::Rewind);
-            }
+        if self.dataflow.rewind_input(input, previous, fork).is_err() {
+            reader.reload_input(input, InvalidationCause::Rewind);
         }
     }
 

@@ -36,13 +36,20 @@ pub enum ReaderEvent {
         cause: InvalidationCause,
     },
     /// A fork record. Each input that had discarded changes is in `rewound_inputs`, or an `Invalidated` precedes this.
+    /// It waits for no part, so `Changes` of earlier timelines may follow, discarded ones included.
     Forked {
-        /// The end of the log's preceding record.
-        previous: Version,
         version: Version,
-        /// Inputs whose changes above the fork's position the consumer must undo, or else reload. Empty unless
+        /// Inputs whose changes above the fork's position the consumer must undo, or else reload. It can do that at
+        /// each input's `Rewound`, or at once if it then skips the discarded changes that follow. Empty unless
         /// [`LogReader::enable_undo`](crate::LogReader::enable_undo) was called.
         rewound_inputs: Vec<InputId>,
+    },
+    /// One of the `rewound_inputs` of the fork at `version` has reached it: all its `Changes` below the fork precede
+    /// this, and all others follow. `previous` is the end of the log's preceding record.
+    Rewound {
+        input: InputId,
+        previous: Version,
+        version: Version,
     },
     Deployed {
         version: Version,

@@ -202,7 +202,7 @@ impl LogReader {
             RecordBody::Commits(entries) => self.apply_commits(index, version, &entries, now)?,
             RecordBody::Fork => {
                 state.timelines.add_fork(version);
-                self.apply_fork(previous_version, version);
+                self.apply_fork(index, version)?;
             }
             RecordBody::Deploy(application) => {
                 state.application = Some(application.clone());
@@ -238,17 +238,19 @@ impl LogReader {
         Ok(())
     }
 
-    fn apply_fork(&mut self, previous: Version, version: Version) {
-        let touched_inputs = self.inputs.get_inputs().filter(|input| input.has_change_above(version.position));
-        let mut rewound_inputs = Vec::new();
-        for input in touched_inputs.map(|input| input.source.input).collect::<Vec<_>>() {
-            if self.is_undo_enabled && self.inputs.rewind_input(input, version.position) {
-                rewound_inputs.push(input);
-            } else {
-                self.reload_input(input, InvalidationCause::Rewind);
-            }
+    fn apply_fork(&mut self, record_index: u64, version: Version) -> Result<(), ProgressError> {
+        let (mut rewound_inputs, mut reloaded_inputs) = (Vec::new(), Vec::new());
+        for input in self.inputs.get_inputs().filter(|input| input.has_change_above(version.position)) {
+            let can_undo = self.is_undo_enabled && !input.is_loading_above(version.position);
+            if can_undo { &mut rewound_inputs } else { &mut reloaded_inputs }.push(input.source.input);
         }
-        self.events.push_back(ReaderEvent::Forked { previous, version, rewound_inputs });
+        reloaded_inputs.into_iter().for_each(|input| self.reload_input(input, InvalidationCause::Rewind));
+        self.events.push_back(ReaderEvent::Forked { version, rewound_inputs: rewound_inputs.clone() });
+        for input in rewound_inputs {
+            self.inputs.announce_fork(input, version, record_index)?;
+            self.inputs.release_changes(input, &mut self.events);
+        }
+        Ok(())
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! An input is queued, then requested from the feed, then loaded as of exactly the record after which the feed
 //! acknowledged it, and then live. Records name its parts from that acknowledgement on, so none can slip in between.
+//!
+//! A fork that discards changes of an input queues behind its outstanding parts, as a record without parts. So each
+//! input passes through every version of the log in order, and none waits for another.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -15,7 +18,7 @@ use smallvec::SmallVec;
 
 use crate::event::{ReaderEvent, StalledInput};
 
-/// The memory that one outstanding part takes besides its changes.
+/// The memory that one outstanding part takes besides its changes, and that one outstanding fork takes.
 const SLOT_BYTES: usize = 160;
 
 /// An input with the number of partitions of its table, which is 1 for an unpartitioned table.
@@ -56,7 +59,7 @@ pub(crate) struct Input {
     pub phase: Phase,
     /// The record as of which the rows are loaded. Meaningful from `Phase::Loading` on.
     pub start: RecordPoint,
-    /// The version of the newest record after `start` that named the input.
+    /// The version of the newest record after `start` that named or rewound the input.
     newest_version: Option<Version>,
     /// At or above the position of the newest change in the loaded rows.
     last_loaded_position: u64,
@@ -72,20 +75,20 @@ impl Input {
     pub fn has_change_above(&self, position: u64) -> bool {
         self.is_started() && self.newest_version.map_or(self.last_loaded_position, |newest| newest.position) > position
     }
+
+    /// Returns whether the input is being loaded as of a version that a fork at `position` discards.
+    pub fn is_loading_above(&self, position: u64) -> bool {
+        self.phase == Phase::Loading && self.start.version.position > position
+    }
 }
 
-/// The parts of one record for one input.
+/// The parts of one record for one input. Only a fork has none.
 #[derive(Default)]
 pub(crate) struct RecordParts {
+    record_index: u64,
     announced_at: Option<Instant>,
     slots: SmallVec<[(PartId, Option<Bytes>); 1]>,
     missing_count: usize,
-}
-
-impl RecordParts {
-    fn get_record_index(&self) -> u64 {
-        self.slots[0].0.record_index
-    }
 }
 
 pub(crate) struct Inputs {
@@ -128,13 +131,11 @@ impl Inputs {
         Some(removed)
     }
 
-    /// Forgets the changes of `input` above `position`. Returns false, and changes nothing, unless the consumer has been
-    /// sent all rows and changes of the input.
-    pub fn rewind_input(&mut self, input: InputId, position: u64) -> bool {
-        let is_delivered = |state: &&mut Input| state.phase == Phase::Live && state.pending_bytes == 0;
-        let Some(state) = self.inputs.get_mut(&input).filter(is_delivered) else { return false };
-        (state.newest_version, state.last_loaded_position) = (None, position);
-        true
+    /// Records that the fork at `version` discards changes of `input`. Call `release_changes` afterwards.
+    pub fn announce_fork(&mut self, input: InputId, version: Version, record_index: u64) -> Result<(), ProgressError> {
+        self.tracker.announce_update(input, version)?.record_index = record_index;
+        self.add_pending_bytes(input, SLOT_BYTES).newest_version = Some(version);
+        Ok(())
     }
 
     /// Records that the record ending at `version` names the part `id`, which holds `input` back until it arrives.
@@ -146,7 +147,7 @@ impl Inputs {
         now: Instant,
     ) -> Result<(), ProgressError> {
         let record = self.tracker.announce_update(input, version)?;
-        record.announced_at = Some(now);
+        (record.record_index, record.announced_at) = (id.record_index, Some(now));
         record.slots.push((id, None));
         record.missing_count += 1;
         self.add_pending_bytes(input, SLOT_BYTES).newest_version = Some(version);
@@ -167,7 +168,7 @@ impl Inputs {
     }
 
     fn find_empty_slot(&mut self, input: InputId, id: PartId) -> Option<(&mut RecordParts, usize)> {
-        let record = self.tracker.find_update(input, id.record_index, RecordParts::get_record_index)?;
+        let record = self.tracker.find_update(input, id.record_index, |record| record.record_index)?;
         let slot_index = record.slots.iter().rposition(|(slot_id, changes)| *slot_id == id && changes.is_none())?;
         Some((record, slot_index))
     }
@@ -192,11 +193,14 @@ impl Inputs {
         let Some(state) = self.inputs.get_mut(&input).filter(|state| state.phase == Phase::Live) else { return };
         while let Some(record) = self.tracker.take_update(input, |record| record.missing_count == 0) {
             let parts: SmallVec<[Bytes; 1]> = record.update.slots.into_iter().filter_map(|slot| slot.1).collect();
-            let byte_count: usize = parts.iter().map(|part| part.len() + SLOT_BYTES).sum();
+            let byte_count = parts.iter().map(Bytes::len).sum::<usize>() + parts.len().max(1) * SLOT_BYTES;
             state.pending_bytes -= byte_count;
             self.pending_bytes -= byte_count;
-            let previous = record.frontier.get_complete_version();
-            events.push_back(ReaderEvent::Changes { input, previous, version: record.version, parts });
+            let (previous, version) = (record.frontier.get_complete_version(), record.version);
+            events.push_back(match parts.is_empty() {
+                true => ReaderEvent::Rewound { input, previous, version },
+                false => ReaderEvent::Changes { input, previous, version, parts },
+            });
         }
     }
 

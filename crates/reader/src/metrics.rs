@@ -13,6 +13,7 @@ pub struct ReaderMetrics {
     pub chain_breaks: Counter,
     pub source_changes: Counter,
     pub lag_reloads: Counter,
+    pub rewind_reloads: Counter,
     pub pending_bytes: Gauge,
 }
 
@@ -28,6 +29,7 @@ impl ReaderMetrics {
             ("chain_breaks", "Feed messages that did not continue the previous one", &self.chain_breaks),
             ("source_changes", "Log servers abandoned because they failed or fell behind", &self.source_changes),
             ("lag_reloads", "Inputs reloaded because they fell too far behind", &self.lag_reloads),
+            ("rewind_reloads", "Inputs reloaded because a rewind could not be undone in memory", &self.rewind_reloads),
         ];
         for (name, help, counter) in counters {
             registry.register(format!("livejoin_reader_{name}"), help, counter.clone());

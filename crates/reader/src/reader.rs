@@ -164,8 +164,10 @@ impl LogReader {
     /// Discards the progress of a loading or loaded input, and loads it again as of the newest record.
     pub fn reload_input(&mut self, input: InputId, cause: InvalidationCause) {
         let Some(state) = self.inputs.get_input(input).filter(|state| state.is_started()) else { return };
-        if cause == InvalidationCause::Lag {
-            self.metrics.lag_reloads.inc();
+        match cause {
+            InvalidationCause::Lag => _ = self.metrics.lag_reloads.inc(),
+            InvalidationCause::Rewind => _ = self.metrics.rewind_reloads.inc(),
+            InvalidationCause::FrontierViolation | InvalidationCause::Requested => {}
         }
         self.start_loading(state.source);
         self.events.push_back(ReaderEvent::Invalidated { input, cause });

@@ -178,14 +178,20 @@ impl Script {
             ReaderEvent::Forked { version, rewound_inputs, .. } => {
                 format!("forked at {version}, undo {}", rewound_inputs.len())
             }
+            ReaderEvent::Rewound { input: InputId::Stream(stream), previous, version } => {
+                format!("rewound {stream} from {previous} to {version}")
+            }
             other => format!("{other:?}"),
         };
         std::iter::from_fn(|| self.reader.poll_event()).map(describe_event).collect()
     }
 
+    fn get_versions(&self) -> [Version; 2] {
+        [ISSUES, COMMENTS].map(|stream| self.reader.get_frontier(InputId::Stream(stream)).get_complete_version())
+    }
+
     fn get_positions(&self) -> [u64; 2] {
-        [ISSUES, COMMENTS]
-            .map(|stream| self.reader.get_frontier(InputId::Stream(stream)).get_complete_version().position)
+        self.get_versions().map(|version| version.position)
     }
 }
 
@@ -294,16 +300,65 @@ fn reload_only_the_inputs_that_a_fork_touched() {
 }
 
 #[test]
-fn undo_a_delivered_input_and_reload_one_with_a_missing_part() {
+fn rewind_a_lagging_input_after_its_parts_and_other_inputs_at_once() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     script.reader.enable_undo();
-    script.commit(&[COMMENTS, ISSUES], &[COMMENTS]);
+    let late_part = script.commit(&[COMMENTS, ISSUES], &[COMMENTS]).remove(1);
     script.take_events();
     script.append_record(Version::new(2, 10), RecordBody::Fork, Vec::new());
-    script.finish_loads();
-    assert_eq!(script.take_events(), ["invalidated 1/0: Rewind", "forked at [2, 10], undo 1", "loaded 1/0 at [2, 10]"]);
-    script.append_record(Version::new(3, 10), RecordBody::Fork, Vec::new());
-    assert_eq!(script.take_events(), ["forked at [3, 10]"]);
+    script.commit(&[COMMENTS, ISSUES], &[COMMENTS, ISSUES]);
+    let expected = ["forked at [2, 10], undo 2", "rewound 2/0 from [1, 11] to [2, 10]", "changed 2/0 at [2, 11]"];
+    assert_eq!(script.take_events(), expected);
+
+    script.wait(Duration::from_secs(3600));
+    assert!(script.take_events().is_empty());
+    assert_eq!(script.get_versions(), [Version::new(1, 10), Version::new(2, 11)]);
+
+    script.send_batch(FEED, None, vec![late_part]);
+    let expected = ["changed 1/0 at [1, 11]", "rewound 1/0 from [1, 11] to [2, 10]", "changed 1/0 at [2, 11]"];
+    assert_eq!(script.take_events(), expected);
+    assert_eq!((script.get_versions(), script.metrics.pending_bytes.get()), ([Version::new(2, 11); 2], 0));
+}
+
+#[test]
+fn rewind_a_lagging_input_at_each_fork_that_discards_its_changes() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.enable_undo();
+    let mut late_parts = [script.commit(&[ISSUES], &[]), script.commit(&[ISSUES], &[])].concat();
+    script.append_record(Version::new(2, 11), RecordBody::Fork, Vec::new());
+    script.commit(&[], &[]);
+    script.append_record(Version::new(3, 11), RecordBody::Fork, Vec::new());
+    late_parts.extend(script.commit(&[ISSUES], &[]));
+    script.append_record(Version::new(4, 10), RecordBody::Fork, Vec::new());
+    assert_eq!(script.take_events(), ["forked at [2, 11], undo 1", "forked at [3, 11]", "forked at [4, 10], undo 1"]);
+
+    late_parts.reverse();
+    script.send_batch(FEED, None, late_parts);
+    let expected = [
+        "changed 1/0 at [1, 11]",
+        "changed 1/0 at [1, 12]",
+        "rewound 1/0 from [1, 12] to [2, 11]",
+        "changed 1/0 at [3, 12]",
+        "rewound 1/0 from [3, 12] to [4, 10]",
+    ];
+    assert_eq!(script.take_events(), expected);
+}
+
+#[test]
+fn restart_a_load_only_if_a_fork_discards_its_version() {
+    let list_events = |fork_position| {
+        let mut script = Script::start(usize::MAX);
+        script.reader.enable_undo();
+        script.request_follow();
+        script.acknowledge_follow();
+        script.commit(&[ISSUES], &[ISSUES]);
+        script.append_record(Version::new(2, fork_position), RecordBody::Fork, Vec::new());
+        script.finish_loads();
+        script.take_events().into_iter().filter(|event| event.contains("1/0")).collect::<Vec<_>>()
+    };
+    let expected = ["loaded 1/0 at [1, 10]", "changed 1/0 at [1, 11]", "rewound 1/0 from [1, 11] to [2, 10]"];
+    assert_eq!(list_events(10), expected);
+    assert_eq!(list_events(9), ["invalidated 1/0: Rewind", "loaded 1/0 at [2, 9]"]);
 }
 
 #[test]

@@ -139,6 +139,7 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
         ("frame sequence gaps", cluster.network.sequence_gap_count),
         ("fetched parts", engine.reader.fetched_parts.get()),
         ("lag reloads", engine.reader.lag_reloads.get()),
+        ("rewind reloads", engine.reader.rewind_reloads.get()),
         ("resumes from the log", engine.log_resumes.get()),
         ("suspended subscriptions", gateway.suspensions.get()),
         ("moved views", gateway.moved_views.get()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::{Query, Simulation, SimulationConfig, View};
+use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, View};
 
 #[test]
 fn fetch_only_the_views_that_showed_a_discarded_change() {
@@ -59,4 +59,69 @@ fn keep_a_view_that_is_fetched_again_before_its_end_arrives() {
     simulation.run_for(Duration::from_secs(1));
     simulation.cluster.network.heal_partitions();
     simulation.verify_convergence();
+}
+
+/// One engine. Tab 0 reads the comments of team 0, tab 1 only their join partner, and tab 2 another partition.
+fn start_single_engine(seed: u64) -> Simulation {
+    let config = SimulationConfig { engine_count: 1, partition_count: 16, tab_count: 3, ..SimulationConfig::default() };
+    let mut simulation = Simulation::new(config, seed);
+    let views = [(Query::Board, 0), (Query::IssueCounts, 0), (Query::Board, 1)];
+    for (tab, (query, team_id)) in simulation.tabs.iter_mut().zip(views) {
+        tab.subscribe([View { query, team_id, user_id: 0 }]);
+    }
+    simulation.wait_until_ready();
+    simulation.writers.is_generating = true;
+    simulation.run_for(Duration::from_secs(10));
+    simulation
+}
+
+/// Commits for 2 s, and then discards `position_count` positions.
+fn commit_and_rewind(simulation: &mut Simulation, position_count: u64) {
+    simulation.run_for(Duration::from_secs(2));
+    let Version { timeline, position } = simulation.history.get_head().point.version;
+    let position = position - position_count;
+    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline, position });
+    simulation.run_for(Duration::from_millis(200));
+    assert_eq!(simulation.history.get_head().point.version.timeline, timeline + 1);
+}
+
+fn verify_convergence_from_memory(simulation: &mut Simulation) {
+    simulation.verify_convergence();
+    let metrics = &simulation.cluster.engine_metrics;
+    assert_eq!((metrics.reader.rewind_reloads.get(), metrics.log_resumes.get()), (0, 0));
+}
+
+#[test]
+fn rewind_a_withheld_input_in_memory_without_delaying_other_inputs() {
+    for seed in 0..10 {
+        let mut simulation = start_single_engine(seed);
+        let engine = simulation.cluster.choose_node(Role::Engine);
+        let stream = Table::Comments.get_stream(0, simulation.cluster.config.partition_count);
+        simulation.set_withheld_streams(engine, &[stream]);
+        // The last fork is below the others, and below the first withheld part.
+        let stall_position = simulation.history.get_head().point.version.position;
+        [30, 5].into_iter().for_each(|position_count| commit_and_rewind(&mut simulation, position_count));
+        let position_count = simulation.history.get_head().point.version.position - stall_position / 2;
+        commit_and_rewind(&mut simulation, position_count);
+        simulation.writers.is_generating = false;
+        simulation.run_for(Duration::from_millis(200));
+        assert_eq!([0, 1, 2].map(|index| simulation.find_staleness(index).is_some()), [true, false, false]);
+
+        simulation.set_withheld_streams(engine, &[]);
+        verify_convergence_from_memory(&mut simulation);
+    }
+}
+
+#[test]
+fn catch_up_over_several_forks_without_a_reload() {
+    for seed in 0..10 {
+        let mut simulation = start_single_engine(seed);
+        let engine = simulation.cluster.choose_node(Role::Engine);
+        let directions: Vec<_> = simulation.cluster.list_nodes(Role::Log).map(|log| (log, engine)).collect();
+        simulation.cluster.network.block_directions(directions);
+        [30, 5, 200].into_iter().for_each(|position_count| commit_and_rewind(&mut simulation, position_count));
+        simulation.cluster.network.heal_partitions();
+        simulation.run_for(Duration::from_secs(2));
+        verify_convergence_from_memory(&mut simulation);
+    }
 }

@@ -3,7 +3,7 @@
 use livejoin_simulation::{run_seed, run_seeds, sum_event_counts};
 
 /// Events that the seeds must reach, so that a change of the product or the schedule cannot silently remove a case.
-const REQUIRED_EVENTS: [&str; 20] = [
+const REQUIRED_EVENTS: [&str; 21] = [
     "answered one-shot queries",
     "duplicate frames",
     "errors: forbidden",
@@ -22,6 +22,7 @@ const REQUIRED_EVENTS: [&str; 20] = [
     "resets: Rewind",
     "resumed subscriptions",
     "resumes from the log",
+    "rewind reloads",
     "seeds with a restored backup",
     "suspended subscriptions",
 ];

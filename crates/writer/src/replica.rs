@@ -11,6 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId, TableId};
+use livejoin_progress::Version;
 use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
@@ -180,8 +181,9 @@ impl Replica {
         loop {
             match self.reader.as_mut().and_then(LogReader::poll_event) {
                 Some(ReaderEvent::Rows { input: InputId::Stream(stream), rows: bytes }) => rows.push((stream, bytes)),
-                Some(ReaderEvent::Changes { input: InputId::Stream(stream), parts, .. }) => {
-                    changes.extend(parts.into_iter().map(|bytes| (stream, bytes)));
+                Some(ReaderEvent::Changes { input: InputId::Stream(stream), version, parts, .. }) => {
+                    changes
+                        .extend(parts.into_iter().map(|part| (stream, self.remove_discarded_changes(part, version))));
                 }
                 // Another event lies between the rows and the changes of one stream, so the two lists are independent.
                 event => {
@@ -192,6 +194,21 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Returns the changes of the record at `version` that survive all forks. A fork is undone when its record arrives,
+    /// which may be before a part that it discards.
+    fn remove_discarded_changes(&self, mut part: Bytes, version: Version) -> Bytes {
+        let state = self.reader.as_ref().and_then(LogReader::get_log_state).expect("changes come from a log");
+        if version.timeline < state.head.version.timeline {
+            let position = state.timelines.get_surviving_position(version, state.head.version.timeline);
+            let (mut changes, mut discarded_bytes) = (ChangeReader::new(&part), part.len());
+            while changes.next().is_some_and(|change| change.position <= position) {
+                discarded_bytes = changes.get_remaining_bytes();
+            }
+            part.truncate(part.len() - discarded_bytes);
+        }
+        part
     }
 
     fn apply_control_event(&mut self, event: ReaderEvent) {

@@ -1,8 +1,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use livejoin_cluster::Node;
 use livejoin_primary::{Precondition, Request};
 use livejoin_progress::Version;
+use livejoin_protocol::Message;
+use livejoin_protocol::reader::ReaderResponse;
 use rand::Rng;
 use serde_json::json;
 
@@ -63,6 +66,44 @@ fn promote_the_standby_with_a_lag() {
         assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2]]));
         cluster.run_for(Duration::from_secs(5));
     }
+}
+
+/// Gives a paused primary its messages without their parts, which it then has to fetch.
+fn deliver_records_without_parts(cluster: &mut Cluster, primary_index: usize) {
+    let node = SERVER_COUNT + primary_index;
+    while let Some((link, message)) = cluster.network.receive_message(node) {
+        let mut message = message.expect("no link closes");
+        if let Message::ReaderResponse(ReaderResponse::Batch(batch)) = &mut message {
+            batch.parts.clear();
+        }
+        cluster.primaries[primary_index].handle_message(&mut cluster.network.get_endpoint(node), link, message);
+    }
+}
+
+#[test]
+fn rewind_a_standby_whose_parts_arrive_after_the_fork_without_loading_rows() {
+    let mut cluster = Cluster::start(7);
+    let active_index = cluster.wait_for_active();
+    let standby_index = 1 - active_index;
+    cluster.run_for(Duration::from_secs(1));
+    cluster.is_primary_paused[standby_index] = true;
+    // One record has all three commits, so the first fork falls inside its part.
+    let request_ids = [1, 2, 3].map(|id| {
+        let request = create_commit(&json!({"operations": [create_insert(id, 1)]}), Precondition::default());
+        cluster.submit_request(active_index, request)
+    });
+    request_ids.into_iter().for_each(|id| _ = cluster.wait_for_response(id).unwrap());
+    cluster.rewind_log(1, 1).unwrap();
+    [4, 5].into_iter().for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
+    cluster.rewind_log(2, 2).unwrap();
+    let head = cluster.commit_operations(&[create_insert(6, 1)]).unwrap();
+    cluster.run_for(Duration::from_millis(20));
+
+    deliver_records_without_parts(&mut cluster, standby_index);
+    let replica = cluster.primaries[standby_index].get_replica();
+    assert_eq!((replica.get_followed_head().unwrap().version, replica.get_unloaded_stream_count()), (head, 0));
+    cluster.is_primary_paused[standby_index] = false;
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [4, 1, null, 2], [6, 1, null, 2]]));
 }
 
 #[test]
