@@ -14,7 +14,7 @@ mod summary;
 mod worker;
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -90,6 +90,7 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
     let open_time = run_stage(&mut workers, "Opening tabs", tab_count, |progress| progress.open_tab_count).await?;
 
     let start_time = Instant::now() + options.get_timing().warmup;
+    let start_unix_time = UNIX_EPOCH.elapsed()? + options.get_timing().warmup;
     let bar = create_progress_bar("Measuring", options.duration as usize)?;
     let show_progress = |progress: &[Progress]| {
         let sum = |get_count: fn(&Progress) -> u64| progress.iter().map(get_count).sum::<u64>();
@@ -116,7 +117,7 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
         async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, options.duration).await) },
     )?;
     bar.finish_and_clear();
-    Ok(Measurements { statistics, resources, fault_descriptions, load_time, open_time })
+    Ok(Measurements { statistics, resources, fault_descriptions, load_time, open_time, start_unix_time })
 }
 
 /// Starts the workers with this process's own arguments, unless the user starts them.

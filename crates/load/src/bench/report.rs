@@ -24,6 +24,7 @@ pub struct Measurements {
     pub fault_descriptions: Vec<String>,
     pub load_time: Duration,
     pub open_time: Duration,
+    pub start_unix_time: Duration,
 }
 
 /// `docs/bench.md` describes each field.
@@ -36,6 +37,7 @@ pub struct Report {
     pub tab_share: f64,
     pub commit_rate_factor: f64,
     pub seed: u64,
+    pub start_unix_time: f64,
     pub duration_s: u32,
     pub hot_team_share: f64,
     pub hot_view_tabs: u32,
@@ -72,6 +74,7 @@ pub struct Report {
     pub incidents: Vec<Incident>,
     pub error_messages: Vec<String>,
     pub series: Vec<SecondReport>,
+    pub drain_series: Vec<SecondEvents>,
 }
 
 #[derive(Serialize)]
@@ -106,12 +109,18 @@ pub struct Incident {
 }
 
 #[derive(Serialize)]
-pub struct SecondReport {
+pub struct SecondEvents {
     pub time_s: usize,
     pub latency_ms: Percentiles,
     pub ack_latency_ms: Percentiles,
     pub disconnect_count: u64,
     pub reset_count: u64,
+}
+
+#[derive(Serialize)]
+pub struct SecondReport {
+    #[serde(flatten)]
+    pub events: SecondEvents,
     pub service_cores: f64,
     pub service_memory_bytes: u64,
     pub buffered_bytes: u64,
@@ -125,7 +134,8 @@ fn is_service_node(node: &Node) -> bool {
 
 impl Report {
     pub fn new(options: &BenchOptions, measurements: Measurements) -> Self {
-        let Measurements { statistics, resources, fault_descriptions, load_time, open_time } = measurements;
+        let Measurements { statistics, resources, fault_descriptions, load_time, open_time, start_unix_time } =
+            measurements;
         let (counts, service_usage) = (&statistics.workload, resources.summarize_usage(is_service_node));
         let per_second = |count: u64| count as f64 / f64::from(options.duration);
         let summarize_node =
@@ -138,6 +148,7 @@ impl Report {
             tab_share: options.workload.tab_share,
             commit_rate_factor: options.workload.commit_rate_factor,
             seed: options.workload.seed,
+            start_unix_time: start_unix_time.as_secs_f64(),
             duration_s: options.duration,
             hot_team_share: options.workload.hot_team_share,
             hot_view_tabs: options.workload.hot_view_tabs,
@@ -170,6 +181,9 @@ impl Report {
             faults: summarize_faults(options, &statistics, &fault_descriptions),
             incidents: find_incidents(&statistics.seconds),
             series: create_series(&statistics.seconds, &resources),
+            drain_series: (options.duration as usize..statistics.seconds.len())
+                .map(|time_s| summarize_second(&statistics.seconds, time_s))
+                .collect(),
             failed_scrape_counts: resources.failed_scrape_counts,
             checks: statistics.checks,
             error_messages: statistics.error_messages.0,
@@ -263,23 +277,27 @@ fn find_incidents(seconds: &[SecondStatistics]) -> Vec<Incident> {
     incidents
 }
 
+fn summarize_second(seconds: &[SecondStatistics], time_s: usize) -> SecondEvents {
+    let second = seconds.get(time_s).cloned().unwrap_or_default();
+    SecondEvents {
+        time_s,
+        latency_ms: second.latency.compute_percentiles(),
+        ack_latency_ms: second.ack_latency.compute_percentiles(),
+        disconnect_count: second.disconnect_count,
+        reset_count: second.reset_count,
+    }
+}
+
 fn create_series(seconds: &[SecondStatistics], resources: &ResourceSamples) -> Vec<SecondReport> {
     let primary_usages = resources.sum_by_second(|node| !is_service_node(node));
     let usages = resources.sum_by_second(is_service_node).into_iter().enumerate();
-    let reports = usages.map(|(time_s, usage)| {
-        let second = seconds.get(time_s).cloned().unwrap_or_default();
-        SecondReport {
-            time_s,
-            latency_ms: second.latency.compute_percentiles(),
-            ack_latency_ms: second.ack_latency.compute_percentiles(),
-            disconnect_count: second.disconnect_count,
-            reset_count: second.reset_count,
-            service_cores: usage.cores,
-            service_memory_bytes: usage.memory_bytes,
-            buffered_bytes: usage.buffered_bytes,
-            primary_memory_bytes: primary_usages[time_s].memory_bytes,
-            disk_bytes: usage.disk_bytes,
-        }
+    let reports = usages.map(|(time_s, usage)| SecondReport {
+        events: summarize_second(seconds, time_s),
+        service_cores: usage.cores,
+        service_memory_bytes: usage.memory_bytes,
+        buffered_bytes: usage.buffered_bytes,
+        primary_memory_bytes: primary_usages[time_s].memory_bytes,
+        disk_bytes: usage.disk_bytes,
     });
     reports.collect()
 }
