@@ -251,3 +251,22 @@ A reader who wrote neither the product nor these four changes compared them with
   out of the clients' list. The option changes only the choice of new connections and queries. Clients that keep the dead address are not checked.
 
 [docs/guarantees.md](../docs/guarantees.md#time-limits) now states the limits, including the client's 50 s.
+
+## The schedules were reconstructed
+
+The schedules of the runs above, and the script that checked the benchmark's series, were never committed and are lost. A checker who
+did not write the product rebuilt them from this description, before any run: [crates/history/schedules](../crates/history/schedules) and
+`livejoin-history check --benchmark-report`. Topology, load, limits, the clients' seeds, and the kinds and number of faults are the same.
+The exact times and targets differ, so later runs do not repeat the earlier ones fault for fault.
+
+Where the description was silent, these choices were made:
+
+- Both schedules begin at 35 s, so the two failovers at 21 s of the fixed one (failure 11) are still held to 2 s.
+- The random schedule has 18 kinds of fault twice each, with order, targets and durations drawn from seed 2. Independent durations
+  gave only 151 s of continuous faults, against the earlier 3 minutes, so the durations of 1 to 5 s now occur about equally often: 180 s.
+- Clock jumps and the rebuild of a replaced log server extend no deadline.
+- A second of the series must end before its deadline. The seconds after the window, which the series omitted, are now reported and checked.
+- The 30 s for a silent gateway no longer cover acknowledgements, and are not added to a cold start's 60 s.
+- The old disk is 105 s old instead of 87 s, so that its fault does not extend the cold start's deadline. Its immutable data files are
+  hard links, to keep the outage short, so only the restored checkpoint and journals are unsynced.
+- The benchmark's windows are 800 s and 435 s. All of their seconds are checked, including up to 190 s before the recorder starts.

@@ -1,8 +1,8 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use livejoin_history::check::{check_history, read_fault_intervals};
+use livejoin_history::check::{Fault, check_benchmark, check_history, get_recording_period, parse_faults};
 use livejoin_history::event::read_history;
 use livejoin_history::record::{RecordOptions, record_history};
 
@@ -15,20 +15,35 @@ enum Command {
     Check {
         history: PathBuf,
         /// A file with one line `START END`, in Unix seconds, per interval in which a fault was in force.
+        /// `kind=cold-start` or `kind=silent-gateway` after the times selects that situation's time limit.
         #[arg(long)]
         faults: Option<PathBuf>,
+        /// The report of a `livejoin bench` that ran beside the recorder. It is held to the same deadlines.
+        #[arg(long)]
+        benchmark_report: Option<PathBuf>,
     },
+}
+
+fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse_text(&text).with_context(|| format!("{} is invalid", path.display()))
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     match Command::parse() {
         Command::Record(options) => record_history(options).await,
-        Command::Check { history, faults } => {
-            let fault_intervals = faults.as_deref().map(read_fault_intervals).transpose()?.unwrap_or_default();
-            let report = check_history(&read_history(&history)?, &fault_intervals)?;
+        Command::Check { history, faults, benchmark_report } => {
+            let faults = faults.map(|path| parse_file(&path, parse_faults)).transpose()?.unwrap_or_default();
+            let fault_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
+            let entries = read_history(&history)?;
+            let mut report = check_history(&entries, &fault_intervals)?;
+            if let Some(path) = benchmark_report {
+                let benchmark = parse_file(&path, |text| Ok(serde_json::from_str(text)?))?;
+                check_benchmark(&benchmark, get_recording_period(&entries)?, &faults, &mut report);
+            }
             println!("{}", serde_json::to_string_pretty(&report)?);
-            ensure!(report.violations.is_empty(), "{} violates a guarantee", history.display());
+            ensure!(report.violations.is_empty(), "the run of {} violates a guarantee", history.display());
             Ok(())
         }
     }

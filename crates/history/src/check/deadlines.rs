@@ -1,9 +1,5 @@
 //! Time limits, and how faults extend them. Times are in seconds since the start of the history.
 
-use std::path::Path;
-
-use anyhow::{Context, Result};
-
 /// From a commit's acknowledgement to its delivery, and from a `sync` to its answer.
 pub const DELIVERY_LIMIT: f64 = 2.0;
 /// From the end of a fault until everything that it delayed has completed. Also the limit of any other request.
@@ -35,17 +31,6 @@ impl Deadlines {
         let fault_ends = self.fault_intervals.iter().filter(|(start, _)| *start <= end_time).map(|(_, end)| *end);
         end_time - fault_ends.fold(start_time, f64::max)
     }
-}
-
-/// Reads one interval `START END` per line. Further words on a line are a comment.
-pub fn read_fault_intervals(path: &Path) -> Result<Vec<(f64, f64)>> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let parse_line = |line: &str| {
-        let mut times = line.split_whitespace().map(|word| word.parse().ok());
-        let interval = times.next().flatten().zip(times.next().flatten());
-        interval.with_context(|| format!("{}: expected two Unix times, found {line:?}", path.display()))
-    };
-    text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect()
 }
 
 #[cfg(test)]

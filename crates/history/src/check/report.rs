@@ -24,6 +24,16 @@ pub enum Guarantee {
     ReadYourWrites,
     /// Requests are answered without an unexpected error while no fault is in force.
     Availability,
+    /// The benchmark passed its own checks, and measured during the whole history and every recovery.
+    BenchmarkRun,
+}
+
+/// A second in which the benchmark missed a deadline.
+#[derive(Debug, Serialize)]
+pub struct LateSecond {
+    /// The start of the second, on the history's clock.
+    pub time: f64,
+    pub description: String,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -38,6 +48,8 @@ pub struct Report {
     pub counts: BTreeMap<&'static str, u64>,
     pub maximum_seconds: BTreeMap<&'static str, f64>,
     pub violations: BTreeMap<Guarantee, Violations>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub late_benchmark_seconds: Vec<LateSecond>,
 }
 
 impl Report {

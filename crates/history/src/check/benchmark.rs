@@ -1,0 +1,141 @@
+//! Holds the report of `livejoin bench` to the deadlines of the history.
+//!
+//! The report times an event only to the second, and that uncertainty counts against the service: a latency is measured
+//! back from the start of its second, and the end of that second must meet the deadline.
+
+use std::ops::Range;
+
+use serde::Deserialize;
+
+use super::deadlines::{DELIVERY_LIMIT, Deadlines, RECOVERY_LIMIT};
+use super::faults::Fault;
+use super::report::{Guarantee, LateSecond, Report};
+
+/// The series rounds a latency up by at most this factor. A start time is computed without it, since the rounding of a
+/// 40 s latency alone could move its start more than `DELIVERY_LIMIT` before the fault that caused it.
+const ROUNDING_FACTOR_MAX: f64 = 1.0625;
+
+/// The fields of the report in `docs/bench.md` that the check reads.
+#[derive(Deserialize)]
+pub struct BenchmarkReport {
+    start_unix_time: f64,
+    failures: Vec<String>,
+    verified_result_count: u64,
+    wrong_result_count: u64,
+    lost_commit_count: u64,
+    missing_delivery_count: u64,
+    unnecessary_reset_count: u64,
+    series: Vec<Second>,
+    drain_series: Vec<Second>,
+}
+
+#[derive(Deserialize)]
+struct Second {
+    time_s: f64,
+    latency_ms: Latencies,
+    ack_latency_ms: Latencies,
+    disconnect_count: u64,
+}
+
+#[derive(Deserialize)]
+struct Latencies {
+    /// Null without samples. `deserialize_with` makes an absent field an error.
+    #[serde(deserialize_with = "Option::deserialize")]
+    max: Option<f64>,
+}
+
+impl Latencies {
+    /// Returns the start time and the latency, in seconds, of the slowest sample of the second that begins at `time`.
+    fn get_slowest_sample(&self, time: f64) -> Option<(f64, f64)> {
+        let latency = self.max? / 1000.0;
+        Some((time - latency / ROUNDING_FACTOR_MAX, latency))
+    }
+}
+
+/// Adds the violations of `benchmark` to `report`. `recording_period` is that of the history, in Unix seconds.
+pub fn check_benchmark(
+    benchmark: &BenchmarkReport,
+    recording_period: Range<f64>,
+    faults: &[Fault],
+    report: &mut Report,
+) {
+    let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
+    let tab_intervals: Vec<_> = faults.iter().map(Fault::get_benchmark_tab_interval).collect();
+    let origin = recording_period.start;
+    let window_start = benchmark.start_unix_time - origin;
+    let window_end = window_start + benchmark.series.len() as f64;
+    let required_end =
+        tab_intervals.iter().map(|(_, end)| end + RECOVERY_LIMIT).fold(recording_period.end, f64::max) - origin;
+    if window_start > 0.0 || window_end < required_end {
+        let description =
+            format!("the window is {window_start:.1} to {window_end:.1} s; expected at least 0 to {required_end:.1} s");
+        report.add_violation(Guarantee::BenchmarkRun, window_end, description);
+    }
+    check_totals(benchmark, window_end, report);
+
+    let (writer_deadlines, tab_deadlines) =
+        (Deadlines::new(origin, &writer_intervals), Deadlines::new(origin, &tab_intervals));
+    for second in benchmark.series.iter().chain(&benchmark.drain_series) {
+        check_second(second, window_start + second.time_s, &writer_deadlines, &tab_deadlines, report);
+    }
+}
+
+fn check_totals(benchmark: &BenchmarkReport, time: f64, report: &mut Report) {
+    report.counts.insert("benchmark_verified_results", benchmark.verified_result_count);
+    if benchmark.verified_result_count == 0 {
+        report.add_violation(Guarantee::BenchmarkRun, time, "the benchmark verified no result".to_owned());
+    }
+    for failure in &benchmark.failures {
+        report.add_violation(Guarantee::BenchmarkRun, time, format!("the benchmark failed: {failure}"));
+    }
+    for (count, guarantee, name) in [
+        (benchmark.wrong_result_count, Guarantee::ExactResult, "wrong results"),
+        (benchmark.lost_commit_count, Guarantee::Durability, "lost commits"),
+        (benchmark.missing_delivery_count, Guarantee::DeliveryDeadline, "missing deliveries"),
+        (benchmark.unnecessary_reset_count, Guarantee::ForbiddenReset, "unnecessary resets"),
+    ] {
+        if count > 0 {
+            report.add_violation(guarantee, time, format!("the benchmark counted {count} {name}"));
+        }
+    }
+}
+
+/// Checks the second that begins at `time` on the history's clock.
+fn check_second(
+    second: &Second,
+    time: f64,
+    writer_deadlines: &Deadlines,
+    tab_deadlines: &Deadlines,
+    report: &mut Report,
+) {
+    let end_time = time + 1.0;
+    let mut violations = Vec::new();
+    report.increment_count("benchmark_seconds");
+    if let Some((start_time, latency)) = second.latency_ms.get_slowest_sample(time) {
+        let deadline = tab_deadlines.get_deadline(start_time, DELIVERY_LIMIT);
+        if deadline == start_time + DELIVERY_LIMIT {
+            report.increment_count("benchmark_healthy_seconds");
+            report.record_duration("benchmark_healthy_delivery", latency);
+        }
+        if latency > DELIVERY_LIMIT && end_time > deadline {
+            violations.push((Guarantee::DeliveryDeadline, format!("a delivery took {latency:.2} s")));
+        }
+    }
+    if let Some((start_time, latency)) = second.ack_latency_ms.get_slowest_sample(time)
+        && latency > RECOVERY_LIMIT
+        && end_time > writer_deadlines.get_deadline(start_time, RECOVERY_LIMIT)
+    {
+        violations.push((Guarantee::Availability, format!("an acknowledgement took {latency:.2} s")));
+    }
+    if second.disconnect_count > 0 && tab_deadlines.get_deadline(end_time, 0.0) == end_time {
+        violations.push((Guarantee::Availability, format!("{} tabs disconnected", second.disconnect_count)));
+    }
+    let mut descriptions = Vec::new();
+    for (guarantee, description) in violations {
+        report.add_violation(guarantee, time, format!("benchmark: {description}"));
+        descriptions.push(description);
+    }
+    if !descriptions.is_empty() {
+        report.late_benchmark_seconds.push(LateSecond { time, description: descriptions.join(", ") });
+    }
+}
