@@ -10,6 +10,7 @@ const DEFAULT: GatewayConfig = GatewayConfig {
     max_message_bytes: 256 << 10,
     max_request_rate: 200,
     min_update_interval_ms: 0,
+    max_reset_delay_ms: 700,
     max_fetches_in_flight: 128,
     max_view_buffer_bytes: 1 << 20,
     max_buffer_bytes: 256 << 20,
@@ -41,6 +42,10 @@ pub struct GatewayConfig {
     #[arg(long, env = "LIVEJOIN_MIN_UPDATE_INTERVAL_MS", value_name = "MILLISECONDS")]
     #[arg(default_value_t = DEFAULT.min_update_interval_ms)]
     pub min_update_interval_ms: u16,
+
+    /// Time over which a large burst of resets is spread, so that the network does not drop its packets
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT.max_reset_delay_ms)]
+    pub max_reset_delay_ms: u16,
 
     /// First results and resumes that one engine computes at a time; further ones wait in the gateway
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_fetches_in_flight)]

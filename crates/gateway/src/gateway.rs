@@ -14,7 +14,7 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
-use crate::connection::{Connection, ConnectionKind, Services};
+use crate::connection::{Connection, ConnectionKind, ResetPacer, Services};
 use crate::upstream::Upstream;
 use crate::{
     Authenticator, ClientError, ClientTransport, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer,
@@ -76,6 +76,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             timelines: TimelineHistory::default(),
             output: MessageBuffer::default(),
             timers: BTreeSet::new(),
+            reset_pacer: ResetPacer::new(Duration::from_millis(config.max_reset_delay_ms.into()), now),
             now,
             unix_time_s: 0,
             unix_time_us: 0,
@@ -283,11 +284,12 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.sweep = (self.connections.keys().collect(), self.connections.len().div_ceil(SWEEP_TICK_COUNT));
         }
         self.tick_count += 1;
+        let highest_frontier = self.services.upstream.get_highest_frontier();
         for _ in 0..self.sweep.1 {
             let Some(id) = self.sweep.0.pop() else { return };
             let mut should_advance = false;
             self.serve_connection(id, |connection, services| {
-                connection.check_timeouts(services).map(|is_due| should_advance = is_due)
+                connection.check_timeouts(services, highest_frontier).map(|is_due| should_advance = is_due)
             });
             if should_advance {
                 self.enqueue_connection(id);

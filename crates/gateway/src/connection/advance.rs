@@ -27,6 +27,7 @@ struct ReadableRange {
     lower: Version,
     upper: Version,
     next_change: Option<Version>,
+    reset_bytes: usize,
 }
 
 impl From<MergeError> for Termination {
@@ -62,6 +63,14 @@ impl Connection {
         for group_index in 0..self.pending_groups.len() {
             if self.try_answer_group(services, group_index, active, &mut version_limit)? {
                 return Ok(true);
+            }
+        }
+        if active.reset_bytes > 0 && self.sync_versions.is_empty() {
+            let reserve_slot = || services.reset_pacer.reserve_slot(services.now, active.reset_bytes);
+            let reset_at = *self.reset_at.get_or_insert_with(reserve_slot);
+            if services.now < reset_at {
+                services.timers.insert((reset_at, self.id));
+                return Ok(false);
             }
         }
         self.try_update(services, active, version_limit)
@@ -213,6 +222,7 @@ impl Connection {
         }
         self.version = Some(version);
         self.next_update_at = services.now + services.config.get_update_interval();
+        self.reset_at = None;
         self.schedule_empty_update(services.now);
         Ok(append_results(services, "update", &mut self.active_subscriptions, version)?)
     }
@@ -225,11 +235,12 @@ fn find_readable_range(
     subscriptions: &[Subscription],
     waits: &mut Vec<Wait>,
 ) -> Result<Option<ReadableRange>, Termination> {
-    let mut range = ReadableRange { lower: Version::INITIAL, upper: VERSION_MAX, next_change: None };
+    let mut range = ReadableRange { lower: Version::INITIAL, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
     let (mut is_fetching, mut suspended_since) = (false, None);
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
         match upstream.get_cursor_status(cursor) {
-            CursorStatus::Readable { lower, upper, next_change } => {
+            CursorStatus::Readable { lower, upper, next_change, reset_bytes } => {
+                range.reset_bytes += reset_bytes;
                 range.lower = range.lower.max(lower);
                 range.upper = range.upper.min(upper);
                 range.next_change = [range.next_change, next_change].into_iter().flatten().min();

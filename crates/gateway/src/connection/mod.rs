@@ -2,6 +2,7 @@
 
 mod advance;
 mod requests;
+mod reset_pacer;
 mod stall;
 mod subscription;
 
@@ -15,6 +16,7 @@ use livejoin_protocol::client::error_code;
 use slotmap::Key;
 use smallvec::SmallVec;
 
+pub(crate) use self::reset_pacer::ResetPacer;
 use self::stall::Stall;
 use self::subscription::Subscription;
 use crate::catalog::Catalog;
@@ -53,6 +55,7 @@ pub(crate) struct Services {
     pub output: MessageBuffer,
     /// When to wake connections whose next update is postponed.
     pub timers: BTreeSet<(Instant, ConnectionId)>,
+    pub reset_pacer: ResetPacer,
     pub now: Instant,
     pub unix_time_s: u64,
     pub unix_time_us: u64,
@@ -97,6 +100,8 @@ pub(crate) struct Connection {
     opened_at: Instant,
     /// When pacing allows the next update.
     next_update_at: Instant,
+    /// The time reserved for the update that carries the pending resets.
+    reset_at: Option<Instant>,
     empty_update_at: Instant,
     is_empty_update_due: bool,
     pub written_at: Instant,
@@ -120,6 +125,7 @@ impl Connection {
             request_clock: now,
             opened_at: now,
             next_update_at: now,
+            reset_at: None,
             empty_update_at: now,
             is_empty_update_due: false,
             written_at: now,
@@ -148,7 +154,11 @@ impl Connection {
     }
 
     /// Applies the timeouts, about once per second. Returns whether the connection should be advanced.
-    pub fn check_timeouts(&mut self, services: &mut Services) -> Result<bool, Termination> {
+    pub fn check_timeouts(
+        &mut self,
+        services: &mut Services,
+        highest_frontier: Option<Version>,
+    ) -> Result<bool, Termination> {
         let age = services.now - self.opened_at;
         if self.credentials.is_none() && age >= HELLO_TIMEOUT {
             // Packet loss can delay a valid token, and clients show `unauthorized` to their users.
@@ -165,14 +175,10 @@ impl Connection {
             cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
         }
         self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
-        if services.now >= self.empty_update_at {
-            self.is_empty_update_due = !self.active_subscriptions.is_empty();
-            // A connection whose views are moving cannot advance now, and a whole interval later its client has given
-            // it up as dead. So it stays due until it is sent an update, unless the log is silent.
-            if !self.is_empty_update_due || services.upstream.get_highest_frontier() <= self.version {
-                self.schedule_empty_update(services.now);
-            }
-        }
+        // It stays due until an update is sent. If a stall cost a whole interval, the client would give up the connection.
+        self.is_empty_update_due = services.now >= self.empty_update_at
+            && !self.active_subscriptions.is_empty()
+            && highest_frontier > self.version;
         // A one-shot query, and a `sync` without subscriptions, wait for one link, which may no longer be the best one.
         Ok(self.is_empty_update_due || !self.sync_versions.is_empty() || self.kind == ConnectionKind::Query)
     }

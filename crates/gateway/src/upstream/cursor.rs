@@ -91,11 +91,17 @@ pub(crate) enum CursorStatus {
         lower: Version,
         upper: Version,
         next_change: Option<Version>,
+        /// The size of the unconsumed reset, or 0.
+        reset_bytes: usize,
     },
     Diverged,
 }
 
 impl Cursor {
+    fn get_kind(&self, answer: &Answer) -> FetchKind {
+        self.start.forced_reset.map_or(answer.kind, FetchKind::Reset)
+    }
+
     /// Returns whether the connection may leave `answer` unconsumed until it advances for another reason.
     fn is_answer_redundant(&self, answer: &Answer) -> bool {
         match self.role {
@@ -154,6 +160,7 @@ impl Upstream {
                 lower: failure.version,
                 upper: VERSION_MAX,
                 next_change: Some(failure.version),
+                reset_bytes: 0,
             },
             CursorState::Attached { version, answer } => {
                 let view = &self.views[cursor.view];
@@ -162,7 +169,9 @@ impl Upstream {
                     _ => view.deltas.get(view.find_deltas(*version, *version).start).map(|delta| delta.version),
                 };
                 let upper = self.get_view_frontier(view).map_or(*version, |frontier| frontier.max(*version));
-                CursorStatus::Readable { lower: *version, upper, next_change }
+                let reset = answer.as_ref().filter(|answer| matches!(cursor.get_kind(answer), FetchKind::Reset(_)));
+                let reset_bytes = reset.map_or(0, |answer| answer.change.members.len());
+                CursorStatus::Readable { lower: *version, upper, next_change, reset_bytes }
             }
         }
     }
@@ -197,7 +206,7 @@ impl Upstream {
             _ => (None, 0..0),
         };
         let answer = answer.filter(|answer| !(cursor.start.is_active && cursor.is_answer_redundant(answer)));
-        let kind = answer.map(|answer| cursor.start.forced_reset.map_or(answer.kind, FetchKind::Reset));
+        let kind = answer.map(|answer| cursor.get_kind(answer));
         let deltas = view.deltas.range(indexes).map(|delta| &delta.change);
         (kind, answer.map(|answer| &answer.change).into_iter().chain(deltas))
     }
@@ -240,7 +249,7 @@ impl Upstream {
                 self.leave_fetch(id, request_id);
                 Version::INITIAL
             }
-            (CursorState::Attached { .. }, CursorStatus::Readable { lower, upper, next_change }) => {
+            (CursorState::Attached { .. }, CursorStatus::Readable { lower, upper, next_change, .. }) => {
                 let cursor = &mut self.cursors[id];
                 if let (Some((_, version)), None) = (&mut cursor.start.resume, next_change)
                     && cursor.start.is_active

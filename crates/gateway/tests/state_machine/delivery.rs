@@ -138,6 +138,21 @@ fn retry_a_periodic_update_that_was_due_during_a_short_stall() {
 }
 
 #[test]
+fn retry_a_periodic_update_that_was_due_while_no_engine_was_reachable() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.take_transcript(client);
+    cluster.run_for_ms(10_000);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = true);
+    cluster.run_for_ms(13_000);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = false);
+    cluster.run_for_ms(2000);
+    cluster.commit_change(1);
+    cluster.run_for_ms(2000);
+    cluster.assert_current(client);
+}
+
+#[test]
 fn answer_each_sync_when_its_version_is_reached() {
     for views in [&[("items", 0)][..], &[]] {
         let mut cluster = Cluster::start();

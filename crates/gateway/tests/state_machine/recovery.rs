@@ -2,7 +2,7 @@
 
 use expect_test::expect;
 use livejoin_cluster::{MemberState, Node};
-use livejoin_gateway::Termination;
+use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_progress::Version;
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
@@ -115,6 +115,28 @@ fn reset_only_the_subscriptions_that_showed_a_discarded_commit() {
         {"type":"update","version":[2,10],"results":[]}
     "#]]
     .assert_eq(&cluster.take_transcript(untouched));
+}
+
+#[test]
+fn spread_a_burst_of_resets_and_delay_no_other_connection() {
+    let mut cluster = Cluster::start();
+    let rows = Vec::from_iter((0..2000).map(|key| (key, [key.into(); 2])));
+    let kept_version = cluster.commit_rows(Table::Items, 0, &rows);
+    cluster.commit_change(0);
+    let affected = Vec::from_iter((0..200).map(|_| cluster.add_client(&[("items", 0)])));
+    let [untouched, syncing] = [1, 0].map(|list_id| cluster.add_client(&[("items", list_id)]));
+    cluster.log.rewind_to(kept_version.position);
+    let version = cluster.commit_change(1);
+    cluster.send_message(syncing, ClientMessage::Sync { version });
+    cluster.run_for_ms(10);
+    [untouched, syncing].into_iter().for_each(|client| cluster.assert_current(client));
+
+    let half_delay_ms = u64::from(GatewayConfig::default().max_reset_delay_ms / 2);
+    let reset_counts = [0, half_delay_ms, half_delay_ms].map(|duration_ms| {
+        cluster.run_for_ms(duration_ms);
+        affected.iter().filter(|&&client| cluster.clients[client].has_reached(version)).count()
+    });
+    assert!(matches!(reset_counts, [1..10, 80..130, 200]), "{reset_counts:?}");
 }
 
 #[test]
