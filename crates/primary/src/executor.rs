@@ -44,7 +44,6 @@ pub(crate) enum Execution {
 }
 
 pub(crate) struct Executor {
-    pub undo_log: UndoLog,
     write_set: WriteSet,
     buckets: Buckets,
     version_row: Vec<u8>,
@@ -55,15 +54,14 @@ pub(crate) struct Executor {
 pub(crate) struct Context<'a> {
     pub schema: &'a Arc<Schema>,
     pub store: &'a mut RowStore,
+    pub undo_log: &'a mut UndoLog,
     pub writer: &'a mut LogWriter,
     pub now: Instant,
 }
 
 impl Executor {
-    /// Creates the executor of a store that is at `position`.
-    pub fn new(position: u64, seed: u64, now: Instant) -> Self {
-        let (undo_log, write_set) = (UndoLog::new(position), WriteSet::new(seed));
-        Self { undo_log, write_set, buckets: Buckets::new(now), version_row: Vec::new(), suspended: None }
+    pub fn new(seed: u64, now: Instant) -> Self {
+        Self { write_set: WriteSet::new(seed), buckets: Buckets::new(now), version_row: Vec::new(), suspended: None }
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -132,12 +130,12 @@ impl Executor {
             self.version_row.clear();
             append_version(&mut self.version_row, context.writer.get_version());
             let change = NetChange { stream, key: &key.0, row: Some(&self.version_row), compressed_row: None };
-            apply_change(context, &mut self.undo_log, change);
+            apply_change(context, change);
         }
         for _ in 0..EXPIRED_KEYS_PER_COMMIT {
             if let Some((stream, key)) = self.buckets.take_expired_key(context.store, context.now) {
                 let change = NetChange { stream, key: &key.0, row: None, compressed_row: None };
-                apply_change(context, &mut self.undo_log, change);
+                apply_change(context, change);
             }
         }
     }
@@ -154,15 +152,15 @@ impl Executor {
                 });
                 context.store.prefetch_rows(accesses.into_iter());
             }
-            self.write_set.visit_changes(operations, keys, |change| apply_change(context, &mut self.undo_log, change));
+            self.write_set.visit_changes(operations, keys, |change| apply_change(context, change));
         }
     }
 }
 
 /// Adds a change to the writer's newest commit.
-fn apply_change(context: &mut Context<'_>, undo_log: &mut UndoLog, net_change: NetChange<'_>) {
+fn apply_change(context: &mut Context<'_>, net_change: NetChange<'_>) {
     let NetChange { stream, key, row, compressed_row } = net_change;
     let change = Change { position: context.writer.get_version().position, key, row };
-    undo_log.apply_change(context.store, stream, change, compressed_row);
+    context.undo_log.apply_change(context.store, stream, change, compressed_row);
     context.writer.add_change(stream, change);
 }

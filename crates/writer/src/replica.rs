@@ -17,8 +17,8 @@ use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
 use livejoin_sql::Application;
 
-use crate::undo::FollowerUndoLog;
-use crate::{ReplicaWorkers, RowAccess, RowStore};
+use crate::undo::ReplicaUndoLog;
+use crate::{ReplicaWorkers, RowAccess, RowStore, UndoLog};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
 pub const SYSTEM_TABLE: TableId = TableId(0);
@@ -40,7 +40,7 @@ pub struct Replica {
     is_application_unreadable: bool,
     unloaded_streams: BTreeSet<StreamId>,
     workers: Option<ReplicaWorkers>,
-    undo_log: Option<FollowerUndoLog>,
+    undo_log: Option<ReplicaUndoLog>,
 }
 
 impl Replica {
@@ -67,10 +67,10 @@ impl Replica {
         self.workers = Some(workers);
     }
 
-    /// Keeps `bytes_max` of before-images while following, so that a short rewind reloads nothing. Call it before the
-    /// first poll.
+    /// Keeps `bytes_max` of before-images, so that a short rewind reloads nothing. Call it before the first poll. The
+    /// owner must then make its own changes through the undo log of `get_contents_mut`.
     pub fn enable_undo(&mut self, bytes_max: usize) {
-        self.undo_log = Some(FollowerUndoLog::new(bytes_max));
+        self.undo_log = Some(ReplicaUndoLog::new(bytes_max));
         self.reader.iter_mut().for_each(LogReader::enable_undo);
     }
 
@@ -80,13 +80,35 @@ impl Replica {
 
     /// Only the owner of a detached replica may change its rows.
     pub fn get_store_mut(&mut self) -> &mut RowStore {
-        self.get_application_and_store_mut().1
+        self.assert_detached();
+        &mut self.store
     }
 
-    /// As `get_application` and `get_store_mut`, in one borrow.
-    pub fn get_application_and_store_mut(&mut self) -> (Option<&Application>, &mut RowStore) {
+    /// Returns the application, the rows and their undo log. Requires a detached replica and `enable_undo`.
+    pub fn get_contents_mut(&mut self) -> (Option<&Application>, &mut RowStore, &mut UndoLog) {
+        self.assert_detached();
+        let undo_log = self.undo_log.as_mut().expect("`enable_undo` was called");
+        (self.application.as_deref(), &mut self.store, &mut undo_log.log)
+    }
+
+    fn assert_detached(&self) {
         assert!(self.reader.is_none(), "the rows of a replica that follows the log are read-only");
-        (self.application.as_deref(), &mut self.store)
+    }
+
+    /// Returns whether the undo log holds every change above `position`.
+    pub fn can_restore(&self, position: u64) -> bool {
+        self.undo_log.as_ref().is_some_and(|undo_log| undo_log.can_restore(&self.store, position))
+    }
+
+    /// Undoes the changes above `position`. Requires a detached replica and `can_restore(position)`.
+    pub fn restore_position(&mut self, position: u64) {
+        let (_, store, undo_log) = self.get_contents_mut();
+        undo_log.restore_position(store, position);
+    }
+
+    /// Enforces the byte limit of `enable_undo` on the before-images at or below `committed_position`.
+    pub fn trim_undo_log(&mut self, committed_position: u64) {
+        self.undo_log.iter_mut().for_each(|undo_log| undo_log.trim_history(committed_position));
     }
 
     pub fn get_application(&self) -> Option<&Arc<Application>> {
@@ -127,7 +149,6 @@ impl Replica {
         let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
         let Some(mut reader) = reader else { return false };
         reader.close_links(environment);
-        self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
         true
     }
 
@@ -138,8 +159,7 @@ impl Replica {
         let inputs: Vec<_> = self.list_streams().into_iter().map(get_input).collect();
         let mut reader = LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs);
         reader.prefer_throughput();
-        if let Some(undo_log) = &mut self.undo_log {
-            undo_log.reset_history(head_position);
+        if self.undo_log.is_some() {
             reader.enable_undo();
         }
         self.reader = Some(reader);
@@ -268,7 +288,7 @@ impl Replica {
                 }
             }
         }
-        undo_log.into_iter().for_each(FollowerUndoLog::trim_history);
+        undo_log.into_iter().for_each(|undo_log| undo_log.trim_history(u64::MAX));
     }
 
     /// Switches to the encoded application, and makes the reader follow its streams instead of `old_streams`.

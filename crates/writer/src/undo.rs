@@ -66,10 +66,6 @@ impl UndoLog {
     }
 
     /// Records that the commit at `before.position` replaced `before.row`, which is `None` for an insert.
-    pub fn add_before_image(&mut self, stream: StreamId, before: Change<'_>) {
-        self.add_stored_image(Origin { stream, is_compressed: false }, before);
-    }
-
     fn add_stored_image(&mut self, origin: Origin, before: Change<'_>) {
         if self.chunks.back().is_none_or(Chunk::is_full) {
             let (changes, origins) = self.chunks.back().map_or((0, 0), |it| (it.changes.len(), it.origins.len()));
@@ -106,12 +102,7 @@ impl UndoLog {
     }
 
     /// As `restore_position`, but only forgets the changes of a stream for which `is_restored` returns false.
-    pub(crate) fn restore_streams(
-        &mut self,
-        store: &mut RowStore,
-        position: u64,
-        is_restored: impl Fn(StreamId) -> bool,
-    ) {
+    fn restore_streams(&mut self, store: &mut RowStore, position: u64, is_restored: impl Fn(StreamId) -> bool) {
         assert!(self.can_restore(position), "position {position} is below the undo log at {}", self.oldest_position);
         let Some(first_index) = self.chunks.iter().position(|chunk| chunk.position_max > position) else { return };
         let chunks = self.chunks.split_off(first_index);
@@ -134,15 +125,16 @@ fn restore_images(store: &mut RowStore, images: &[(Origin, Change<'_>)], positio
     }
 }
 
-/// The undo log of a replica that follows the log, whose streams are loaded at different positions.
-pub(crate) struct FollowerUndoLog {
+/// The undo log of a replica, whose streams are loaded at different positions. It holds the changes that the replica
+/// read from the log and those that its owner made, so the history survives every change of role.
+pub(crate) struct ReplicaUndoLog {
     pub log: UndoLog,
     bytes_max: usize,
     /// The last change that each stream's load included. Nothing up to it has a before-image.
     loaded_positions: BTreeMap<StreamId, u64>,
 }
 
-impl FollowerUndoLog {
+impl ReplicaUndoLog {
     pub fn new(bytes_max: usize) -> Self {
         Self { log: UndoLog::new(0), bytes_max, loaded_positions: BTreeMap::new() }
     }
@@ -152,12 +144,18 @@ impl FollowerUndoLog {
         (self.log, self.loaded_positions) = (UndoLog::new(position), BTreeMap::new());
     }
 
-    pub fn trim_history(&mut self) {
-        self.log.trim_history(u64::MAX, self.bytes_max);
+    pub fn trim_history(&mut self, committed_position: u64) {
+        self.log.trim_history(committed_position, self.bytes_max);
     }
 
     pub fn handle_loaded(&mut self, stream: StreamId, last_change_position: u64) {
         self.loaded_positions.insert(stream, last_change_position);
+    }
+
+    /// Returns whether every stream of `store` can be taken back to `position`.
+    pub fn can_restore(&self, store: &RowStore, position: u64) -> bool {
+        let needs_reload = |(stream, loaded): (&StreamId, &u64)| *loaded > position && store.has_table(stream.table);
+        self.log.can_restore(position) && !self.loaded_positions.iter().any(needs_reload)
     }
 
     /// Takes `streams` back to the `position` of a fork. Returns those that must be reloaded instead.

@@ -52,13 +52,12 @@ fn match_a_map_through_changes_undo_and_cleared_streams() {
                 let key = random.random_range(0..KEY_COUNT);
                 let row = random.random_bool(0.7).then(|| generate_row(&mut random));
                 let change = Change { position, key: &key.to_be_bytes(), row: row.as_deref() };
-                let before = reference.remove(&key);
-                undo_log.add_before_image(get_stream(key), Change { row: before.as_deref(), ..change });
-                store.apply_change(get_stream(key), change);
+                undo_log.apply_change(&mut store, get_stream(key), change, None);
+                reference.remove(&key);
                 reference.extend(row.map(|row| (key, row)));
             }
             history.push(reference);
-            undo_log.trim_history(position - 1, 1 << 20);
+            undo_log.trim_history(position - 1, 768 << 10);
             assert!(undo_log.can_restore(position - 1), "uncommitted before-images were trimmed");
             let target = random.random_range(position.saturating_sub(8)..=position);
             if random.random_bool(0.3) && undo_log.can_restore(target) {

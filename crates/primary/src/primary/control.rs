@@ -114,11 +114,10 @@ impl<Caller> Primary<Caller> {
 
     /// Releases responses, trims the undo log, and completes a barrier whose record is committed.
     pub(super) fn apply_log_progress(&mut self, environment: &mut dyn Environment) {
-        let Some(active) = &mut self.active else { return };
+        let Some(active) = &self.active else { return };
         self.queue.release_responses(&self.writer);
         if active.barrier.is_none() {
-            let committed_position = self.writer.get_committed_state().head.version.position;
-            active.executor.undo_log.trim_history(committed_position, self.config.undo_bytes_max);
+            self.replica.trim_undo_log(self.writer.get_committed_state().head.version.position);
         } else if self.is_quiescent() {
             match self.get_active_mut().barrier.take().expect("a barrier is pending") {
                 Barrier::Deploy(application) => self.replica.set_application(Some(application)),
@@ -134,11 +133,10 @@ impl<Caller> Primary<Caller> {
     }
 
     fn discard_commits(&mut self, position: u64, previous_state: LogState) {
-        let undo_log = &mut self.active.as_mut().expect("the primary is active").executor.undo_log;
-        if undo_log.can_restore(position) {
-            undo_log.restore_position(self.replica.get_store_mut(), position);
+        if self.replica.can_restore(position) {
+            self.replica.restore_position(position);
         } else {
-            // The replica reads the fork record like a standby, and reloads the streams that changed above it.
+            // The replica reads the fork record like a standby, and reloads the streams that it cannot restore.
             self.deactivate(previous_state, "this primary is reloading rows after a rewind");
         }
     }

@@ -199,9 +199,9 @@ impl<Caller> Primary<Caller> {
 
     /// Takes the rows back to the committed `state`, and follows the log from there.
     fn deactivate(&mut self, state: LogState, cause: &'static str) {
-        if let Some(mut active) = self.active.take() {
+        if self.active.take().is_some() {
             self.queue.fail_requests(cause);
-            active.executor.undo_log.restore_position(self.replica.get_store_mut(), state.head.version.position);
+            self.replica.restore_position(state.head.version.position);
             self.replica.resume_following(state);
         }
     }
@@ -226,7 +226,7 @@ impl<Caller> Primary<Caller> {
         if self.writer.is_flushed() && self.replica.detach_at(environment, head) {
             tracing::info!(version = %head.version, "active");
             self.metrics.activations.inc();
-            let executor = Executor::new(head.version.position, self.config.seed, now);
+            let executor = Executor::new(self.config.seed, now);
             self.active = Some(Active { executor, barrier: None, is_advance_requested: false, is_stalled: false });
             self.writer.set_candidate(false);
         } else if self.writer.is_flushed() {

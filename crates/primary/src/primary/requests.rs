@@ -97,9 +97,9 @@ impl<Caller> Primary<Caller> {
         else {
             unreachable!("the oldest request is a commit");
         };
-        let (application, store) = self.replica.get_application_and_store_mut();
+        let (application, store, undo_log) = self.replica.get_contents_mut();
         let schema = application.expect("an application is deployed").get_schema();
-        let mut context = Context { schema, store, writer: &mut self.writer, now: budget.started_at };
+        let mut context = Context { schema, store, undo_log, writer: &mut self.writer, now: budget.started_at };
         outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {
             let has_capacity = context.writer.has_capacity() || executor.is_suspended();
