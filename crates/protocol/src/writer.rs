@@ -18,12 +18,15 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// if its link has closed. It affects only liveness.
 pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
 
+/// Below every granted epoch.
+pub const NO_EPOCH: u64 = 0;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriterRequest {
     /// Sent to the leader. Answered by `EpochGranted`, `EpochRefused` or `NotLeader`. A writer whose `writer_name`
     /// holds the current epoch is not refused.
     AcquireEpoch { writer_name: String },
-    /// Answered by `Status` or `Fenced`.
+    /// Answered by `Status` or `Fenced`. `NO_EPOCH`, on a link of the current epoch, ends that epoch's lease at once.
     Heartbeat { epoch: u64 },
     /// Some or all parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
     StoreParts { epoch: u64, batch_id: u64, parts: Vec<Part> },

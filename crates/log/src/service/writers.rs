@@ -7,7 +7,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::ChangeReader;
 use livejoin_protocol::record::{LogId, Part, Record, RecordPoint};
 use livejoin_protocol::replication::ReplicationMessage;
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, NO_EPOCH, WRITER_LEASE, WriterRequest, WriterResponse};
 
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, RETRY_RESPONSE};
@@ -91,6 +91,11 @@ impl Writers {
             | WriterRequest::ConfirmEpoch { epoch, .. } => Some(*epoch),
         };
         if epoch.is_some_and(|epoch| epoch < current_epoch) {
+            if epoch == Some(NO_EPOCH)
+                && self.links.get_mut(&link).is_some_and(|writer| writer.epoch.take() == Some(current_epoch))
+            {
+                self.lease_expires_at = Some(now);
+            }
             return environment.send_message(link, WriterResponse::Fenced { epoch: current_epoch }.into());
         }
         self.links.entry(link).or_default().epoch = epoch;

@@ -4,11 +4,11 @@
 //! record is committed, and only then does it change the replica. Nothing but transactions therefore needs undoing.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
-use livejoin_protocol::record::LogState;
+use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_sql::Application;
 
 use super::Primary;
@@ -16,8 +16,21 @@ use crate::directory::compile_source;
 use crate::queue::QueuedRequest;
 use crate::{ApiError, Outcome, Reply, Request};
 
-/// After a failover, the former primary requests no epoch for this long, so that a standby gets it.
-const FAILOVER_DELAY: Duration = Duration::from_secs(5);
+/// A loaded standby requests the epoch five times within this time. Without one, commits stop for this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The period after a failover in which the former primary requests no epoch, so that a standby gets it.
+pub(super) struct Handover {
+    /// The former primary's last record. A later one proves that another primary has taken over.
+    record_index: u64,
+    pub deadline: Instant,
+}
+
+impl Handover {
+    pub fn has_ended(&self, followed_head: Option<RecordPoint>, now: Instant) -> bool {
+        now >= self.deadline || followed_head.is_some_and(|head| head.index > self.record_index)
+    }
+}
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
@@ -142,8 +155,9 @@ impl<Caller> Primary<Caller> {
     }
 
     fn step_down(&mut self, environment: &mut dyn Environment) {
-        self.candidacy_at = Some(environment.get_time() + FAILOVER_DELAY);
-        self.writer.end_session(environment, "a failover was requested");
+        let record_index = self.writer.get_committed_state().head.index;
+        self.handover = Some(Handover { record_index, deadline: environment.get_time() + HANDOVER_TIMEOUT });
+        self.writer.release_epoch(environment, "a failover was requested");
         self.handle_writer_events();
     }
 }

@@ -19,7 +19,7 @@ use livejoin_sql::ApplicationSource;
 use livejoin_writer::{LogWriter, Replica, ReplicaWorkers, SYSTEM_TABLE, WriterConfig, WriterEvent};
 use serde_json::json;
 
-use self::control::Barrier;
+use self::control::{Barrier, Handover};
 use crate::directory::Directory;
 use crate::executor::Executor;
 use crate::queue::{Completion, RequestQueue};
@@ -94,6 +94,7 @@ pub struct Primary<Caller = u64> {
     lost_timeline: u32,
     /// When to start requesting the epoch. `None` until the replica has been loaded once.
     candidacy_at: Option<Instant>,
+    handover: Option<Handover>,
     is_ready: bool,
     is_draining: bool,
     metrics: PrimaryMetrics,
@@ -119,6 +120,7 @@ impl<Caller> Primary<Caller> {
             active: None,
             lost_timeline: 0,
             candidacy_at: None,
+            handover: None,
             is_ready: false,
             is_draining: false,
             metrics,
@@ -211,8 +213,10 @@ impl<Caller> Primary<Caller> {
         if let Some(application) = self.replica.get_application() {
             self.directory.observe_application(application);
         }
+        self.handover.take_if(|handover| handover.has_ended(self.replica.get_followed_head(), now));
         let is_candidate = self.replica.is_eligible_for_epoch()
             && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
+            && self.handover.is_none()
             && !self.is_draining;
         self.writer.set_candidate(is_candidate);
         if self.writer.get_epoch().is_none() {
@@ -222,17 +226,23 @@ impl<Caller> Primary<Caller> {
         if let Some(fork) = self.get_requested_fork() {
             self.writer.add_fork(environment, fork);
         }
+        if !self.writer.is_flushed() {
+            return;
+        }
         let head = self.writer.get_committed_state().head;
-        if self.writer.is_flushed() && self.replica.detach_at(environment, head) {
+        if self.replica.detach_at(environment, head) {
             tracing::info!(version = %head.version, "active");
             self.metrics.activations.inc();
             let executor = Executor::new(self.config.seed, now);
             self.active = Some(Active { executor, barrier: None, is_advance_requested: false, is_stalled: false });
             self.writer.set_candidate(false);
-        } else if self.writer.is_flushed() {
+        } else if self.replica.is_eligible_for_epoch() {
             self.writer.enforce_catch_up_timeout(environment);
-            self.handle_writer_events();
+        } else {
+            // Another primary may have the before-images that this one lacks, or finish its reload first.
+            self.writer.release_epoch(environment, "the replica is reloading rows");
         }
+        self.handle_writer_events();
     }
 
     fn compute_readiness(&self, now: Instant) -> bool {
@@ -282,7 +292,9 @@ impl<Caller> Node for Primary<Caller> {
         let now = environment.get_time();
         self.is_ready = self.compute_readiness(now);
         self.update_metrics();
-        replica_deadline.into_iter().chain(has_more_work.then_some(now)).fold(writer_deadline, Instant::min)
+        let handover_deadline = self.handover.as_ref().map(|handover| handover.deadline);
+        let deadlines = [replica_deadline, handover_deadline, has_more_work.then_some(now)];
+        deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
     }
 
     fn is_ready(&self) -> bool {

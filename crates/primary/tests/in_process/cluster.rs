@@ -10,6 +10,8 @@ use livejoin_primary::{
     Format, Outcome, Precondition, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction,
 };
 use livejoin_progress::Version;
+use livejoin_protocol::Message;
+use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::LogTopology;
 use livejoin_sql::ApplicationSource;
 use prometheus_client::registry::Registry;
@@ -69,6 +71,8 @@ pub struct Cluster {
     pub metrics: Vec<PrimaryMetrics>,
     pub is_server_paused: [bool; SERVER_COUNT],
     pub is_primary_paused: [bool; PRIMARY_COUNT],
+    /// While set, the end of every load is dropped. `close_primary_links` makes a primary repeat those loads.
+    pub are_loads_withheld: bool,
     pub responses: BTreeMap<u64, Response>,
     next_request_id: u64,
 }
@@ -76,6 +80,16 @@ pub struct Cluster {
 fn run_node(network: &mut Network, node_index: usize, node: &mut dyn Node) {
     network.deliver_messages(node_index, node);
     node.poll(&mut network.get_endpoint(node_index));
+}
+
+fn deliver_messages_except_load_ends(network: &mut Network, node_index: usize, node: &mut dyn Node) {
+    while let Some((link, message)) = network.receive_message(node_index) {
+        match message {
+            Some(Message::ReaderResponse(ReaderResponse::LoadEnded { .. })) => {}
+            Some(message) => node.handle_message(&mut network.get_endpoint(node_index), link, message),
+            None => node.handle_link_closed(&mut network.get_endpoint(node_index), link),
+        }
+    }
 }
 
 impl Cluster {
@@ -101,6 +115,7 @@ impl Cluster {
             metrics: (0..PRIMARY_COUNT).map(|_| PrimaryMetrics::default()).collect(),
             is_server_paused: [false; SERVER_COUNT],
             is_primary_paused: [false; PRIMARY_COUNT],
+            are_loads_withheld: false,
             responses: BTreeMap::new(),
             next_request_id: 0,
         };
@@ -133,8 +148,12 @@ impl Cluster {
         self.servers[index] = self.create_server(index);
     }
 
-    pub fn restart_primary(&mut self, index: usize) {
+    pub fn close_primary_links(&mut self, index: usize) {
         self.close_links(SERVER_COUNT + index);
+    }
+
+    pub fn restart_primary(&mut self, index: usize) {
+        self.close_primary_links(index);
         self.primaries[index] = self.create_primary(index);
     }
 
@@ -161,6 +180,9 @@ impl Cluster {
                     run_node(&mut self.network, node_index, &mut self.servers[node_index]);
                 }
                 Some(index) if !self.is_primary_paused[index] => {
+                    if self.are_loads_withheld {
+                        deliver_messages_except_load_ends(&mut self.network, node_index, &mut self.primaries[index]);
+                    }
                     run_node(&mut self.network, node_index, &mut self.primaries[index]);
                     self.responses.extend(std::iter::from_fn(|| self.primaries[index].poll_response()));
                 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod deploys;
+mod failovers;
 mod faults;
 mod rewinds;
 mod transactions;

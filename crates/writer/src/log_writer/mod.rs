@@ -20,7 +20,7 @@ use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::record::{LogState, RecordBody};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, NO_EPOCH, RefusalCause, WriterRequest, WriterResponse};
 
 pub use self::metrics::WriterMetrics;
 use self::servers::Server;
@@ -179,12 +179,26 @@ impl LogWriter {
 
     /// Stops writing and sending heartbeats, so that the lease expires. Emits `WriterEvent::Fenced`.
     pub fn end_session(&mut self, environment: &mut dyn Environment, cause: &str) {
-        if let Some(session) = self.session.take() {
-            tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
-            self.catch_up_deadline = None;
+        if self.session.is_some() {
             self.close_links(environment);
-            self.events.push_back(WriterEvent::Fenced(session.pipeline.get_committed_state().clone()));
+            self.discard_session(cause);
         }
+    }
+
+    /// As `end_session`, but also ends the lease, so that a standby need not wait for it. Requires an epoch.
+    pub fn release_epoch(&mut self, environment: &mut dyn Environment, cause: &str) {
+        // Closing a link would drop its queue. The next epoch still replaces all links.
+        for server in &mut self.servers {
+            server.send_request(environment, WriterRequest::Heartbeat { epoch: NO_EPOCH });
+        }
+        self.discard_session(cause);
+    }
+
+    fn discard_session(&mut self, cause: &str) {
+        let session = self.session.take().expect("the writer holds an epoch");
+        tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
+        self.catch_up_deadline = None;
+        self.events.push_back(WriterEvent::Fenced(session.pipeline.get_committed_state().clone()));
     }
 
     /// Ends the epoch of a candidate that has not reached the log's head within `CATCH_UP_TIMEOUT`. The owner calls it at
