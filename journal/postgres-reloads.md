@@ -94,12 +94,53 @@ invalidations are not seen while no source runs. Only the event trigger is exact
 partitioned tables and former inheritance parents require it. Creating 1,000 partitions took 7.8 s with it and 7.5 s
 without (one run).
 
-One case is left to the definition of a table. If a first inheritance child comes and goes, and `ANALYZE` clears
-`relhassubclass` before the next check, the versions in between show the parent's own rows. The only trace is the `xmin` in
-`pg_class`, and comparing it would turn every `ADD COLUMN`, `GRANT` and `TRUNCATE` into a reload.
-
 A column declared as `text` had a similar gap, found by reading: `ALTER TYPE` changes how a composite value prints, with no
 message. Such types are now refused. Following every nested type's catalog rows in the fingerprint was not built.
+
+## A first inheritance child, followed by ANALYZE
+
+`ANALYZE`, also by autovacuum, clears `relhassubclass` once the child is gone. If all of that happened between two checks,
+the versions in between lacked the child's rows. We first documented this, believing that the `xmin` in `pg_class` was the
+only trace. There are two more.
+
+| Option | Outcome |
+| --- | --- |
+| Require the event trigger for every table | Not built. Setups without a superuser would stop working |
+| Put that `xmin` into the revision | Not built. Every `ADD COLUMN`, `GRANT` and `TRUNCATE` would reload |
+| The `xmin` in `pg_statistic` | Not built. Only a superuser can read it, and an empty table has no row |
+| Reload if the `xmin` and the table's `ANALYZE` count both changed since the last check | Chosen. Unlike the row counters, `pgstat_report_analyze` writes shared memory at once |
+| No reload while the file of `pg_inherits` is empty | Added. The slot keeps the dead row, also through `VACUUM FULL`. A database without partitions or children never pays a needless reload |
+
+The count alone is not enough: without the reset times, the tests with `pg_stat_reset` and with a crash fail. The compared
+state moves with each check and is part of the checkpoint. Compared with the state at the snapshot, autovacuum would make
+every later `GRANT` a reload.
+
+A migration that alters and analyzes in one transaction is recognized by the `xmax` seen before. The first version of that
+rule accepted a transaction that dropped a child which the check had just seen, since the fingerprint is compared only
+after the wait. The earlier state now has to have the flag clear.
+
+Two schemas that swap names and swap back are found in the same way. The first rule, a new row version with unchanged
+privileges, missed a swap that came with a `GRANT`. The rule now asks whether the other schema changed as well.
+
+The check of each batch took 0.16 to 0.17 ms before, and takes 0.25 to 0.26 ms (two tables, three alternating medians of
+2,000 round trips, load average 60). The throughput benchmark was not repeated.
+
+What remains is a table that shadows a replicated one and is dropped before the next check. Creating and dropping it
+writes only its own catalog rows, which no later snapshot sees, and `pgoutput` skips both transactions. The visible state
+equals that after the same statements with another name, so only an event trigger could tell. The results in between are
+those of a view, which a test checks.
+
+## Other silent differences
+
+Found by reading the source against PostgreSQL's behavior. Each has a test that failed before.
+
+| Case | Effect | Remedy |
+| --- | --- | --- |
+| A table's schema is replaced, or it gains a partition, only while the snapshot copies it | The copy is planned with the current catalog, and read the other table's rows | The tables that the snapshot's transaction has locked must be the expected ones. A filter on `tableoid` would need a further privilege, and miss an empty table |
+| A generated column such as `lower(document ->> 'name')`, a comparison of `jsonb`, or equality under a nondeterministic collation | Computed under `C`. The check searched the expression's text, and looked at the collations of columns only | Read each call's function and collation from the stored node tree. `length(name) > 0` is no longer refused |
+| A generated column with an overload of a built-in name, a column declared as `text`, `md5` in `LATIN1`, or (PostgreSQL 16) a partition's own expression | Accepted, and computed differently | Refused |
+| `bytea_output` changes | One value had two text forms | Fixed per session, and part of the revision, as is `lc_monetary` |
+| The URL leads to a promoted standby while the old primary runs; `ALTER ROLE ... SET search_path` | Stale until the next reconnect | A new connection every 5 s |
 
 ## Deleting replaced rows
 

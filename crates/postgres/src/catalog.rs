@@ -9,6 +9,7 @@ use serde::Deserialize;
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
+use crate::generated::Generation;
 use crate::setup::SlotName;
 
 #[derive(Debug, Deserialize)]
@@ -27,6 +28,7 @@ pub(crate) struct Publication {
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct CatalogTable {
+    pub id: u32,
     pub name: String,
     /// Quoted for use in SQL.
     pub qualified_name: String,
@@ -60,8 +62,7 @@ pub(crate) struct CatalogColumn {
     pub name: String,
     pub is_nullable: bool,
     pub is_readable: bool,
-    pub generation_expression: Option<String>,
-    pub has_c_collation: bool,
+    pub generation: Option<Generation>,
     pub revision: String,
     pub data_type: CatalogType,
 }
@@ -75,13 +76,15 @@ pub(crate) struct CatalogType {
     /// Whether a value's text form is independent of other catalog rows, whose changes the stream does not report.
     pub has_stable_text: bool,
     pub labels: Option<Vec<String>>,
-    /// Of an enum's labels.
+    /// Of an enum's labels, or of the setting that selects the text form.
     pub revision: Option<String>,
 }
 
-/// Replaces the placeholders `:relation_revision`, `:event_trigger` and `:publication` in `sql`.
+/// Replaces the placeholders `:event_trigger` and `:publication` in `sql`, and those named after an SQL file.
 pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
     sql.replace(":relation_revision", include_str!("relation_revision.sql"))
+        .replace(":generation", include_str!("generation.sql"))
+        .replace(":event_trigger_revision", include_str!("event_trigger_revision.sql"))
         .replace(":event_trigger", &quote_literal(TRIGGER_NAME))
         .replace(":publication", &quote_literal(publication.as_str()))
 }

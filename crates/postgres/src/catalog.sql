@@ -5,8 +5,7 @@
 WITH publication AS (
     SELECT p.xmin, p.* FROM pg_publication p WHERE pubname = :publication
 ), event_trigger (revision) AS (
-    SELECT concat_ws(' ', e.oid, e.xmin, f.xmin) FROM pg_event_trigger e JOIN pg_proc f ON f.oid = evtfoid
-    WHERE evtname = :event_trigger AND evtenabled = 'A'
+    :event_trigger_revision
 )
 SELECT json_build_object(
     'publication', (
@@ -18,6 +17,7 @@ SELECT json_build_object(
         FROM publication p),
     'tables', ARRAY(
         SELECT json_build_object(
+            'id', c.oid::bigint,
             'name', c.relname,
             'qualified_name', format('%I.%I', n.nspname, c.relname),
             'lacks_event_trigger', needs_event_trigger AND NOT EXISTS (TABLE event_trigger),
@@ -37,14 +37,8 @@ SELECT json_build_object(
                         SELECT FROM pg_constraint
                         WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated AND a.attnum = ANY(conkey)),
                     'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT'),
-                    'generation_expression', pg_get_expr(d.adbin, d.adrelid),
-                    'has_c_collation', a.attcollation = 0 OR (
-                        SELECT CASE WHEN collprovider = 'd'
-                            THEN datlocprovider = 'c' AND ARRAY[datcollate, datctype] <@ '{C,POSIX}'
-                            ELSE collname IN ('C', 'POSIX') END
-                        FROM pg_collation, pg_database
-                        WHERE pg_collation.oid = a.attcollation AND datname = current_database()),
-                    'revision', concat_ws(' ', a.xmin, d.oid),
+                    'generation', CASE WHEN d.oid IS NOT NULL THEN :generation END,
+                    'revision', concat_ws(' ', a.xmin, d.oid, copies.revision),
                     'data_type', (
                         WITH RECURSIVE base (depth, oid, modifier, is_array) AS (
                             SELECT 0, a.atttypid, a.atttypmod, false
@@ -62,13 +56,22 @@ SELECT json_build_object(
                             'has_stable_text', CASE WHEN typnamespace = 'pg_catalog'::regnamespace
                                 THEN typtype <> 'c' AND typname !~ '^(reg|aclitem$)'
                                 ELSE typtype = 'b' AND typcategory <> 'A' END,
-                            'revision', (
-                                SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM pg_enum e WHERE enumtypid = base.oid),
+                            'revision', CASE oid
+                                -- A setting selects these text forms.
+                                WHEN 'bytea'::regtype THEN nullif(current_setting('bytea_output'), 'hex')
+                                WHEN 'money'::regtype THEN current_setting('lc_monetary')
+                                ELSE (SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid)
+                                    FROM pg_enum e WHERE enumtypid = base.oid) END,
                             'labels', CASE typtype WHEN 'e' THEN ARRAY(
                                 SELECT enumlabel FROM pg_enum e WHERE enumtypid = base.oid ORDER BY enumsortorder) END)
                         FROM base JOIN pg_type USING (oid) ORDER BY depth DESC LIMIT 1))
                 FROM pg_attribute a
                 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.attgenerated <> ''
+                CROSS JOIN LATERAL (
+                    SELECT array_agg(DISTINCT pg_get_expr(adbin, adrelid)) AS expressions,
+                        string_agg(oid::text, ' ' ORDER BY oid) AS revision
+                    FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+                    WHERE d.oid IS NOT NULL AND adrelid = ANY(tree.partition_ids) AND attname = a.attname) copies
                 WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
                 ORDER BY a.attnum))
         FROM pg_class c
@@ -93,6 +96,7 @@ SELECT json_build_object(
                         current_setting('server_version_num')::int >= 180000 AND EXISTS (
                             SELECT FROM pg_attribute WHERE attrelid = m.oid AND attgenerated <> '' AND NOT attisdropped)))
                     ORDER BY m.oid) AS relations,
+                array_agg(m.oid) FILTER (WHERE m.relispartition) AS partition_ids,
                 string_agg(concat_ws(' ', attachment_xid, :relation_revision), ' ' ORDER BY m.oid) AS revision,
                 coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count
             FROM member JOIN pg_class m ON m.oid = member.oid) tree

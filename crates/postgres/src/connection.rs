@@ -12,11 +12,13 @@ use crate::error::{Result, SourceError};
 const DEFAULT_PARAMETERS: &str =
     "connect_timeout=10&keepalives_idle=5&keepalives_interval=2&keepalives_count=5&tcp_user_timeout=15000";
 
-/// `transaction_timeout` exists from PostgreSQL 17 on.
+/// `transaction_timeout` exists from PostgreSQL 17 on. A setting that is set to its own value keeps it when the server
+/// reloads its configuration.
 const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
     SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
+    SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
 /// A connection URL. It may hold a password, so it is never formatted.
@@ -116,6 +118,10 @@ pub(crate) fn quote_literal(text: &str) -> String {
 
 pub(crate) fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub(crate) fn format_id_array(ids: impl Iterator<Item = u32>) -> String {
+    format!("'{{{}}}'::oid[]", ids.map(|id| id.to_string()).collect::<Vec<_>>().join(","))
 }
 
 #[cfg(test)]

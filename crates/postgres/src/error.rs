@@ -18,6 +18,8 @@ pub(crate) enum SourceError {
     Reload(Reload),
     #[error("the definition of a replicated table has changed")]
     CatalogChanged,
+    #[error("a new connection has another server or other settings: {0}")]
+    TargetChanged(String),
     #[error("this source is no longer active")]
     Deactivated,
 }

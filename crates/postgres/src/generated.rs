@@ -4,29 +4,82 @@ use std::sync::Arc;
 
 use livejoin_data::{Expr, Schema, Table, resolve_cast};
 use livejoin_sql::{Application, Node, Operator, Variable};
+use serde::Deserialize;
 
 use crate::catalog::CatalogTable;
 use crate::connection::quote_identifier;
 
-/// The calls, as `pg_get_expr` prints them, whose result may depend on the collation. Ours is always `C`.
-const COLLATED_CALLS: [&str; 10] =
-    ["lower(", "upper(", "initcap(", "~~*", " < ", " <= ", " > ", " >= ", "LEAST(", "GREATEST("];
+const CASE_FUNCTIONS: [&str; 5] = ["lower", "upper", "initcap", "texticlike", "texticnlike"];
+/// The ends of the names of the calls that order their arguments.
+const ORDER_SUFFIXES: [&str; 5] = ["_lt", "_le", "_gt", "_ge", "MINMAXEXPR"];
+/// The functions that depend on the bytes of a character.
+const BYTE_FUNCTIONS: [&str; 4] = ["ascii", "chr", "md5", "octet_length"];
+/// The functions that depend on where a character ends.
+const CHARACTER_FUNCTIONS: &str = "btrim char_length character_length left length lpad ltrim position reverse right rpad \
+    rtrim string_to_array strpos substr substring textlike textnlike translate";
 
-/// Compiles `sql`, the generation expression of the column at `index`, over the column indexes of `table`.
+/// A generation expression, as `generation.sql` describes it.
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Generation {
+    expression: String,
+    /// From PostgreSQL 16 on, they can differ from `expression`.
+    partition_expressions: Vec<String>,
+    encoding: String,
+    calls: Vec<Call>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Call {
+    /// The name of the function, or the tag of a node that has none.
+    name: String,
+    is_built_in: bool,
+    has_c_collation: bool,
+    has_deterministic_collation: bool,
+}
+
+impl Generation {
+    /// Returns why PostgreSQL's value could differ from ours, which uses built-in functions, collation `C` and UTF-8.
+    fn find_problem(&self) -> Option<String> {
+        let Self { expression, partition_expressions, encoding, calls } = self;
+        if let Some(other) = partition_expressions.iter().find(|other| *other != expression) {
+            return Some(format!("a partition has another expression, {other}, than {expression}"));
+        }
+        calls.iter().find_map(|call| {
+            let name = call.name.as_str();
+            let is_ordering = ORDER_SUFFIXES.iter().any(|suffix| name.ends_with(suffix));
+            let is_collated = is_ordering || CASE_FUNCTIONS.contains(&name) || !call.has_deterministic_collation;
+            let splits_characters = encoding == "SQL_ASCII" && CHARACTER_FUNCTIONS.split(' ').any(|it| it == name);
+            if !call.is_built_in {
+                Some(format!("{expression} calls {name}, a user-defined function or operator"))
+            } else if is_collated && !call.has_c_collation {
+                Some(format!("{expression} may depend on a collation other than C"))
+            } else if splits_characters || encoding != "UTF8" && BYTE_FUNCTIONS.contains(&name) {
+                Some(format!("{expression} depends on the encoding, which is {encoding} instead of UTF8"))
+            } else {
+                None
+            }
+        })
+    }
+}
+
+/// Compiles the generation expression of the column at `index`, over the column indexes of `table`.
 pub(crate) fn compile_generation_expression(
     schema: &Arc<Schema>,
     (table, upstream): (&Table, &CatalogTable),
     index: usize,
-    sql: &str,
+    generation: &Generation,
 ) -> Result<Expr<usize>, String> {
+    generation.find_problem().map_or(Ok(()), Err)?;
+    let sql = &generation.expression;
     let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", quote_identifier(&table.name));
     let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.to_string())?;
     let plan = &application.list_queries()[0].plan;
     let expression = resolve_variable(&plan.root, plan.output[0], table);
-    let mut has_c_collation = true;
-    expression.visit_columns(&mut |&index, _| has_c_collation &= upstream.get_column(index).has_c_collation);
-    if !has_c_collation && COLLATED_CALLS.iter().any(|call| sql.contains(call)) {
-        return Err(format!("{sql} may depend on a collation other than C"));
+    let mut columns = vec![upstream.get_column(index)];
+    expression.visit_columns(&mut |&index, _| columns.push(upstream.get_column(index)));
+    // PostgreSQL applies the casts and operators of the real type.
+    if let Some(column) = columns.iter().find(|column| column.data_type.resolve_type().is_none()) {
+        return Err(format!("column \"{}\" of type {} is only read as text", column.name, column.data_type.name));
     }
     resolve_cast(expression, &table.columns[index].data_type).map_err(|error| error.to_string())
 }

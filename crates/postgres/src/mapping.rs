@@ -99,17 +99,19 @@ impl TableMapping {
         let used_columns: BTreeSet<usize> = application.get_used_columns(table.id).into_iter().chain(keys).collect();
         let (mut copied_columns, mut generated_columns) = (BTreeSet::new(), Vec::new());
         for index in used_columns {
-            let CatalogColumn { name, generation_expression: Some(sql), .. } = upstream.get_column(index) else {
+            let CatalogColumn { name, generation: Some(generation), .. } = upstream.get_column(index) else {
                 copied_columns.insert(index);
                 continue;
             };
-            let expression = compile_generation_expression(application.get_schema(), (table, upstream), index, sql)
-                .map_err(|cause| {
-                    SourceError::Setup(format!(
-                        "cannot compute generated column \"{name}\" of \"{}\": {cause}",
-                        table.name
-                    ))
-                })?;
+            let expression = compile_generation_expression(
+                application.get_schema(),
+                (table, upstream),
+                index,
+                generation,
+            )
+            .map_err(|cause| {
+                SourceError::Setup(format!("cannot compute generated column \"{name}\" of \"{}\": {cause}", table.name))
+            })?;
             expression.visit_columns(&mut |&index, _| _ = copied_columns.insert(index));
             generated_columns.push((index, expression));
         }
@@ -205,8 +207,7 @@ fn build_table(
         }
     }
     let primary_key: Vec<usize> = upstream.primary_key.iter().flatten().map(|number| number - 1).collect();
-    let is_usable =
-        |&index: &usize| !columns[index].is_dropped && upstream.get_column(index).generation_expression.is_none();
+    let is_usable = |&index: &usize| !columns[index].is_dropped && upstream.get_column(index).generation.is_none();
     if primary_key.is_empty() || !primary_key.iter().all(is_usable) {
         let cause = "it needs a primary key that is not deferrable and has no unsupported or generated column";
         unsupported.push(UnsupportedObject::Table { table: name.clone(), cause: cause.to_owned() });

@@ -61,6 +61,10 @@ impl Recorder {
         self.recording.lock().unwrap().latest.as_ref().unwrap().0
     }
 
+    pub fn get_rows(&self) -> Rows {
+        self.recording.lock().unwrap().latest.as_ref().unwrap().1.clone()
+    }
+
     pub fn get_reset_count(&self) -> usize {
         self.recording.lock().unwrap().reset_count
     }

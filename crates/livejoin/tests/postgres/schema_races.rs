@@ -31,6 +31,11 @@ const TEMPORARY_PARTITION_STATEMENTS: [&str; 3] = [
     "ALTER TABLE items ATTACH PARTITION brief FOR VALUES FROM (300) TO (400)",
     "DROP TABLE brief",
 ];
+const CREATE_CHILD_SQL: &str = "CREATE TABLE child () INHERITS (items); INSERT INTO child VALUES (3, 1, 'open')";
+/// Gives `pg_inherits` a row.
+const UNRELATED_CHILD_SQL: &str = "CREATE TABLE unrelated () INHERITS (other.items)";
+const SWAP_SCHEMAS_SQL: &str =
+    "ALTER SCHEMA public RENAME TO t; ALTER SCHEMA other RENAME TO public; ALTER SCHEMA t RENAME TO other";
 const DETACH_SQL: &str = "ALTER TABLE items DETACH PARTITION spare";
 const WAIT_MESSAGE: &str = "waiting for a transaction that changes";
 
@@ -225,9 +230,7 @@ fn reload_after_a_table_or_partition_was_temporarily_unlogged() {
 #[test]
 fn reload_when_a_name_refers_to_another_table() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
-    let swap_sql =
-        "ALTER SCHEMA public RENAME TO t; ALTER SCHEMA other RENAME TO public; ALTER SCHEMA t RENAME TO other";
-    script.check_reloaded(&[swap_sql]);
+    script.check_reloaded(&[SWAP_SCHEMAS_SQL]);
     script.check_reloaded(&["CREATE SCHEMA postgres; CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"]);
     let replace_sql = "ALTER TABLE postgres.items RENAME TO old";
     check_reverted_change(&mut script, &[replace_sql, "ALTER TABLE old RENAME TO items"]);
@@ -237,9 +240,111 @@ fn reload_when_a_name_refers_to_another_table() {
 #[test]
 fn reload_after_a_temporary_inheritance_child() {
     let mut script = start_unpartitioned_script("");
-    let create_sql = "CREATE TABLE child () INHERITS (items); INSERT INTO child VALUES (3, 1, 'open')";
     // Only the first child changes the parent's catalog row.
-    (0..2).for_each(|_| check_reverted_change(&mut script, &[create_sql, "DROP TABLE child"]));
+    (0..2).for_each(|_| check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child"]));
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_temporary_inheritance_child_and_an_analyze() {
+    let mut script = start_unpartitioned_script("");
+    for sql in [
+        "ANALYZE items; SELECT pg_stat_reset_single_table_counters('items'::regclass)",
+        "ANALYZE items; SELECT pg_stat_reset()",
+        "ANALYZE items",
+        "ANALYZE items (id); GRANT SELECT ON items TO PUBLIC",
+    ] {
+        check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child", sql]);
+    }
+    script.check_results();
+}
+
+#[test]
+fn reload_after_an_inheritance_child_that_an_awaited_transaction_drops() {
+    let mut script = start_unpartitioned_script("");
+    script.check_reloaded_after(|script| {
+        let source = script.cluster.wait_for_source("streaming");
+        send_signal(&source, Signal::STOP);
+        script.commit_transaction(CREATE_CHILD_SQL);
+        script.client.batch_execute("BEGIN; GRANT SELECT ON items TO PUBLIC").unwrap();
+        send_signal(&source, Signal::CONT);
+        script.cluster.wait_for_log_message(WAIT_MESSAGE);
+        script.commit_transaction("DROP TABLE child; ANALYZE items")
+    });
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_temporary_inheritance_child_without_statistics() {
+    let mut script = start_unpartitioned_script("ALTER DATABASE postgres SET track_counts = off");
+    check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child; ANALYZE items"]);
+    script.check_results();
+}
+
+#[test]
+fn reload_after_a_temporary_inheritance_child_while_no_source_runs() {
+    let (database, mut cluster) = start_unpartitioned_script("").check_results();
+    // A crash discards the statistics, and with them the count of `ANALYZE` runs.
+    for (vacuum_sql, stop_mode) in [("VACUUM pg_inherits", "immediate"), ("VACUUM FULL pg_inherits", "fast")] {
+        let timeline = cluster.get_timeline();
+        cluster.restart(QUERY, || {
+            for sql in [CREATE_CHILD_SQL, "DROP TABLE child", "ANALYZE items", vacuum_sql] {
+                database.execute(sql);
+            }
+            database.server.stop(stop_mode);
+            database.server.resume();
+        });
+        assert_eq!(cluster.get_timeline(), timeline + 1, "{vacuum_sql}");
+    }
+}
+
+#[test]
+fn do_not_reload_for_maintenance_in_a_database_with_inheritance() {
+    let mut script = start_unpartitioned_script(UNRELATED_CHILD_SQL);
+    for sql in ["GRANT SELECT ON items TO PUBLIC", "GRANT USAGE ON SCHEMA public TO pg_monitor", "TRUNCATE items"] {
+        script.check_followed("ANALYZE items; UPDATE items SET id = id + 1");
+        script.check_followed(sql);
+    }
+    script.client.batch_execute("BEGIN; ALTER TABLE items ADD extra integer").unwrap();
+    script.cluster.wait_for_log_message(WAIT_MESSAGE);
+    script.check_followed("INSERT INTO items VALUES (1, 1, 'open'); ANALYZE items");
+
+    let (database, mut cluster) = script.check_results();
+    for statements in [&["VACUUM ANALYZE", "CREATE INDEX ON items (status)"][..], &["GRANT INSERT ON items TO PUBLIC"]]
+    {
+        cluster.restart(QUERY, || statements.iter().for_each(|sql| database.execute(sql)));
+        assert_eq!(cluster.get_timeline(), 1, "{statements:?}");
+    }
+}
+
+#[test]
+fn do_not_reload_for_a_grant_with_an_analyze_if_a_child_is_ruled_out() {
+    let trigger_sql = include_str!("../../../postgres/src/event_trigger.sql");
+    for setup_sql in ["", &format!("{UNRELATED_CHILD_SQL}; {trigger_sql}")] {
+        let (database, mut cluster) = start_unpartitioned_script(setup_sql).check_results();
+        let statements = ["GRANT SELECT ON items TO PUBLIC", "VACUUM FULL ANALYZE"];
+        cluster.restart(QUERY, || statements.iter().for_each(|sql| database.execute(sql)));
+        assert_eq!(cluster.get_timeline(), 1, "{setup_sql}");
+    }
+}
+
+#[test]
+fn reload_after_a_reverted_swap_of_schemas() {
+    let mut script = start_unpartitioned_script("");
+    for sql in ["", "GRANT USAGE ON SCHEMA public, other TO pg_monitor", "DROP SCHEMA other CASCADE"] {
+        check_reverted_change(&mut script, &[SWAP_SCHEMAS_SQL, &format!("{SWAP_SCHEMAS_SQL}; {sql}")]);
+    }
+    script.check_results();
+}
+
+/// The shadowing table leaves no catalog row, so the name stays bound to its table, as in a view.
+#[test]
+fn match_a_view_while_a_table_is_shadowed_between_two_checks() {
+    let mut script = start_unpartitioned_script(&format!("CREATE VIEW result AS {QUERY}"));
+    script.query_sql = "TABLE result";
+    let shadow_sql = "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items); UPDATE public.items SET id = 5";
+    commit_between_checks(&mut script, &[shadow_sql, "DROP SCHEMA postgres CASCADE"]);
+    script.check_followed("UPDATE items SET id = 6");
     script.check_results();
 }
 

@@ -17,13 +17,13 @@ const SCHEMA_SQL: &str = "
     INSERT INTO items VALUES (1, 1, '10.0.0.1');";
 
 /// Returns whether `livejoin check` succeeded, and what it printed.
-fn run_check(directory: &Path, url: &str) -> (bool, String) {
+pub fn run_check(directory: &Path, url: &str) -> (bool, String) {
     let output = create_command(directory).args(["check", "--postgres", url]).output().unwrap();
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
 #[track_caller]
-fn check_refusal(query_sql: &str, url: &str, expected_message: &str) {
+pub fn check_refusal(query_sql: &str, url: &str, expected_message: &str) {
     let (is_successful, output) = run_check(create_application(query_sql).path(), url);
     assert!(!is_successful && output.contains(expected_message), "{output}");
 }

@@ -1,9 +1,11 @@
 -- Returns a hash of the catalog rows that the relations :relation_ids with the enums :enum_ids depend on, and the ids of
 -- the transactions that have updated or deleted one of those rows and are not visible to this statement.
+-- The third column is a hash of the table states that `revert_guard.rs` compares.
 --
--- The hash covers the revisions of `catalog.sql`, and what else makes a table unfit for replication.
+-- The first hash covers the revisions of `catalog.sql`, and what else makes a table unfit for replication.
 SELECT coalesce(sum(hashtextextended(item, 0)), 0),
-    array_agg(DISTINCT full_xid) FILTER (WHERE pg_xact_status(full_xid) <> 'aborted')
+    array_agg(DISTINCT full_xid) FILTER (WHERE pg_xact_status(full_xid) <> 'aborted'),
+    hashtextextended(:table_states::text, 0)
 FROM (
     SELECT xmax, concat_ws(' ', pg_table_is_visible(oid), relreplident, relpersistence, relhassubclass, :relation_revision)
         FROM pg_class m WHERE oid = ANY(:relation_ids)

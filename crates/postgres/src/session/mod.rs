@@ -5,9 +5,11 @@
 
 mod continuity;
 mod link;
+mod revert_guard;
 mod schema_guard;
 mod snapshot;
 mod stream;
+mod target;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,7 +20,10 @@ use livejoin_data::Schema;
 use livejoin_sql::ApplicationSource;
 
 use self::link::SourceLink;
+use self::revert_guard::RevertGuard;
+pub(crate) use self::revert_guard::TableStates;
 use self::schema_guard::SchemaGuard;
+use self::target::Target;
 use crate::catalog::Catalog;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::Proof;
@@ -98,13 +103,16 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let application_name = link.call(|ingest| ingest.get_application_name()).await?;
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
-    let replication = Connection::open_for_replication(&config.url, &application_name).await?;
+    let mut replication = Connection::open_for_replication(&config.url, &application_name).await?;
+    let target = Target::read(&mut control).await?;
+    target.check_equal(&Target::read(&mut replication).await?)?;
     let mut session = Session { link, config, control, replication };
     session.release_slot(slot.as_ref(), &application_name).await?;
 
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
+    let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
     session.control.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-    let (mapping, guard) = read_mapping(&mut session.control, config, &schema).await?;
+    let (mapping, guard) = read_mapping(&mut session.control, config, &schema, table_states).await?;
     session.control.execute("COMMIT").await?;
 
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
@@ -112,7 +120,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, mapping: &mapping };
     let proof = continuity::check_continuity(&mut session.replication, &upstream, resume_point).await?;
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
-    let (mapping, guard, proof) = match proof {
+    let (mapping, mut guard, proof) = match proof {
         Ok(proof) => {
             guard.prepare_statement(&mut session.control).await?;
             (mapping, guard, Some(proof))
@@ -121,13 +129,16 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
             session.start_reload(&mapping, reload).await?;
             retry.reload = None;
             let (mapping, guard) =
-                session.load_snapshot(server, slot.is_some(), &mut retry.snapshot_started_at).await?;
+                session.load_snapshot(&mapping, server, slot.is_some(), &mut retry.snapshot_started_at).await?;
             (mapping, guard, None)
         }
     };
     let start_lsn = proof.as_ref().map_or(0, |proof: &Proof| proof.anchor.start_lsn);
     link.call(move |ingest| ingest.start_stream(mapping, server, proof)).await?;
-    session.follow_stream(&guard, start_lsn).await
+    tokio::select! {
+        result = session.follow_stream(&mut guard, start_lsn) => result,
+        result = target.watch_url(&config.url) => result,
+    }
 }
 
 /// Must run in a transaction with one snapshot, so that the guard describes the same catalog as the mapping.
@@ -135,9 +146,11 @@ async fn read_mapping(
     connection: &mut Connection,
     config: &SessionConfig,
     previous: &Schema,
+    table_states: TableStates,
 ) -> Result<(Arc<Mapping>, SchemaGuard)> {
     let mapping = Mapping::build(Catalog::read(connection, &config.slot_name).await?, &config.source, previous)?;
-    let guard = SchemaGuard::read(connection, &mapping, &config.slot_name).await?;
+    let reverts = RevertGuard::new(&mapping, &config.slot_name, table_states);
+    let guard = SchemaGuard::read(connection, &mapping, &config.slot_name, reverts).await?;
     Ok((Arc::new(mapping), guard))
 }
 

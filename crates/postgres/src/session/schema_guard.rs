@@ -13,8 +13,11 @@
 
 use std::time::Duration;
 
+use pg_walstream::PgResult;
+
+use super::revert_guard::RevertGuard;
 use crate::catalog::expand_sql;
-use crate::connection::{Connection, get_text, quote_literal};
+use crate::connection::{Connection, format_id_array, get_text, quote_literal};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
 use crate::setup::SlotName;
@@ -28,19 +31,28 @@ pub(super) struct SchemaGuard {
     relation_ids: String,
     fingerprint_sql: String,
     fingerprint: String,
+    pub reverts: RevertGuard,
+    /// The hash of the table states that was read before the last call of `RevertGuard::check_tables`.
+    checked_states_hash: String,
 }
 
 impl SchemaGuard {
-    pub async fn read(connection: &mut Connection, mapping: &Mapping, publication: &SlotName) -> Result<Self> {
+    pub async fn read(
+        connection: &mut Connection,
+        mapping: &Mapping,
+        publication: &SlotName,
+        reverts: RevertGuard,
+    ) -> Result<Self> {
         let tables = || mapping.tables.iter().map(|mapping| &mapping.upstream);
         let relation_ids = format_id_array(tables().flat_map(|table| &table.relations).map(|relation| relation.id));
         let types = tables().flat_map(|table| &table.columns).map(|column| &column.data_type);
         let enum_ids = format_id_array(types.filter(|it| it.labels.is_some()).map(|data_type| data_type.id));
         let fingerprint_sql = expand_sql(include_str!("fingerprint.sql"), publication)
             .replace(":relation_ids", &relation_ids)
-            .replace(":enum_ids", &enum_ids);
+            .replace(":enum_ids", &enum_ids)
+            .replace(":table_states", &reverts.build_summary_sql());
         let fingerprint = connection.query_text(&fingerprint_sql).await?;
-        Ok(Self { relation_ids, fingerprint_sql, fingerprint })
+        Ok(Self { relation_ids, fingerprint_sql, fingerprint, reverts, checked_states_hash: String::new() })
     }
 
     /// Must precede `check_catalog` on the same connection.
@@ -49,22 +61,47 @@ impl SchemaGuard {
     }
 
     /// Fails if a change of the replicated tables' definitions was flushed to the WAL before this call.
-    pub async fn check_catalog(&self, connection: &mut Connection) -> Result<()> {
-        let mut result = connection.execute(CHECK_SQL).await?;
+    pub async fn check_catalog(&mut self, connection: &mut Connection) -> Result<()> {
+        let mut result = self.read_fingerprint(connection).await?;
         if let Some(pending_xids) = result.get_value(0, 1) {
             // Later transactions commit above the batch, and waiting for them too might never end.
             wait_for_transactions(connection, &pending_xids).await?;
-            result = connection.execute(CHECK_SQL).await?;
+            result = self.read_fingerprint(connection).await?;
         }
         if get_text(&result, 0, 0)? == self.fingerprint { Ok(()) } else { Err(SourceError::CatalogChanged) }
     }
 
-    /// Fails if a table was truncated or rewritten after the snapshot of `connection`, to which it then looks empty.
-    pub async fn check_storage(&self, connection: &mut Connection) -> Result<()> {
+    async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<PgResult> {
+        let result = connection.execute(CHECK_SQL).await?;
+        let states_hash = get_text(&result, 0, 2)?;
+        if states_hash != self.checked_states_hash {
+            self.reverts.check_tables(connection).await?;
+            self.checked_states_hash = states_hash;
+        }
+        Ok(result)
+    }
+
+    /// Advances the `RevertGuard`. It waits for no transaction, so the caller may hold table locks.
+    pub async fn check_reverts(&mut self, connection: &mut Connection) -> Result<()> {
+        self.read_fingerprint(connection).await.map(drop)
+    }
+
+    /// Fails unless the transaction of `connection`, which has copied every table, read the rows of its snapshot.
+    ///
+    /// A table that was truncated or rewritten after the snapshot looks empty. And names and partitions are resolved in
+    /// the current catalog, so the copy may have read other tables, which its locks name.
+    pub async fn check_copied_tables(&self, connection: &mut Connection) -> Result<()> {
+        let ids = &self.relation_ids;
         let sql = format!(
-            "SELECT count(*) FROM pg_class
-             WHERE oid = ANY({}) AND relkind = 'r' AND pg_relation_filenode(oid) IS DISTINCT FROM relfilenode",
-            self.relation_ids
+            "SELECT (
+                SELECT count(*) FROM pg_class
+                WHERE oid = ANY({ids}) AND relkind = 'r' AND pg_relation_filenode(oid) IS DISTINCT FROM relfilenode
+            ) + (
+                SELECT count(*) FROM unnest({ids}) expected FULL JOIN (
+                    SELECT relation FROM pg_locks, pg_identify_object('pg_class'::regclass, relation, 0) object
+                    WHERE pid = pg_backend_pid() AND type IN ('table', 'foreign table') AND schema <> 'pg_catalog'
+                ) locked ON relation = expected
+                WHERE relation IS NULL OR expected IS NULL)"
         );
         if connection.query_text(&sql).await? == "0" { Ok(()) } else { Err(SourceError::CatalogChanged) }
     }
@@ -82,8 +119,4 @@ async fn wait_for_transactions(connection: &mut Connection, xids: &str) -> Resul
         tokio::time::sleep(PENDING_CHANGE_POLL_INTERVAL).await;
     }
     Ok(())
-}
-
-fn format_id_array(ids: impl Iterator<Item = u32>) -> String {
-    format!("'{{{}}}'::oid[]", ids.map(|id| id.to_string()).collect::<Vec<_>>().join(","))
 }

@@ -7,6 +7,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use livejoin_data::{Bump, Row, Schema};
 use pg_walstream::PgResult;
 
+use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
 use super::{Session, read_mapping};
 use crate::connection::{get_lsn, quote_identifier};
@@ -41,14 +42,16 @@ impl Session<'_> {
     /// Replaces the slot, and the log's tables. `started_at` is set while rows are being read.
     pub(super) async fn load_snapshot(
         &mut self,
+        mapping: &Mapping,
         server: ServerIdentity,
         has_slot: bool,
         started_at: &mut Option<Instant>,
     ) -> Result<(Arc<Mapping>, SchemaGuard)> {
+        let table_states = RevertGuard::read_initial_states(&mut self.control, mapping, &self.config.slot_name).await?;
         let lsn = self.create_slot(has_slot).await?;
         let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
         let unused_ids = Schema { next_table_id, ..Schema::default() };
-        let (mapping, guard) = read_mapping(&mut self.replication, self.config, &unused_ids).await?;
+        let (mapping, mut guard) = read_mapping(&mut self.replication, self.config, &unused_ids, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
@@ -61,14 +64,14 @@ impl Session<'_> {
         *started_at = Some(Instant::now());
         let mut progress = Progress::new(mapping.tables.iter().map(|it| it.upstream.estimated_row_count).sum());
         for table in &mapping.tables {
-            self.copy_table(mapping.application.get_schema(), table, &mut progress).await?;
+            self.copy_table(mapping.application.get_schema(), table, &mut guard, &mut progress).await?;
         }
         progress.bar.finish_and_clear();
-        guard.check_storage(&mut self.replication).await?;
+        guard.check_copied_tables(&mut self.replication).await?;
         self.replication.execute("COMMIT").await?;
         guard.check_catalog(&mut self.control).await?;
-        let loaded_mapping = mapping.clone();
-        self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn)).await?;
+        let (loaded_mapping, table_states) = (mapping.clone(), guard.reverts.get_states().clone());
+        self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn, table_states)).await?;
         *started_at = None;
         Ok((mapping, guard))
     }
@@ -87,7 +90,13 @@ impl Session<'_> {
         get_lsn(&self.replication.execute(&command).await?, 1)
     }
 
-    async fn copy_table(&mut self, schema: &Schema, mapping: &TableMapping, progress: &mut Progress) -> Result<()> {
+    async fn copy_table(
+        &mut self,
+        schema: &Schema,
+        mapping: &TableMapping,
+        guard: &mut SchemaGuard,
+        progress: &mut Progress,
+    ) -> Result<()> {
         let columns = mapping.copied_columns.iter().map(|&index| quote_identifier(&mapping.table.columns[index].name));
         let (columns, name) = (columns.collect::<Vec<_>>().join(", "), &mapping.upstream.qualified_name);
         self.replication
@@ -106,6 +115,8 @@ impl Session<'_> {
             progress.add_rows(name, rows.len());
             self.link.wait_until(|ingest| ingest.has_capacity()).await?;
             self.link.send(move |ingest| ingest.stage_rows(&rows)).await?;
+            // Otherwise a `GRANT` and an `ANALYZE` at any time during a long snapshot would discard it.
+            guard.check_reverts(&mut self.control).await?;
         }
     }
 }

@@ -119,7 +119,7 @@ impl Stream<'_> {
 }
 
 impl Session<'_> {
-    pub(super) async fn follow_stream(&mut self, guard: &SchemaGuard, start_lsn: u64) -> Result<Infallible> {
+    pub(super) async fn follow_stream(&mut self, guard: &mut SchemaGuard, start_lsn: u64) -> Result<Infallible> {
         let Self { link, config, control, replication } = self;
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
         let options = [("proto_version", &*protocol_version), ("publication_names", name), ("messages", "true")];
@@ -139,7 +139,12 @@ impl Session<'_> {
                 batch_at = now;
                 let messages = std::mem::take(&mut stream.batch).messages;
                 let apply_batch = async {
-                    guard.check_catalog(control).await?;
+                    let result = guard.check_catalog(control).await;
+                    // The next session needs the states too.
+                    if let Some(states) = guard.reverts.take_update() {
+                        link.call(move |ingest| ingest.set_table_states(states)).await?;
+                    }
+                    result?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     link.call(move |ingest| ingest.apply_messages(messages)).await?
                 };

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::decoder::Commit;
+use crate::session::TableStates;
 
 const STREAM: StreamId = StreamId { table: SYSTEM_TABLE, partition: PartitionId(0) };
 
@@ -22,12 +23,12 @@ pub(super) trait SystemRow: Serialize + DeserializeOwned {
 
     /// Adds the row to the writer's newest commit.
     fn write_row(&self, writer: &mut LogWriter) {
-        let row = serde_json::to_vec(self).expect("a system row contains no map");
+        let row = serde_json::to_vec(self).expect("every map key is an integer");
         writer.add_change(STREAM, Change { position: writer.get_version().position, key: Self::KEY, row: Some(&row) });
     }
 }
 
-/// Changes with reloads and deploys.
+/// Changes with reloads, deploys and the maintenance of a replicated table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Origin {
     /// Above every table id that has rows in the log, including those of interrupted snapshots.
@@ -82,6 +83,8 @@ pub(crate) struct Snapshot {
     /// A position is an LSN plus this. It is 0 unless the database went back further than the log could fork.
     pub lsn_offset: u64,
     pub column_checksums: BTreeSet<u64>,
+    #[serde(default)]
+    pub table_states: TableStates,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,4 +108,16 @@ impl SystemRow for Origin {
 
 impl SystemRow for Cursor {
     const KEY: &[u8] = b"postgres-cursor-1";
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_a_snapshot_without_table_states() {
+        let json = r#"{"server":{"system_id":1,"timeline":1},"position":8,"lsn_offset":0,"column_checksums":[7]}"#;
+        let snapshot: Snapshot = serde_json::from_str(json).unwrap();
+        assert_eq!((snapshot.position, snapshot.table_states), (8, TableStates::new()));
+    }
 }

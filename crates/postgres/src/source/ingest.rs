@@ -18,6 +18,7 @@ use crate::decoder::{Commit, Decoder, Event, Proof};
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::metrics::SourceMetrics;
+use crate::session::TableStates;
 
 /// The slot cannot pass the anchor, so a marker is requested once this much WAL of other tables has followed it.
 const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
@@ -184,6 +185,12 @@ impl Ingest<'_> {
         self.metrics.session_errors.inc();
         self.active.last_error = Some(error);
         self.active.stream.take().is_some_and(|stream| stream.confirmed_lsn.is_some())
+    }
+
+    /// The next record stores `states`. Older ones stay valid, and can only cause a needless reload.
+    pub fn set_table_states(&mut self, states: TableStates) {
+        self.active.get_snapshot_mut().table_states = states;
+        self.active.is_origin_changed = true;
     }
 
     pub fn take_feedback(&mut self) -> Feedback {

@@ -15,6 +15,7 @@ use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::Mapping;
+use crate::session::TableStates;
 use crate::setup::SlotName;
 
 pub(crate) struct SnapshotRow {
@@ -85,13 +86,13 @@ impl Ingest<'_> {
     }
 
     /// Makes the staged rows, which are the database at `lsn`, visible.
-    pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64) {
+    pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
         let Version { timeline, position: staged_position } = self.writer.get_version();
         let position = lsn.max(staged_position + 1);
         let (lsn_offset, column_checksums) = (position - lsn, mapping.compute_column_checksums());
         tracing::info!(timeline, position, lsn_offset, lsn = format_lsn(lsn), "the snapshot is complete");
         self.deploy_application(mapping, position);
-        self.active.origin.snapshot = Some(Snapshot { server, position, lsn_offset, column_checksums });
+        self.active.origin.snapshot = Some(Snapshot { server, position, lsn_offset, column_checksums, table_states });
         self.active.is_origin_changed = true;
         self.active.origin.retire_tables(|id| mapping.application.get_schema().get_table(id).is_none());
         self.active.has_forked = false;

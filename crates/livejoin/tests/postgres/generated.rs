@@ -1,0 +1,135 @@
+//! Generated columns whose expression compiles, but could have another value than in PostgreSQL.
+
+use livejoin_test_postgres::postgres::Client;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::database::{Database, query_integer, query_rows, try_connect};
+use crate::recorder::Recorder;
+use crate::script::Script;
+use crate::setup::{check_refusal, run_check};
+
+const QUERY: &str = "SELECT id, value FROM items ORDER BY id";
+
+/// Returns the URL of the new database, and a connection to it.
+fn create_database(database: &Database, name: &str, options: &str) -> (String, Client) {
+    database.execute(&format!("CREATE DATABASE {name} TEMPLATE template0 {options}"));
+    let url = format!("postgresql://postgres@{}/{name}", database.port.get_address());
+    let client = try_connect(&url).unwrap();
+    (url, client)
+}
+
+/// Its default collation is not `C`.
+fn create_icu_database(database: &Database) -> (String, Client) {
+    let (url, mut client) = create_database(database, "icu", "LOCALE_PROVIDER icu ICU_LOCALE 'en'");
+    let schema_sql = r#"
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE FUNCTION reverse(varchar) RETURNS text IMMUTABLE RETURN 'other';
+        CREATE TABLE items (
+            id bigint PRIMARY KEY, team_id bigint, document jsonb, name varchar, code text COLLATE "C",
+            tag text COLLATE caseless, address inet);
+        INSERT INTO items VALUES (1, 1, '{"name": "É", "count": 1}', 'É', 'É', 'A', '10.0.0.1')"#;
+    client.batch_execute(schema_sql).unwrap();
+    (url, client)
+}
+
+fn set_generated_column(client: &mut Client, type_name: &str, expression: &str) {
+    let definition = format!("value {type_name} GENERATED ALWAYS AS ({expression}) STORED");
+    client.batch_execute(&format!("ALTER TABLE items DROP IF EXISTS value, ADD {definition}")).unwrap();
+}
+
+fn check_refused_expressions(expressions: &[&str], expected_message: &str) {
+    let database = Database::start("");
+    let (url, mut client) = create_icu_database(&database);
+    for expression in expressions {
+        println!("expression: {expression}");
+        set_generated_column(&mut client, "text", expression);
+        check_refusal(QUERY, &url, expected_message);
+    }
+}
+
+#[test]
+fn refuse_an_expression_under_the_default_collation() {
+    let expressions = [
+        "lower(document ->> 'name')",
+        "document ->> 'name' ILIKE 'é'",
+        "document ->> 'name' < 'z'",
+        "document ->> 'name' < ANY('{z}')",
+        "least(document ->> 'name', 'z')",
+        "(id, name) < (1, 'z')",
+        "ARRAY[name] >= '{z}'",
+        r#"document -> 'name' < '"z"'"#,
+        r#"greatest(document -> 'name', '"z"')"#,
+    ];
+    check_refused_expressions(&expressions, "may depend on a collation other than C");
+}
+
+#[test]
+fn refuse_an_expression_under_a_nondeterministic_collation() {
+    let expressions = ["tag = 'a'", "nullif(tag, 'a')", "tag IN ('a', 'b')"];
+    check_refused_expressions(&expressions, "may depend on a collation other than C");
+}
+
+#[test]
+fn refuse_a_user_defined_function_with_a_built_in_name() {
+    check_refused_expressions(&["reverse(name)"], "user-defined function or operator");
+}
+
+#[test]
+fn refuse_an_expression_over_a_column_that_is_only_declared_as_text() {
+    let database = Database::start("");
+    let (url, mut client) = create_icu_database(&database);
+    let directory = create_application(QUERY);
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, code text, address text, value text);";
+    std::fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+    // PostgreSQL's values are `10.0.0.1/32`, and `É` with two spaces.
+    for (type_name, expression) in [("text", "address::text"), ("char(3)", "code")] {
+        set_generated_column(&mut client, type_name, expression);
+        let (is_successful, output) = run_check(directory.path(), &url);
+        assert!(!is_successful && output.contains("is only read as text"), "{expression}: {output}");
+    }
+}
+
+#[test]
+fn compute_an_expression_that_does_not_depend_on_the_collation() {
+    let database = Database::start("");
+    let (url, mut client) = create_icu_database(&database);
+    let expression = "lower(code) || (code < 'z')::text || (name = 'é')::text || (length(name) > 0)::text
+        || ((document ->> 'count')::integer > 0)::text || least(id, 5)::text || ((id, code) < (1, 'z'))::text";
+    set_generated_column(&mut client, "text", expression);
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+}
+
+#[test]
+fn refuse_a_partition_with_its_own_expression() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, value bigint GENERATED ALWAYS AS (id * 2) STORED)
+            PARTITION BY LIST (id);
+        CREATE TABLE same PARTITION OF items FOR VALUES IN (1);
+        CREATE TABLE own (id bigint NOT NULL, team_id bigint, value bigint GENERATED ALWAYS AS (id * 3) STORED)",
+    );
+    let url = database.server.get_url();
+    let mut script = Script::attach(database, Cluster::start(&url, QUERY, SMALL_CLUSTER), QUERY);
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let server_version = query_integer(&mut script.client, "SHOW server_version_num");
+    if server_version >= 170_000 {
+        let statements = [3, 2].map(|factor| format!("ALTER TABLE same ALTER value SET EXPRESSION AS (id * {factor})"));
+        script.check_reloaded(&[&statements[0], &statements[1]]);
+    }
+    let (database, _cluster) = script.check_results();
+    match database.server.connect().batch_execute("ALTER TABLE items ATTACH PARTITION own DEFAULT") {
+        Ok(()) => check_refusal(QUERY, &url, "a partition has another expression"),
+        Err(error) => assert!(server_version < 160_000, "{error}"),
+    }
+}
+
+#[test]
+fn refuse_an_expression_that_depends_on_the_encoding() {
+    let database = Database::start("");
+    for (encoding, expression) in [("latin1", "md5(name)"), ("sql_ascii", "length(name)")] {
+        let (url, mut client) = create_database(&database, encoding, &format!("ENCODING {encoding}"));
+        client.batch_execute("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name text)").unwrap();
+        set_generated_column(&mut client, "text", expression);
+        check_refusal(QUERY, &url, "depends on the encoding");
+    }
+}

@@ -1,0 +1,89 @@
+//! Schema changes that are made and reverted during a snapshot. PostgreSQL plans each copy with the current catalog.
+
+use livejoin_test_postgres::postgres::Client;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::database::{Database, query_integer, query_rows};
+use crate::script::Script;
+
+/// Tables are copied in the order of their names.
+const QUERY: &str = "SELECT id FROM head UNION ALL SELECT id FROM items UNION ALL SELECT id FROM tail ORDER BY id";
+
+struct OpenTransaction {
+    client: Client,
+    backend_pid: u64,
+}
+
+impl OpenTransaction {
+    fn start(database: &Database, sql: &str) -> Self {
+        let mut client = database.server.connect();
+        Self { backend_pid: query_integer(&mut client, &format!("BEGIN; {sql}; SELECT pg_backend_pid()")), client }
+    }
+
+    fn wait_for_blocked_source(&mut self, cluster: &Cluster) {
+        let sql = format!("SELECT count(*) FROM pg_locks WHERE {} = ANY(pg_blocking_pids(pid))", self.backend_pid);
+        cluster.wait_until("the source awaits the transaction", || query_integer(&mut self.client, &sql) > 0);
+    }
+
+    fn commit(mut self) {
+        self.client.batch_execute("COMMIT").unwrap();
+    }
+}
+
+/// Commits `change_sql` between the slot's creation and the copy of `items`, and `revert_sql` as early after that copy
+/// as its locks allow. The snapshot must be discarded.
+fn check_discarded_snapshot(schema_sql: &str, change_sql: &str, revert_sql: &'static str) {
+    let database = Database::start(&format!(
+        "CREATE SCHEMA postgres; CREATE TABLE head (id bigint PRIMARY KEY, team_id bigint);
+        CREATE TABLE tail (LIKE head INCLUDING ALL); {schema_sql}"
+    ));
+    // The slot's creation waits for two sets of transactions, and not for those that start later. `REINDEX` blocks the
+    // planning of a table's copy, and no catalog query.
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application(QUERY), &database.server.get_url(), SMALL_CLUSTER);
+    for (lock_sql, sql) in
+        [("SELECT txid_current()", ""), ("REINDEX TABLE head", ""), ("REINDEX TABLE tail", change_sql)]
+    {
+        transaction.wait_for_blocked_source(&cluster);
+        database.execute(sql);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&database, lock_sql)).commit();
+    }
+    transaction.wait_for_blocked_source(&cluster);
+
+    // The `GRANT` makes the last catalog check of the snapshot wait until the revert has committed.
+    let mut revert = OpenTransaction::start(&database, "GRANT SELECT ON head TO PUBLIC");
+    let thread = std::thread::spawn(move || revert.client.batch_execute(&format!("{revert_sql}; COMMIT")));
+    transaction.commit();
+    thread.join().unwrap().unwrap();
+    cluster.wait_for_log_message("the snapshot is complete");
+    let log = cluster.read_file("up.log");
+    let slot_count = log.split("the snapshot is complete").next().unwrap().matches("creating the replication").count();
+    assert_eq!(slot_count, 2, "the first snapshot was deployed");
+
+    cluster.wait_for_manifest();
+    let mut script = Script::attach(database, cluster, QUERY);
+    assert_eq!(query_rows(&mut script.client, QUERY), [["1"]]);
+    script.check_followed("INSERT INTO items VALUES (3)");
+    script.check_results();
+}
+
+#[test]
+fn discard_a_snapshot_that_read_a_table_of_a_temporary_schema() {
+    check_discarded_snapshot(
+        "CREATE TABLE public.items (LIKE head INCLUDING ALL); INSERT INTO items VALUES (1)",
+        "ALTER SCHEMA public RENAME TO old; CREATE SCHEMA public CREATE TABLE items (LIKE head)",
+        "DROP SCHEMA public CASCADE; ALTER SCHEMA old RENAME TO public",
+    );
+}
+
+#[test]
+fn discard_a_snapshot_that_read_a_temporary_partition() {
+    check_discarded_snapshot(
+        "CREATE TABLE items (LIKE head INCLUDING ALL) PARTITION BY LIST (id);
+        CREATE TABLE odd PARTITION OF items FOR VALUES IN (1, 3); INSERT INTO items VALUES (1);
+        CREATE TABLE childless PARTITION OF items FOR VALUES IN (4) PARTITION BY LIST (id);
+        CREATE TABLE spare (LIKE head); INSERT INTO spare VALUES (2)",
+        "ALTER TABLE items ATTACH PARTITION spare FOR VALUES IN (2)",
+        "ALTER TABLE items DETACH PARTITION spare",
+    );
+}

@@ -1,0 +1,83 @@
+//! Changes that only a new connection sees: the server behind the URL, and the settings of the role.
+
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::database::{Database, query_rows, query_text};
+use crate::recorder::Recorder;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, content bytea);
+    INSERT INTO items VALUES (1, 1, 'a');";
+const QUERY: &str = "SELECT id FROM items ORDER BY id";
+
+/// Forwards each new connection to the current `target`, and leaves open ones alone, as a changed DNS record does.
+fn start_forwarder(target: Arc<Mutex<SocketAddr>>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(*target.lock().unwrap()) else { continue };
+            let clones = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut reader, mut writer) in [(client, server), clones] {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut reader, &mut writer);
+                    _ = writer.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn follow_the_url_to_a_promoted_standby_while_the_old_primary_runs() {
+    let database = Database::start(SCHEMA);
+    let target = Arc::new(Mutex::new(database.port.get_address()));
+    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+
+    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
+    let port = livejoin_cluster::ReservedPort::reserve(0).unwrap();
+    standby.resume_on_port(port.get_address().port());
+    standby.run_program("pg_ctl", &["promote"]);
+    standby.connect().batch_execute("INSERT INTO items VALUES (2, 1)").unwrap();
+    *target.lock().unwrap() = port.get_address();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut standby.connect(), QUERY));
+    assert!(recorder.get_reset_count() > 0);
+}
+
+#[test]
+fn reload_after_the_search_path_of_the_role_has_changed() {
+    let database =
+        Database::start(&format!("{SCHEMA} CREATE SCHEMA other CREATE TABLE items (LIKE public.items INCLUDING ALL)"));
+    let cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    database.execute("INSERT INTO other.items VALUES (2, 1); ALTER ROLE postgres SET search_path = other");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    assert!(recorder.get_reset_count() > 0);
+}
+
+#[test]
+fn never_mix_two_text_forms_of_one_value() {
+    let database = Database::start(SCHEMA);
+    let query_sql = "SELECT count(DISTINCT content) AS form_count, min(content) AS form, count(*) FROM items";
+    let directory = create_application(query_sql);
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, content text);";
+    std::fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
+    cluster.wait_for_manifest();
+    let recorder = Recorder::start(&cluster);
+    for sql in ["ALTER SYSTEM SET bytea_output = escape", "SELECT pg_reload_conf()"] {
+        database.execute(sql);
+    }
+    let mut client = database.server.connect();
+    cluster.wait_until("the setting applies", || query_text(&mut client, "SHOW bytea_output") == "escape");
+    database.execute("INSERT INTO items VALUES (2, 1, 'a')");
+    cluster.wait_until("both rows have the new text form", || {
+        let rows = recorder.get_rows();
+        assert_eq!(rows[0][0], "1", "{rows:?}");
+        rows == [["1", "a", "2"]]
+    });
+}
