@@ -88,10 +88,7 @@ impl Model {
     }
 
     fn add_affected_views(&mut self, team: usize, change: Change) {
-        let Some(number) = change.get_issue_number() else { return };
-        if let Some(issue) = self.teams[team].get_issue(number) {
-            self.write_set.views.extend(View::iterate_for_issue(number, *issue).map(|view| (team, view)));
-        }
+        self.write_set.views.extend(iterate_affected_views(&self.teams[team], change).map(|view| (team, view)));
     }
 
     /// Ends the current transaction, which gets the next sequence.
@@ -125,11 +122,17 @@ impl Model {
         changes.reverse();
         let mut history = VecDeque::from([(first_sequence, team.evaluate_view(view))]);
         for transaction in changes.chunk_by(|left, right| left.0 == right.0) {
-            for (_, change) in transaction {
-                team.apply_change(*change);
+            let mut is_affected = false;
+            for &(_, change) in transaction {
+                let lists_view = |team: &Team| iterate_affected_views(team, change).any(|other| other == view);
+                is_affected |= change.get_table() == Table::Users || lists_view(team);
+                team.apply_change(change);
+                is_affected |= lists_view(team);
             }
-            let digest = team.evaluate_view(view);
-            if history[history.len() - 1].1 != digest {
+            if is_affected
+                && let digest = team.evaluate_view(view)
+                && history[history.len() - 1].1 != digest
+            {
                 history.push_back((transaction[0].0, digest));
             }
         }
@@ -141,4 +144,10 @@ impl Model {
         assert!(sequence >= self.retained_sequence, "sequence {sequence} is below {}", self.retained_sequence);
         self.undo_logs[team].changes.iter().rev().take_while(|entry| entry.0 > sequence).copied().collect()
     }
+}
+
+/// Returns the views that can depend on the issue of `change`, as that issue is now.
+fn iterate_affected_views(team: &Team, change: Change) -> impl Iterator<Item = View> + use<> {
+    let iterate_views = |number| Some(View::iterate_for_issue(number, *team.get_issue(number)?));
+    change.get_issue_number().and_then(iterate_views).into_iter().flatten()
 }
