@@ -132,7 +132,7 @@ export class Connection {
     socket.addEventListener("open", () => {
       if (attempt !== this.#attempt) return;
       Object.assign(attempt, { token, lastMessageTime: Date.now(), responseDeadline: Infinity });
-      this.sendMessage({ type: "hello", token });
+      this.sendMessage({ type: "hello", token, reset_differences: true });
       this.#handlers.handleOpen();
     });
     socket.addEventListener("message", ({ data }) => this.#receiveMessage(attempt, String(data)));

@@ -13,6 +13,7 @@ export interface ResultDelta {
   columns?: Column[];
   resumed?: boolean;
   reset?: ResetReason;
+  difference?: boolean;
   insert?: Record<string, Json[]>;
   update?: Record<string, Record<string, Json>>;
   delete?: string[];
@@ -39,7 +40,8 @@ export interface SubscribeEntry {
 }
 
 export type ClientMessage =
-  | { type: "hello" | "refresh"; token: string }
+  | { type: "hello"; token: string; reset_differences: boolean }
+  | { type: "refresh"; token: string }
   | { type: "subscribe"; subscriptions: SubscribeEntry[] }
   | { type: "unsubscribe"; ids: number[] }
   | { type: "sync"; version: Version };

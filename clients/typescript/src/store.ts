@@ -99,7 +99,7 @@ export class ResultStore {
       const subscription = this.#subscriptionsById.get(delta.id);
       if (!subscription) return [];
       const previous = subscription.rowSet;
-      const isWhole = delta.reset !== undefined || (type === "subscribed" && !delta.resumed);
+      const isWhole = delta.reset ? !delta.difference : type === "subscribed" && !delta.resumed;
       if (isWhole) return { subscription, delta, rowSet: replaceRows(previous, delta) };
       if (!previous) throw new Error(`subscription ${delta.id} got a delta before its first result`);
       return { subscription, delta, rowSet: applyDelta(previous, delta) };

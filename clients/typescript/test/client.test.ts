@@ -54,6 +54,15 @@ describe("results", () => {
     expect(resets).toEqual([{ query: "first", params: {}, reason: "rewind", version: [2, 5] }]);
   });
 
+  test("a reset as a difference keeps the other rows and is reported", async () => {
+    const { client, socket, first } = await createLiveClient();
+    const resets: ResetEvent[] = [];
+    client.addResetListener((event) => resets.push(event));
+    socket.emitUpdate([2, 5], { id: 1, reset: "rewind", difference: true, insert: { k1: [9] } });
+    expect(first.results.at(-1)?.rows).toEqual([{ value: 0 }, { value: 9 }]);
+    expect(resets).toEqual([{ query: "first", params: {}, reason: "rewind", version: [2, 5] }]);
+  });
+
   test("an error drops the rows of one query, and retry subscribes again", async () => {
     const { client, socket, second } = await createLiveClient();
     socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "no access" });
@@ -110,7 +119,7 @@ describe("subscriptions", () => {
     const [left, right] = [recordResults("first", { a: 1, b: 2n }), recordResults("first", { b: 2, a: 1 })];
     const socket = await acceptSocket();
     expect(await socket.takeMessages()).toEqual([
-      { type: "hello", token: "token" },
+      { type: "hello", token: "token", reset_differences: true },
       { type: "subscribe", subscriptions: [{ id: 1, query: "first", params: { a: 1, b: 2 } }] },
     ]);
     left.unsubscribe();

@@ -123,7 +123,7 @@ describe("tokens", () => {
     socket.emitMessage({ type: "error", code: "unauthorized", message: "the token has expired" });
     const nextSocket = await acceptSocket();
     expect(await nextSocket.takeMessages()).toMatchObject([
-      { type: "hello", token: createToken(10 * MINUTE_MS) },
+      { type: "hello", token: createToken(10 * MINUTE_MS), reset_differences: true },
       { subscriptions: [{ resume: { version: [1, 10] } }] },
     ]);
     nextSocket.emitSubscribed([1, 10], { id: 2, resumed: true });

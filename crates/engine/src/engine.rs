@@ -120,7 +120,7 @@ impl Engine {
                 (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
                 (ReaderEvent::Forked { version, .. }, replica) => {
                     if let Some(replica) = replica {
-                        replica.start_timeline(&mut self.gateways, version);
+                        replica.newest_fork = version;
                     }
                     self.gateways.invalidate_contexts();
                 }
@@ -205,16 +205,10 @@ impl Engine {
     /// Removes a bounded number of closed subscribers, and returns when to call again.
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
-        for (id, subscriber) in replica.views.detached_subscribers.drain(..) {
-            self.releases.retain_subscriber(id, subscriber, now);
-        }
         for (id, subscriber) in
             std::iter::from_fn(|| self.releases.pop_due_subscriber(now)).take(RELEASED_VIEW_COUNT_MAX)
         {
-            // A fetch that crossed `ViewEvent::Ended` has opened the subscriber again. Its `Close` releases it.
-            if self.gateways.get_view(subscriber).is_none_or(|link_view| link_view.view != Some(id)) {
-                replica.remove_subscriber(id, subscriber);
-            }
+            replica.remove_subscriber(id, subscriber);
         }
         self.releases.get_deadline(now)
     }

@@ -116,13 +116,6 @@ impl Replica {
         self.supply.handle_input_invalidated(input);
     }
 
-    /// Views stay across a fork and are updated incrementally. The subscribers of those that may have shown a discarded
-    /// change fetch again, which decides their resets: here if the view has changed already, and otherwise in `step`.
-    pub fn start_timeline(&mut self, gateways: &mut Gateways, fork: Version) {
-        self.newest_fork = fork;
-        self.metrics.invalidated_views.inc_by(self.views.detach_changed_views(gateways, fork));
-    }
-
     /// Undoes the changes of `input` that `fork` discarded, or reloads it if its history is too short for that.
     pub fn rewind_input(&mut self, reader: &mut LogReader, input: InputId, (previous, fork): (Version, Version)) {
         while !self.backlog.is_empty() {
@@ -156,12 +149,11 @@ impl Replica {
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
         let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
         dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
-            ViewEvent::Hydrated { version } => views.handle_hydration(id, version),
+            ViewEvent::Hydrated { .. } => {}
             ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 metrics.deltas.inc();
                 if version <= *newest_fork {
-                    metrics.invalidated_views.inc_by(views.detach_subscribers(gateways, id).into());
                     *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
                 }
                 let record = reader.get_record_times().find_record_from(version);

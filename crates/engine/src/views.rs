@@ -16,8 +16,6 @@ struct View {
     fingerprint: u64,
     /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
-    /// The version of its hydration or of its newest delta.
-    changed_at: Version,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
     past_checksum: Option<(Version, u64)>,
     /// The slices of its next delta.
@@ -67,8 +65,6 @@ pub(crate) struct Views {
     /// Indexed by the dataflow's dense view id.
     views: Vec<Option<View>>,
     pub queries: FxHashMap<u64, QueryState>,
-    /// Subscribers that have been told to fetch again. They keep their view alive until the caller removes them.
-    pub detached_subscribers: Vec<(ViewId, Subscriber)>,
 }
 
 impl Views {
@@ -112,7 +108,6 @@ impl Views {
         let create_view = || View {
             fingerprint: plan.fingerprint,
             subscribers: SmallVec::new(),
-            changed_at: Version::INITIAL,
             past_checksum: None,
             partial_change: None,
         };
@@ -137,36 +132,8 @@ impl Views {
         Some(view)
     }
 
-    pub fn handle_hydration(&mut self, id: ViewId, version: Version) {
-        get_view(&mut self.views, id).changed_at = version;
-    }
-
     pub fn get_past_checksum_mut(&mut self, id: ViewId) -> &mut Option<(Version, u64)> {
         &mut get_view(&mut self.views, id).past_checksum
-    }
-
-    /// Detaches the views that were hydrated or changed above the position of `fork`, and returns their number.
-    pub fn detach_changed_views(&mut self, gateways: &mut Gateways, fork: Version) -> u64 {
-        let mut view_count = 0;
-        for index in 0..self.views.len() {
-            if let Some(view) = self.views[index].as_mut().filter(|view| view.changed_at.position > fork.position) {
-                view.changed_at = fork;
-                view_count += u64::from(self.detach_subscribers(gateways, ViewId(index as u32)));
-            }
-        }
-        view_count
-    }
-
-    /// Makes the subscribers that receive the view's deltas fetch again, and returns whether there were any.
-    pub fn detach_subscribers(&mut self, gateways: &mut Gateways, id: ViewId) -> bool {
-        let previous_count = self.detached_subscribers.len();
-        for (subscriber, receives_deltas) in &mut get_view(&mut self.views, id).subscribers {
-            if std::mem::take(receives_deltas) {
-                end_subscription(gateways, *subscriber, EndCause::Invalidated);
-                self.detached_subscribers.push((id, *subscriber));
-            }
-        }
-        self.detached_subscribers.len() > previous_count
     }
 
     pub fn encode_delta_slice(&mut self, id: ViewId, slice: &Delta) {
@@ -185,7 +152,6 @@ impl Views {
     ) {
         let view = get_view(&mut self.views, id);
         let state = self.queries.get_mut(&view.fingerprint).expect("a view ends before its query is removed");
-        view.changed_at = version;
         let receiver_count = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas).count();
         let change = match view.partial_change.take() {
             Some(partial) => state.finish_change(*partial, delta),

@@ -27,6 +27,8 @@ pub(crate) struct ResultEntry<'a> {
     pub kind: Option<FetchKind>,
     /// Whether the entry is part of `subscribed`.
     pub is_first: bool,
+    /// Whether `members` start from rows that a rewind discarded, which makes the entry a reset.
+    pub is_rewound: bool,
     pub members: &'a [u8],
 }
 
@@ -81,6 +83,7 @@ impl MessageBuffer {
             self.append_text(if entry.query.is_ordered { r#","ordered":true"# } else { r#","ordered":false"# });
         }
         match entry.kind {
+            _ if entry.is_rewound => self.append_text(r#","reset":"rewind","difference":true"#),
             Some(FetchKind::Resumed) if entry.is_first => self.append_text(r#","resumed":true"#),
             Some(FetchKind::Reset(reason)) => {
                 self.append_text(r#","reset":"#);

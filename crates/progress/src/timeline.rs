@@ -35,7 +35,13 @@ impl TimelineHistory {
 
     /// Returns whether a later fork discarded `version`.
     pub fn is_discarded(&self, version: Version) -> bool {
-        self.get_surviving_position(version, u32::MAX) < version.position
+        self.find_discarding_fork(version).is_some()
+    }
+
+    /// Returns the fork that holds the surviving part of `version`, or `None` if all of it survives.
+    pub fn find_discarding_fork(&self, version: Version) -> Option<Version> {
+        let later_forks = &self.forks[self.forks.partition_point(|fork| fork.timeline <= version.timeline)..];
+        later_forks.iter().copied().min_by_key(|fork| fork.position).filter(|fork| fork.position < version.position)
     }
 
     /// Returns whether the database at `as_of` contains the commit at `commit`.

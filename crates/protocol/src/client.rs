@@ -30,6 +30,9 @@ pub mod error_code {
 pub enum ClientMessage {
     Hello {
         token: String,
+        /// Whether the client understands `SubscriptionResult::difference`.
+        #[serde(default)]
+        reset_differences: bool,
     },
     /// Replaces the connection's token.
     Refresh {
@@ -114,6 +117,8 @@ pub struct SubscriptionResult {
     pub ordered: Option<bool>,
     pub resumed: bool,
     pub reset: Option<ResetReason>,
+    /// Whether the rows of the reset are given as the difference from those that the client holds.
+    pub difference: bool,
     pub insert: BTreeMap<String, Vec<Value>>,
     pub update: BTreeMap<String, Map<String, Value>>,
     pub delete: Vec<String>,

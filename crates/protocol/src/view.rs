@@ -1,8 +1,8 @@
 //! Messages between a gateway and an engine.
 //!
 //! A gateway opens each view once per link and receives its deltas. A subscription attaches to a view with a fetch,
-//! which yields the whole result or the difference from a resume point. First results, client resumes, slow readers,
-//! engine failover and rewinds all attach this way, so gateways hold no result rows.
+//! which yields the whole result or the difference from a resume point. First results, client resumes, slow readers
+//! and engine failover all attach this way, so gateways hold no result rows.
 
 use std::time::Duration;
 
@@ -114,6 +114,7 @@ pub struct FrontierException {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ViewEvent {
     /// The change that one record made to the result. `previous_checksum` chains it to the view's previous event.
+    /// The delta of a fork undoes the discarded changes, and the gateway decides which subscriptions that resets.
     /// `commit_unix_time_us` is the writer's wall clock at that record, for latency metrics only.
     Delta { view: ViewId, version: Version, commit_unix_time_us: u64, previous_checksum: u64, change: ResultChange },
     /// Brings one subscription to `version`. The view's deltas above `version` follow.

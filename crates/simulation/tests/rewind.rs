@@ -30,10 +30,8 @@ fn fetch_only_the_views_that_showed_a_discarded_change() {
     assert!(reset_count > 0 && fetch_count < 20, "{fetch_count} fetches for {reset_count} resets of 40 views");
 }
 
-/// The gateway does not receive the `Ended` event of a rewind, so it fetches with the same view id: once while the
-/// engine retains the detached subscriber, and once after that retention.
 #[test]
-fn keep_a_view_that_is_fetched_again_before_its_end_arrives() {
+fn keep_a_view_that_is_fetched_again_before_the_gateway_learns_of_a_rewind() {
     let config = SimulationConfig { engine_count: 1, gateway_count: 1, team_count: 1, ..SimulationConfig::default() };
     let mut simulation = Simulation::new(config, 1);
     let view = View { query: Query::Board, team_id: 0, user_id: 0 };

@@ -3,7 +3,7 @@
 use livejoin_simulation::{run_seed, run_seeds, sum_event_counts};
 
 /// Events that the seeds must reach, so that a change of the product or the schedule cannot silently remove a case.
-const REQUIRED_EVENTS: [&str; 21] = [
+const REQUIRED_EVENTS: [&str; 22] = [
     "answered one-shot queries",
     "duplicate frames",
     "errors: forbidden",
@@ -20,6 +20,7 @@ const REQUIRED_EVENTS: [&str; 21] = [
     "resets: FrontierViolation",
     "resets: QueryChanged",
     "resets: Rewind",
+    "resets: Rewind as a difference",
     "resumed subscriptions",
     "resumes from the log",
     "rewind reloads",

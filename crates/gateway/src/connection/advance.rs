@@ -44,6 +44,7 @@ impl Connection {
         if self.blocked_since.is_some() {
             return Ok(());
         }
+        self.refetch_rewound_cursors(services);
         loop {
             self.cancel_waits(&mut services.upstream);
             self.answer_syncs(services);
@@ -51,6 +52,17 @@ impl Connection {
                 return Ok(());
             }
         }
+    }
+
+    fn refetch_rewound_cursors(&self, Services { upstream, timelines, .. }: &mut Services) {
+        let mut refetch_cursors = |subscriptions: &[Subscription], accepts_difference| {
+            let cursors = subscriptions.iter().flat_map(Subscription::list_cursors);
+            cursors.for_each(|cursor| upstream.refetch_rewound_cursor(cursor, accepts_difference));
+        };
+        if self.version.is_some_and(|version| version.timeline < timelines.get_current_timeline()) {
+            refetch_cursors(&self.active_subscriptions, self.accepts_reset_differences);
+        }
+        self.pending_groups.iter().for_each(|group| refetch_cursors(&group.subscriptions, false));
     }
 
     /// Returns whether another step may be possible.

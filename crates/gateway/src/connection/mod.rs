@@ -87,6 +87,7 @@ pub(crate) struct Connection {
     id: ConnectionId,
     pub kind: ConnectionKind,
     credentials: Option<Credentials>,
+    accepts_reset_differences: bool,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
     active_subscriptions: Vec<Subscription>,
@@ -116,6 +117,7 @@ impl Connection {
             id,
             kind,
             credentials: None,
+            accepts_reset_differences: false,
             version: None,
             active_subscriptions: Vec::new(),
             pending_groups: Vec::new(),

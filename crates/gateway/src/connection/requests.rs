@@ -29,7 +29,10 @@ impl Connection {
         };
         self.admit_requests(services, request_count)?;
         match (message, self.credentials.is_some()) {
-            (ClientMessage::Hello { token }, false) => self.authenticate_token(services, &token).map(drop),
+            (ClientMessage::Hello { token, reset_differences }, false) => {
+                self.accepts_reset_differences = reset_differences;
+                self.authenticate_token(services, &token).map(drop)
+            }
             (_, false) => Err(ClientError::new(error_code::UNAUTHORIZED, "the first message must be hello")),
             (ClientMessage::Hello { .. }, true) => Err(ClientError::new(
                 error_code::INVALID_MESSAGE,

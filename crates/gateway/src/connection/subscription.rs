@@ -127,12 +127,23 @@ impl Subscription {
             &merge::merge_changes(changes, &self.query.column_names)?
         };
         let (handle, is_first) = (last_change.handle, !self.is_active);
-        output.append_result(ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, members });
+        let is_rewound = upstream.is_result_discarded(self.result);
+        output.append_result(ResultEntry {
+            id: self.id,
+            query: &self.query,
+            handle,
+            kind,
+            is_first,
+            is_rewound,
+            members,
+        });
         metrics.deliveries.inc();
         if let Some(commit_time_us) = upstream.get_oldest_commit_time_us(self.result, version) {
             metrics.delivery_latency_seconds.observe(unix_time_us.saturating_sub(commit_time_us) as f64 / 1e6);
         }
-        if let Some(FetchKind::Reset(reason)) = kind {
+        if is_rewound {
+            metrics.count_resets(ResetReason::Rewind, 1);
+        } else if let Some(FetchKind::Reset(reason)) = kind {
             metrics.count_resets(reason, 1);
         }
         Ok(())

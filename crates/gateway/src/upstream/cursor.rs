@@ -98,7 +98,7 @@ pub(crate) enum CursorStatus {
 }
 
 impl Cursor {
-    fn get_kind(&self, answer: &Answer) -> FetchKind {
+    pub fn get_kind(&self, answer: &Answer) -> FetchKind {
         self.start.forced_reset.map_or(answer.kind, FetchKind::Reset)
     }
 

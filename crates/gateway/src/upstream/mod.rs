@@ -2,7 +2,7 @@
 //!
 //! There is one view per query and parameter values, open on one link. A view holds no rows, only the deltas that
 //! some cursor has not consumed. A cursor is detached, and then holds only the handle and version that its client
-//! has, or it is attached at the version of a fetch answer. Every kind of recovery detaches cursors and fetches again.
+//! has, or it is attached at the version of a fetch answer. Recovery from a fault detaches cursors and fetches again.
 //!
 //! A batch costs time for its events and for the connections that it wakes. Idle views cost nothing: their frontier is
 //! the link's, computed on demand.
@@ -13,6 +13,7 @@ mod fetch;
 mod link;
 mod prefetch;
 mod queue;
+mod rewind;
 mod router;
 mod routing;
 mod view;

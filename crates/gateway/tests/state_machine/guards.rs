@@ -36,6 +36,33 @@ fn send_nothing_from_the_commit_that_revokes_access() {
 }
 
 #[test]
+fn ignore_an_unsent_denial_that_a_rewind_discarded() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0), ("items", 1)]);
+    let kept_version = cluster.log.get_head().version;
+    cluster.stall_list(1);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.run_for_ms(5);
+    cluster.log.rewind_to(kept_version.position);
+    cluster.clear_stalls();
+    cluster.commit_change(0);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.clients[client].errors, []);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn end_a_subscription_whose_access_a_rewind_discarded() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0)]);
+    cluster.enable_reset_differences(client);
+    cluster.run_for_ms(5);
+    cluster.log.rewind_to(0);
+    cluster.run_for_ms(5);
+    assert_forbidden(&cluster, client, 1);
+}
+
+#[test]
 fn end_a_subscription_whose_access_returns_within_one_update() {
     let mut cluster = start_with_member();
     let client = cluster.add_client(&[("private_items", 0)]);

@@ -141,6 +141,8 @@ fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<S
         ..config
     });
     (0..CLIENT_COUNT).for_each(|_| _ = cluster.add_client(&[]));
+    (0..CLIENT_COUNT).step_by(2).for_each(|client| cluster.enable_reset_differences(client));
+    cluster.engines[0].reloads_at_fork = true;
     let mut expected_resets = Vec::new();
     for _ in 0..1000 {
         match random.random_range(0..20) {

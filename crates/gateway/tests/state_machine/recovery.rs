@@ -118,6 +118,34 @@ fn reset_only_the_subscriptions_that_showed_a_discarded_commit() {
 }
 
 #[test]
+fn send_a_reset_as_a_difference_without_a_fetch() {
+    let mut cluster = Cluster::start();
+    let kept_version = cluster.commit_rows(Table::Items, 0, &[(1, [1, 1]), (2, [2, 2])]);
+    let [current, lagging] = [0; 2].map(|_| cluster.add_client(&[("items", 0), ("items", 1)]));
+    [current, lagging].into_iter().for_each(|client| cluster.enable_reset_differences(client));
+    cluster.run_for_ms(5);
+    cluster.set_blocked(lagging, true);
+    cluster.commit_change(1);
+    cluster.run_for_ms(5);
+    cluster.commit_rows(Table::Items, 0, &[(1, [1, 1]), (2, [2, 2]), (3, [3, 3])]);
+    cluster.run_for_ms(5);
+    [current, lagging].into_iter().for_each(|client| _ = cluster.take_transcript(client));
+
+    let fetch_count = cluster.metrics.fetches.get();
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(5);
+    cluster.set_blocked(lagging, false);
+    cluster.run_for_ms(5);
+    expect![[r#"
+        {"type":"update","version":[2,10],"results":[{"id":1,"reset":"rewind","difference":true,"delete":["k3"]},{"id":2,"reset":"rewind","difference":true,"delete":["k1"]}]}
+    "#]].assert_eq(&cluster.take_transcript(current));
+    expect![[r#"
+        {"type":"update","version":[2,10],"results":[{"id":1},{"id":2,"reset":"rewind","difference":true,"delete":["k1"]}]}
+    "#]].assert_eq(&cluster.take_transcript(lagging));
+    assert_eq!(cluster.metrics.fetches.get(), fetch_count);
+}
+
+#[test]
 fn spread_a_burst_of_resets_and_delay_no_other_connection() {
     let mut cluster = Cluster::start();
     let rows = Vec::from_iter((0..2000).map(|key| (key, [key.into(); 2])));

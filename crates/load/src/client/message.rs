@@ -34,6 +34,8 @@ pub struct ResultChange<'a> {
     #[serde(default)]
     pub resumed: bool,
     pub reset: Option<ResetReason>,
+    #[serde(default)]
+    pub difference: bool,
     #[serde(default, borrow)]
     pub insert: Members<'a, Vec<&'a RawValue>>,
     #[serde(default, borrow)]

@@ -36,7 +36,7 @@ pub fn sign_token(secret: &str, mut claims: Map<String, Value>, lifetime: Durati
 /// Connects to the gateway at `url` and queues `hello`.
 pub(crate) async fn connect_gateway(url: &str, token: &str) -> anyhow::Result<Socket> {
     let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, Socket::connect(url, "/v1/live", None)).await??;
-    socket.queue_text(&json!({"type": "hello", "token": token}).to_string());
+    socket.queue_text(&json!({"type": "hello", "token": token, "reset_differences": true}).to_string());
     Ok(socket)
 }
 

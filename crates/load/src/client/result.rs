@@ -79,7 +79,7 @@ impl<C: Cell> ResultSet<C> {
 
     /// Applies `change`. After an error the rows are unspecified.
     pub(super) fn apply_change(&mut self, change: &ResultChange<'_>) -> Result<(), ProtocolError> {
-        if change.reset.is_some() {
+        if change.reset.is_some() && !change.difference {
             self.key_hashes.clear();
             self.cells.clear();
         }

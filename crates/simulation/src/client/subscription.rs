@@ -42,7 +42,7 @@ impl Subscription {
             self.column_names = columns.iter().map(|column| column.name.clone()).collect();
             assert_eq!(result.ordered.unwrap_or(false), self.view.is_ordered(), "wrong `ordered` in {result:?}");
         }
-        if result.reset.is_some() {
+        if result.reset.is_some() && !result.difference {
             self.rows.clear();
         }
         let keys: BTreeSet<_> = result.insert.keys().chain(result.update.keys()).chain(&result.delete).collect();

@@ -193,7 +193,8 @@ impl Tab {
         self.connection =
             Some(Connection { socket: SocketAddress { node, start_count, id }, version: None, syncs: BTreeSet::new() });
         self.statistics.connection_count += 1;
-        self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id) }];
+        let reset_differences = (self.user_id as u64 + self.statistics.connection_count).is_multiple_of(2);
+        self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id), reset_differences }];
         self.request_subscriptions(0);
         self.send_messages(cluster);
     }
@@ -310,7 +311,8 @@ impl TabStatistics {
         self.received_result_count += 1;
         self.resume_count += u64::from(result.resumed);
         if let Some(reason) = result.reset {
-            *self.reset_counts.entry(format!("{reason:?}")).or_default() += 1;
+            let encoding = if result.difference { " as a difference" } else { "" };
+            *self.reset_counts.entry(format!("{reason:?}{encoding}")).or_default() += 1;
         }
         if !is_first {
             self.delay_max = self.delay_max.max(delay);

@@ -23,6 +23,7 @@ pub struct Subscription {
 
 #[derive(Default)]
 pub struct Client {
+    pub accepts_reset_differences: bool,
     pub connection: Option<ConnectionId>,
     pub version: Option<Version>,
     pub subscriptions: BTreeMap<u64, Subscription>,
@@ -49,7 +50,7 @@ impl Subscription {
             self.column_names = columns.iter().map(|column| column.name.clone()).collect();
         }
         self.is_ordered = result.ordered.unwrap_or(self.is_ordered);
-        if result.reset.is_some() {
+        if result.reset.is_some() && !result.difference {
             self.rows.clear();
         }
         let keys: BTreeSet<_> = result.insert.keys().chain(result.update.keys()).chain(&result.delete).collect();
@@ -128,7 +129,9 @@ impl Client {
 
     fn activate_subscription(&mut self, result: &SubscriptionResult, version: Version) {
         let subscription = self.subscriptions.get_mut(&result.id).unwrap();
-        assert!(!std::mem::replace(&mut subscription.is_active, true) && result.columns.is_some());
+        assert!(
+            !std::mem::replace(&mut subscription.is_active, true) && result.columns.is_some() && !result.difference
+        );
         let Some(token) = &subscription.resume else { return assert!(!result.resumed && result.reset.is_none()) };
         assert_ne!(result.resumed, result.reset.is_some());
         let is_empty =
@@ -141,6 +144,7 @@ impl Client {
         self.version = Some(version);
         for result in results {
             let subscription = self.subscriptions.get_mut(&result.id).unwrap();
+            assert!(!result.difference || self.accepts_reset_differences && result.reset.is_some(), "{result:?}");
             subscription.apply_result(result);
             subscription.resume = Some(ResumeToken { handle: result.handle.clone().unwrap(), version });
             self.resets.extend(result.reset);

@@ -23,6 +23,8 @@ pub struct Engine {
     pub is_cut_off: bool,
     /// The engine refuses links.
     pub is_down: bool,
+    /// The engine ends the views that a fork changes, as if its history were too short.
+    pub reloads_at_fork: bool,
     /// The lists whose input stops at a record index.
     pub stalled_lists: BTreeMap<i64, usize>,
 }
@@ -137,7 +139,7 @@ impl Link {
                 let [old, new] = [0, 1].map(|offset| &log.records[view.record_index + offset]);
                 let [old_rows, new_rows] = [old, new].map(|record| record.get_rows(&view.query.name, view.list_id));
                 view.record_index += 1;
-                if old_rows != new_rows && old.version.timeline != new.version.timeline {
+                if old_rows != new_rows && old.version.timeline != new.version.timeline && engine.reloads_at_fork {
                     cause = Some(EndCause::Invalidated);
                 } else if old_rows != new_rows {
                     self.events.push(ViewEvent::Delta {

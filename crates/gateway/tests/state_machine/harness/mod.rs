@@ -254,10 +254,18 @@ impl Cluster {
     /// Resumes the client's subscriptions.
     pub fn connect_client(&mut self, index: usize) {
         self.clients[index].connection = self.call_gateway(|gateway, network| gateway.open_connection(network)).ok();
-        self.send_message(index, ClientMessage::Hello { token: sign_token(json!({"exp": 3600, "list_id": 0})) });
+        let token = sign_token(json!({"exp": 3600, "list_id": 0}));
+        let reset_differences = self.clients[index].accepts_reset_differences;
+        self.send_message(index, ClientMessage::Hello { token, reset_differences });
         let subscriptions = self.clients[index].subscriptions.iter();
         let subscriptions = subscriptions.map(|(&id, subscription)| subscription.create_request(id)).collect();
         self.send_message(index, ClientMessage::Subscribe { subscriptions });
+    }
+
+    pub fn enable_reset_differences(&mut self, index: usize) {
+        self.disconnect_client(index);
+        self.clients[index].accepts_reset_differences = true;
+        self.connect_client(index);
     }
 
     pub fn disconnect_client(&mut self, index: usize) {
