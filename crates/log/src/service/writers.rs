@@ -92,7 +92,7 @@ impl Writers {
         };
         if epoch.is_some_and(|epoch| epoch < current_epoch) {
             if epoch == Some(NO_EPOCH)
-                && self.links.get_mut(&link).is_some_and(|writer| writer.epoch.take() == Some(current_epoch))
+                && self.links.get(&link).is_some_and(|writer| writer.epoch == Some(current_epoch))
             {
                 self.lease_expires_at = Some(now);
             }

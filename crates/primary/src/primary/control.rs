@@ -4,11 +4,11 @@
 //! record is committed, and only then does it change the replica. Nothing but transactions therefore needs undoing.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
-use livejoin_protocol::record::{LogState, RecordPoint};
+use livejoin_protocol::record::LogState;
 use livejoin_sql::Application;
 
 use super::Primary;
@@ -16,21 +16,9 @@ use crate::directory::compile_source;
 use crate::queue::QueuedRequest;
 use crate::{ApiError, Outcome, Reply, Request};
 
-/// A loaded standby requests the epoch five times within this time. Without one, commits stop for this long.
+/// After a failover, the former primary requests no epoch until another one has got it, or for this long. A loaded standby
+/// requests the epoch five times within it.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// The period after a failover in which the former primary requests no epoch, so that a standby gets it.
-pub(super) struct Handover {
-    /// The former primary's last record. A later one proves that another primary has taken over.
-    record_index: u64,
-    pub deadline: Instant,
-}
-
-impl Handover {
-    pub fn has_ended(&self, followed_head: Option<RecordPoint>, now: Instant) -> bool {
-        now >= self.deadline || followed_head.is_some_and(|head| head.index > self.record_index)
-    }
-}
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
@@ -155,8 +143,7 @@ impl<Caller> Primary<Caller> {
     }
 
     fn step_down(&mut self, environment: &mut dyn Environment) {
-        let record_index = self.writer.get_committed_state().head.index;
-        self.handover = Some(Handover { record_index, deadline: environment.get_time() + HANDOVER_TIMEOUT });
+        self.handover_deadline = Some(environment.get_time() + HANDOVER_TIMEOUT);
         self.writer.release_epoch(environment, "a failover was requested");
         self.handle_writer_events();
     }

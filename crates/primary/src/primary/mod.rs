@@ -19,7 +19,7 @@ use livejoin_sql::ApplicationSource;
 use livejoin_writer::{LogWriter, Replica, ReplicaWorkers, SYSTEM_TABLE, WriterConfig, WriterEvent};
 use serde_json::json;
 
-use self::control::{Barrier, Handover};
+use self::control::Barrier;
 use crate::directory::Directory;
 use crate::executor::Executor;
 use crate::queue::{Completion, RequestQueue};
@@ -94,7 +94,8 @@ pub struct Primary<Caller = u64> {
     lost_timeline: u32,
     /// When to start requesting the epoch. `None` until the replica has been loaded once.
     candidacy_at: Option<Instant>,
-    handover: Option<Handover>,
+    /// Set while this primary leaves the epoch to a standby after a failover.
+    handover_deadline: Option<Instant>,
     is_ready: bool,
     is_draining: bool,
     metrics: PrimaryMetrics,
@@ -120,7 +121,7 @@ impl<Caller> Primary<Caller> {
             active: None,
             lost_timeline: 0,
             candidacy_at: None,
-            handover: None,
+            handover_deadline: None,
             is_ready: false,
             is_draining: false,
             metrics,
@@ -213,10 +214,10 @@ impl<Caller> Primary<Caller> {
         if let Some(application) = self.replica.get_application() {
             self.directory.observe_application(application);
         }
-        self.handover.take_if(|handover| handover.has_ended(self.replica.get_followed_head(), now));
+        self.handover_deadline.take_if(|deadline| now >= *deadline || !self.writer.is_awaiting_successor());
         let is_candidate = self.replica.is_eligible_for_epoch()
             && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
-            && self.handover.is_none()
+            && self.handover_deadline.is_none()
             && !self.is_draining;
         self.writer.set_candidate(is_candidate);
         if self.writer.get_epoch().is_none() {
@@ -292,8 +293,7 @@ impl<Caller> Node for Primary<Caller> {
         let now = environment.get_time();
         self.is_ready = self.compute_readiness(now);
         self.update_metrics();
-        let handover_deadline = self.handover.as_ref().map(|handover| handover.deadline);
-        let deadlines = [replica_deadline, handover_deadline, has_more_work.then_some(now)];
+        let deadlines = [replica_deadline, self.handover_deadline, has_more_work.then_some(now)];
         deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
     }
 

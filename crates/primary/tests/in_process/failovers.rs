@@ -27,7 +27,7 @@ fn wait_for_active_without_loads(cluster: &mut Cluster) -> Duration {
 }
 
 #[test]
-fn reload_nothing_in_any_sequence_of_rewinds_and_failovers() {
+fn take_over_at_once_and_reload_nothing_in_any_sequence_of_rewinds_and_failovers() {
     for seed in 0..20 {
         let mut cluster = Cluster::start(seed);
         cluster.commit_operations(&[create_insert(0, 0), create_insert(1, 0)]).unwrap();
@@ -49,23 +49,12 @@ fn reload_nothing_in_any_sequence_of_rewinds_and_failovers() {
             let request = if is_failover { Request::Failover { lag } } else { Request::Rewind { timeline, position } };
             assert_eq!(cluster.execute_request(request).unwrap().position, position);
             let elapsed = wait_for_active_without_loads(&mut cluster);
-            assert!(elapsed < REACTIVATION_TIME_MAX, "seed {seed}: {elapsed:?}");
+            assert!(elapsed < TAKEOVER_TIME_MAX, "seed {seed}: {elapsed:?}");
             assert_eq!(cluster.wait_for_active() != former_index, is_failover, "seed {seed}");
         }
         let [first_team_id, second_team_id] = history.pop().unwrap();
         let expected = json!([[0, first_team_id, null, 2], [1, second_team_id, null, 2]]);
         assert_eq!(cluster.read_rows("issues"), expected, "seed {seed}");
-    }
-}
-
-#[test]
-fn take_over_without_waiting_for_the_lease_in_consecutive_failovers() {
-    let mut cluster = Cluster::start(1);
-    for id in 0..6 {
-        cluster.commit_operations(&[create_insert(id, id)]).unwrap();
-        cluster.execute_request(Request::Failover { lag: id % 2 }).unwrap();
-        let elapsed = wait_for_active_without_loads(&mut cluster);
-        assert!(elapsed < TAKEOVER_TIME_MAX, "failover {id}: {elapsed:?}");
     }
 }
 
@@ -112,7 +101,7 @@ fn release_the_epoch_while_reloading_after_a_rewind() {
     cluster.are_loads_withheld = true;
     cluster.rewind_log(1, 1).unwrap();
     let elapsed = cluster.wait_until(|cluster| cluster.find_active().is_some());
-    assert!(elapsed < REACTIVATION_TIME_MAX, "{elapsed:?}");
+    assert!(elapsed < TAKEOVER_TIME_MAX, "{elapsed:?}");
     assert_eq!(cluster.primaries[restarted_index].get_replica().get_unloaded_stream_count(), 1);
     cluster.commit_operations(&[create_insert(2, 4)]).unwrap();
     cluster.are_loads_withheld = false;

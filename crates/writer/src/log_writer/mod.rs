@@ -62,6 +62,8 @@ pub struct LogWriter {
     /// Set by `enforce_catch_up_timeout`, and cleared when the epoch or the candidacy ends.
     catch_up_deadline: Option<Instant>,
     session: Option<Session>,
+    /// Set by `release_epoch`, and cleared when a server reports a newer epoch.
+    released_epoch: Option<u64>,
     events: VecDeque<WriterEvent>,
     metrics: WriterMetrics,
 }
@@ -75,6 +77,7 @@ impl LogWriter {
             is_candidate: false,
             catch_up_deadline: None,
             session: None,
+            released_epoch: None,
             events: VecDeque::new(),
             metrics: WriterMetrics::default(),
         }
@@ -116,8 +119,12 @@ impl LogWriter {
         let server = &mut self.servers[server_index];
         server.record_response();
         let Some(session) = &mut self.session else {
-            if let WriterResponse::EpochGranted { epoch, state } = response {
-                self.start_session(environment, server_index, epoch, state);
+            match response {
+                WriterResponse::EpochGranted { epoch, state } => {
+                    self.start_session(environment, server_index, epoch, state);
+                }
+                WriterResponse::Fenced { epoch } => _ = self.released_epoch.take_if(|released| *released < epoch),
+                _ => {}
             }
             return;
         };
@@ -174,6 +181,7 @@ impl LogWriter {
         self.close_links(environment);
         self.servers = state.topology.servers.iter().cloned().map(Server::new).collect();
         self.session = Some(Session::new(epoch, &state, leader_index, environment.get_time(), self.metrics.clone()));
+        self.released_epoch = None;
         self.events.push_back(WriterEvent::EpochGranted(state));
     }
 
@@ -187,11 +195,17 @@ impl LogWriter {
 
     /// As `end_session`, but also ends the lease, so that a standby need not wait for it. Requires an epoch.
     pub fn release_epoch(&mut self, environment: &mut dyn Environment, cause: &str) {
-        // Closing a link would drop its queue. The next epoch still replaces all links.
+        // The links stay open to deliver this and to report the successor. This writer's next epoch replaces them.
         for server in &mut self.servers {
             server.send_request(environment, WriterRequest::Heartbeat { epoch: NO_EPOCH });
         }
+        self.released_epoch = self.get_epoch();
         self.discard_session(cause);
+    }
+
+    /// Returns whether this writer has released its epoch, and no server has reported a newer one since.
+    pub fn is_awaiting_successor(&self) -> bool {
+        self.released_epoch.is_some()
     }
 
     fn discard_session(&mut self, cause: &str) {
