@@ -67,6 +67,11 @@ fn count_entry_bytes(entry: &LogEntry) -> usize {
     entry.command.len() + ENTRY_OVERHEAD_BYTES
 }
 
+fn decode_entry(entry: &LogEntry, entry_index: u64) -> Result<Option<Command>, LogError> {
+    let command = (!entry.command.is_empty()).then(|| postcard::from_bytes(&entry.command));
+    command.transpose().map_err(|_| LogError::MalformedEntry { entry_index })
+}
+
 impl RecordLog {
     pub fn get_state(&self) -> &ReplicatedState {
         &self.state
@@ -107,6 +112,30 @@ impl RecordLog {
         assert!(replaceable_indexes.contains(&first_index), "entry {first_index} is outside {replaceable_indexes:?}");
         self.entries.truncate((first_index - self.base_id.index - 1) as usize);
         self.entries.extend(entries);
+    }
+
+    /// Restores trimmed entries from the `entries` that follow `base_id`, the newest first, until trimming is due.
+    /// Returns false if they do not lead to the oldest retained entry, by their ids and by the records' hash chain.
+    pub fn prepend_entries(&mut self, base_id: EntryId, mut entries: Vec<LogEntry>, config: &LogConfig) -> bool {
+        entries.truncate(self.base_id.index.saturating_sub(base_id.index) as usize);
+        while let Some(entry) = entries.pop().filter(|_| !self.is_trimming_due(config)) {
+            let entry_index = base_id.index + entries.len() as u64 + 1;
+            if self.base_id != (EntryId { term: entry.term, index: entry_index }) {
+                return false;
+            }
+            let Ok(command) = decode_entry(&entry, entry_index) else { return false };
+            if let Some(Command::Append(record)) = command {
+                if record.compute_point() != self.get_oldest_point() {
+                    return false;
+                }
+                self.records.push_front(AppliedRecord { previous: record.previous, entry_index });
+            }
+            let term = entries.last().map_or(base_id.term, |previous| previous.term);
+            self.base_id = EntryId { term, index: entry_index - 1 };
+            self.applied_bytes += count_entry_bytes(&entry);
+            self.entries.push_front(entry);
+        }
+        true
     }
 
     pub fn build_snapshot(&self) -> StateSnapshot {
@@ -153,11 +182,14 @@ impl RecordLog {
         record.map_or(self.base_id.index, |record| record.entry_index)
     }
 
+    fn is_trimming_due(&self, config: &LogConfig) -> bool {
+        self.applied_bytes > config.record_bytes_max || self.get_oldest_point().index < self.state.horizon.index
+    }
+
     fn trim_entries(&mut self, config: &LogConfig) {
         let trimmable_entry_index = self.get_trimmable_entry_index();
         loop {
-            let is_due = self.applied_bytes > config.record_bytes_max
-                || self.get_oldest_point().index < self.state.horizon.index;
+            let is_due = self.is_trimming_due(config);
             let is_over_limit = self.applied_bytes > config.record_bytes_max + EXCESS_BYTES_MAX;
             if !(is_due && self.base_id.index < trimmable_entry_index || is_over_limit) {
                 return;
@@ -171,9 +203,7 @@ impl RecordLog {
     }
 
     fn decode_command(&self, entry_index: u64) -> Result<Option<Command>, LogError> {
-        let bytes = &self.get_entry(entry_index).command;
-        let command = (!bytes.is_empty()).then(|| postcard::from_bytes(bytes));
-        command.transpose().map_err(|_| LogError::MalformedEntry { entry_index })
+        decode_entry(self.get_entry(entry_index), entry_index)
     }
 
     fn trim_first_entry(&mut self) {

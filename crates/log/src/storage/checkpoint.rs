@@ -9,6 +9,7 @@ use super::data_file::{DataFile, DataFileBuilder};
 use super::frame::{FILE_SEED, decode_frame, encode_frame};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
+use super::record_file::{RECORD_FILE_PREFIX, RecordFile};
 use crate::consensus::RecordLog;
 use crate::{FileSystem, LogError};
 
@@ -51,10 +52,13 @@ pub struct Flush {
     pub memtable: Arc<Memtable>,
     /// Freed by the job, since it holds many allocations.
     pub evicted_memtable: Arc<Memtable>,
+    pub record_file: RecordFile,
+    /// The server no longer retains the entries up to this index.
+    pub trimmed_entry_index: u64,
 }
 
 impl Flush {
-    /// The checkpoint's replacement is the commit point: before it, a restart deletes the unlisted data file.
+    /// The checkpoint's replacement is the commit point: before it, a restart deletes the new data and record files.
     pub fn run(self, file_system: &dyn FileSystem) -> Result<DataFile, LogError> {
         drop(self.evicted_memtable);
         let mut streams: Vec<_> = self.memtable.iter().collect();
@@ -62,8 +66,10 @@ impl Flush {
         let mut builder = DataFileBuilder::default();
         streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
         let file = builder.write_file(file_system, self.data_file_number)?;
+        self.record_file.write_file(file_system, self.checkpoint.journal_salt)?;
         self.checkpoint.write(file_system)?;
         recycle_journal_files(file_system, self.checkpoint.journal_number)?;
+        remove_files(file_system, RECORD_FILE_PREFIX, |last_index| last_index <= self.trimmed_entry_index)?;
         Ok(file)
     }
 }

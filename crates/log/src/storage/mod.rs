@@ -11,6 +11,7 @@ mod frame;
 mod history;
 mod journal;
 mod parts;
+mod record_file;
 mod replay;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
 use livejoin_protocol::replication::Gap;
 pub use parts::{PartStore, find_part, get_first_id_after};
+use record_file::RecordFile;
 pub use replay::open_storage;
 
 use crate::consensus::RecordLog;
@@ -45,6 +47,8 @@ pub struct Storage {
     pub parts: PartStore,
     blocks: BlockIndex,
     next_file_number: u64,
+    /// The last entry in a record file, including that of a flush in progress.
+    flushed_entry_index: u64,
     /// A flush that waits for the last write to the journal files that it recycles.
     prepared_flush: Option<(Sequence, Flush)>,
     flush: Option<JobHandle<Result<DataFile, LogError>>>,
@@ -101,6 +105,7 @@ impl Storage {
             parts,
             blocks,
             next_file_number,
+            flushed_entry_index: 0,
             prepared_flush: None,
             flush: None,
             compaction: None,
@@ -256,7 +261,10 @@ impl Storage {
             data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),
         };
         let (memtable, evicted_memtable) = self.parts.freeze_memtable();
-        Flush { checkpoint, data_file_number, memtable, evicted_memtable }
+        let record_file = RecordFile::copy_applied_entries(log, self.flushed_entry_index);
+        self.flushed_entry_index = log.get_applied_id().index;
+        let trimmed_entry_index = log.get_base_id().index;
+        Flush { checkpoint, data_file_number, memtable, evicted_memtable, record_file, trimmed_entry_index }
     }
 
     /// Starts the deletions and the compaction that are due. Its cost is proportional to the number of files.

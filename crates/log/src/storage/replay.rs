@@ -1,4 +1,4 @@
-//! Reads a data directory at start: the checkpoint, the journal after it, and the block lists of the data files.
+//! Reads a data directory at start: the checkpoint, the record files, the journal, and the data files' block lists.
 //!
 //! A torn last frame is truncated. With peers, a corrupt journal is truncated too, which leaves an old disk, and a lost
 //! data file opens gaps. Without peers both are refused, and a corrupt checkpoint is always refused.
@@ -13,6 +13,7 @@ use super::data_file::{DATA_FILE_PREFIX, DataFile};
 use super::frame::{decode_frame, has_later_frame};
 use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name};
 use super::parts::{Inventory, PartStore};
+use super::record_file::restore_records;
 use super::{Storage, apply_event};
 use crate::consensus::RecordLog;
 use crate::{Disk, FileSystem, LogConfig, LogError, LogMetrics};
@@ -36,11 +37,12 @@ pub fn open_storage(
     new_salt: u64,
 ) -> Result<(Storage, RecordLog), LogError> {
     let file_system = disk.get_file_system();
-    let Checkpoint { layout, journal_number, journal_salt, log, inventory, data_file_numbers } =
+    let Checkpoint { layout, journal_number, journal_salt, mut log, inventory, data_file_numbers } =
         read_or_create_checkpoint(file_system, config, new_salt)?;
     if layout != config.get_layout() {
         return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
     }
+    let flushed_entry_index = restore_records(file_system, &mut log, journal_salt, config, metrics)?;
     let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
     let (parts, data_file_numbers) = (PartStore::new(inventory), data_file_numbers.into_iter().collect());
     let mut replay = Replay { file_system, config, metrics, log, parts, data_file_numbers, last_file_number };
@@ -52,6 +54,7 @@ pub fn open_storage(
     })?;
 
     let mut storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
+    storage.flushed_entry_index = flushed_entry_index;
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, Node};
-use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
+use livejoin_log::{FileSystem, LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
 use livejoin_protocol::reader::LoadOutcome;
 use livejoin_protocol::record::LogTopology;
 use rand::Rng;
@@ -38,6 +38,10 @@ pub struct Cluster {
 impl Cluster {
     /// Uses limits so low that a few seconds cover flushes, compaction and trimming.
     pub fn start(seed: u64, server_count: usize) -> Self {
+        Self::start_with_config(seed, server_count, |_| {})
+    }
+
+    pub fn start_with_config(seed: u64, server_count: usize, adjust_config: impl FnOnce(&mut LogConfig)) -> Self {
         let topology = LogTopology { servers: (0..server_count).map(get_address).collect(), shard_count: 5 };
         // Every message counts as large, so that pacing is exercised.
         let conditions = Conditions {
@@ -48,12 +52,13 @@ impl Cluster {
         };
         let mut network = Network::new(seed, 2 * server_count + 2, conditions);
         let deadline = network.get_endpoint(0).get_time();
-        let limits = LogConfig {
+        let mut limits = LogConfig {
             retention: Duration::from_millis(network.random.random_range(500..3000)),
             flush_bytes: network.random.random_range(2_000..20_000),
             record_bytes_max: network.random.random_range(2_000..60_000),
             ..LogConfig::new(topology.clone(), 0)
         };
+        adjust_config(&mut limits);
         let build_host = |server_index| {
             let (config, (disk, metrics)) = (LogConfig { server_index, ..limits.clone() }, Default::default());
             Host { config, disk, metrics, server: None, is_disk_stalled: false, deadline }
@@ -82,6 +87,10 @@ impl Cluster {
         self.hosts[index].server = None;
         self.hosts[index].disk.crash(&mut self.network.random);
         self.network.disconnect_node(index, false);
+    }
+
+    pub fn list_files(&self, index: usize, prefix: &str) -> Vec<String> {
+        self.hosts[index].disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
     }
 
     pub fn is_ready(&self, index: usize) -> bool {

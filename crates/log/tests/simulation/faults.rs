@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::cluster::Cluster;
 
-fn get_seeds() -> Range<u64> {
+pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("LOG_SEEDS") else { return 0..12 };
     let (first, end) = text.split_once("..").expect("LOG_SEEDS has the form FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod lagging_readers;
 mod model;
 mod reader;
 mod scenarios;

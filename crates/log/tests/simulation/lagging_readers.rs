@@ -1,0 +1,102 @@
+//! Readers and peers that lag while servers restart.
+
+use std::time::Duration;
+
+use livejoin_log::FileSystem;
+use livejoin_protocol::reader::FeedStart;
+use rand::Rng;
+
+use crate::cluster::Cluster;
+use crate::faults::get_seeds;
+
+/// Starts servers that retain all records of a test, which are many times those in a checkpoint.
+fn start_cluster(seed: u64, server_count: usize) -> Cluster {
+    let mut cluster = Cluster::start_with_config(seed, server_count, |config| {
+        (config.retention, config.record_bytes_max) = (Duration::from_secs(360), 1 << 20);
+    });
+    cluster.verify_convergence();
+    cluster
+}
+
+fn pause_readers(cluster: &mut Cluster) {
+    cluster.paused_nodes.extend(cluster.hosts.len()..2 * cluster.hosts.len());
+}
+
+fn restart_and_wait(cluster: &mut Cluster, index: usize) {
+    cluster.crash_server(index);
+    cluster.start_server(index).unwrap();
+    cluster.run_until(|cluster| cluster.is_ready(index));
+}
+
+/// Returns whether each reader has continued its feed without a reload.
+fn resume_readers(cluster: &mut Cluster) -> Vec<bool> {
+    cluster.readers.iter_mut().for_each(|reader| reader.feed_starts.clear());
+    cluster.paused_nodes.clear();
+    cluster.verify_convergence();
+    cluster.readers.iter().map(|reader| reader.feed_starts == [FeedStart::Resumed]).collect()
+}
+
+#[test]
+fn resume_a_lagging_feed_after_rolling_restarts() {
+    for seed in get_seeds() {
+        let server_count = [1, 3, 5][seed as usize % 3];
+        let mut cluster = start_cluster(seed, server_count);
+        pause_readers(&mut cluster);
+        for index in (0..server_count).cycle().take(10) {
+            let record_count = cluster.network.random.random_range(0..100);
+            cluster.wait_for_commits(record_count);
+            if cluster.network.random.random() {
+                // With paused readers and no expired parts, a second job is usually a flush, which the crash interrupts.
+                cluster.run_until(|cluster| cluster.hosts[index].disk.get_queued_job_count() > 1);
+            }
+            restart_and_wait(&mut cluster, index);
+        }
+        assert_eq!(resume_readers(&mut cluster), vec![true; server_count], "seed {seed}");
+    }
+}
+
+#[test]
+fn send_records_instead_of_shards_to_a_lagging_peer_after_restarts() {
+    let mut cluster = start_cluster(1, 5);
+    cluster.crash_server(4);
+    cluster.wait_for_commits(300);
+    (0..3).for_each(|index| restart_and_wait(&mut cluster, index));
+    cluster.start_server(4).unwrap();
+    cluster.verify_convergence();
+    assert_eq!(cluster.hosts[4].metrics.copied_bytes.get(), 0);
+}
+
+#[test]
+fn restore_only_the_records_after_a_corrupt_or_missing_record_file() {
+    for (is_missing, is_reader_before_file) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = start_cluster(1, 1);
+        if is_reader_before_file {
+            pause_readers(&mut cluster);
+        }
+        cluster.wait_for_commits(200);
+        let name = cluster.list_files(0, "records-").pop().unwrap();
+        cluster.wait_for_commits(50);
+        pause_readers(&mut cluster);
+        cluster.wait_for_commits(200);
+        let disk = &cluster.hosts[0].disk;
+        if is_missing { disk.remove_file(&name) } else { disk.truncate_file(&name, 40) }.unwrap();
+        restart_and_wait(&mut cluster, 0);
+        assert!(cluster.list_files(0, "records-")[0] > name);
+        assert_eq!(cluster.hosts[0].metrics.corruptions.get(), u64::from(!is_missing));
+        assert_eq!(resume_readers(&mut cluster), [!is_reader_before_file]);
+    }
+}
+
+#[test]
+fn open_a_directory_without_record_files() {
+    let mut cluster = start_cluster(1, 1);
+    cluster.wait_for_commits(200);
+    cluster.crash_server(0);
+    cluster.list_files(0, "records-").iter().for_each(|name| cluster.hosts[0].disk.remove_file(name).unwrap());
+    cluster.start_server(0).unwrap();
+    cluster.verify_convergence();
+    pause_readers(&mut cluster);
+    cluster.wait_for_commits(200);
+    restart_and_wait(&mut cluster, 0);
+    assert_eq!(resume_readers(&mut cluster), [true]);
+}
