@@ -1,6 +1,6 @@
 //! Follows the chain of commit records from one log server at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
@@ -26,6 +26,8 @@ pub(crate) struct Feed {
     pub server_index: Option<usize>,
     is_open: bool,
     pub is_awaiting_fork: bool,
+    /// The servers that no longer have the records after the reader's head.
+    expired_servers: BTreeSet<usize>,
     /// Inputs to request. An entry whose input is no longer `Phase::Queued` is skipped.
     pub urgent_queue: VecDeque<InputId>,
     pub background_queue: VecDeque<InputId>,
@@ -50,12 +52,18 @@ impl LogReader {
         if self.feed.server_index.is_some() {
             return;
         }
-        let Some(server_index) = self.servers.choose_server(0..self.servers.get_count(), 0) else { return };
+        let choose_any_server = || self.servers.choose_server(0..self.servers.get_count(), 0);
+        let Some(server_index) = self.choose_unexpired_server().or_else(choose_any_server) else { return };
         let started_inputs = self.inputs.get_inputs().filter(|input| input.is_started());
         let streams = started_inputs.flat_map(|input| input.source.get_streams()).collect();
         let resume = self.state.as_ref().map(|state| (state.log_id, state.head));
         self.servers.send_request(environment, server_index, ReaderRequest::OpenFeed { resume, streams });
         self.feed.server_index = Some(server_index);
+    }
+
+    fn choose_unexpired_server(&self) -> Option<usize> {
+        let candidates = (0..self.servers.get_count()).filter(|index| !self.feed.expired_servers.contains(index));
+        self.servers.choose_server(candidates, 0)
     }
 
     pub(crate) fn handle_feed_lost(&mut self) {
@@ -72,9 +80,17 @@ impl LogReader {
         let (state, cause) = match start {
             FeedStart::Resumed => {
                 self.feed.is_open = self.state.is_some();
+                self.feed.expired_servers.clear();
                 return;
             }
             FeedStart::Restarted { state } if self.state.as_ref().is_some_and(|old| old.log_id == state.log_id) => {
+                // A server that was rebuilt from a snapshot lacks records that the others retain.
+                self.feed.expired_servers.extend(self.feed.server_index);
+                if let Some(server_index) = self.feed.server_index
+                    && self.choose_unexpired_server().is_some()
+                {
+                    return self.abandon_server(environment, server_index);
+                }
                 (state, RestartCause::Expired)
             }
             FeedStart::Restarted { state } => (state, RestartCause::NewLog),

@@ -312,7 +312,7 @@ impl LogReader {
         self.feed.server_index == Some(index) || self.parts.uses_server(index) || self.loads.uses_server(index)
     }
 
-    fn abandon_server(&mut self, environment: &mut dyn Environment, server_index: usize) {
+    pub(crate) fn abandon_server(&mut self, environment: &mut dyn Environment, server_index: usize) {
         if self.uses_server(server_index) {
             tracing::info!(server = self.servers.get_address(server_index), "leaving a log server");
             self.metrics.source_changes.inc();
