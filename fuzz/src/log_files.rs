@@ -18,12 +18,7 @@ pub fn fuzz_log_files(random: &mut StdRng) -> usize {
         let cluster = &mut simulation.cluster;
         cluster.crash_process(node, random.random());
         damage_files(random, &cluster.hosts[node].disk).expect("a memory disk with space does not fail");
-        if let Err(error) = cluster.start_process(node) {
-            // Only a damaged checkpoint needs an operator, who empties the directory.
-            assert!(error.to_string().contains("checkpoint"), "the server does not start: {error}");
-            cluster.hosts[node].disk = MemoryDisk::default();
-            cluster.start_process(node).expect("an empty disk opens");
-        }
+        cluster.start_process(node).expect("a server with peers starts on damaged files");
         simulation.wait_until_ready();
     }
     simulation.verify_convergence();

@@ -15,6 +15,8 @@ pub enum LogError {
     Corrupt { file_name: String, offset: u64 },
     #[error("{file_name} is missing")]
     MissingFile { file_name: String },
+    #[error("{cause}; a rebuild from the other log servers needs {required_bytes} free bytes, but has {free_bytes}")]
+    NoSpaceToRebuild { cause: Box<LogError>, required_bytes: u64, free_bytes: u64 },
     #[error("{file_name} has format version {actual}, but this program reads version {expected}")]
     UnsupportedFormat { file_name: String, actual: u32, expected: u32 },
     #[error("the data directory belongs to {stored:?}, but the options give {configured:?}")]

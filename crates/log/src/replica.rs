@@ -27,6 +27,11 @@ impl Replica {
         self.get_log().get_state()
     }
 
+    /// Returns whether this server has lost its checkpoint, and recovery has not yet given it a term again.
+    pub fn is_log_lost(&self) -> bool {
+        self.storage.quarantine.is_rebuilding() && self.consensus.get_term() == 0
+    }
+
     /// Returns the value for `ReplicationMessage::Pong`.
     pub fn get_gapless_index(&self) -> u64 {
         self.storage.parts.get_gaps().iter().map(|gap| gap.after_index).fold(self.get_state().head.index, u64::min)

@@ -142,6 +142,9 @@ impl LogServer {
                     replica.consensus.handle_message(sender, &payload, environment.get_time());
                 }
             }
+            ReplicationMessage::RequestReport { after: None } if replica.is_log_lost() => {}
+            // The peer repeats a request for entries only on a new link.
+            ReplicationMessage::RequestReport { .. } if replica.is_log_lost() => replica.rejected_links.push(link),
             ReplicationMessage::RequestReport { after } => {
                 environment.send_message(link, answer_report_request(replica, after).into());
             }
@@ -211,6 +214,9 @@ impl LogServer {
         let has_work = feeds.send_batches(environment, replica, is_tick) | reads.poll(environment, replica)?;
         if replica.consensus.is_started() {
             repair.poll(environment, replica)?;
+            if replica.storage.quarantine.is_rebuilding() && repair.is_complete(replica) {
+                replica.storage.finish_rebuild();
+            }
             if is_tick || has_compacted {
                 replica.storage.start_maintenance(replica.consensus.get_log());
             }
@@ -392,6 +398,7 @@ impl Node for LogServer {
             "term": consensus.get_term(),
             "is_in_contact": self.is_in_contact,
             "recovery": self.recovery.as_ref().map(|recovery| recovery.get_status(config)),
+            "is_rebuilding": storage.quarantine.is_rebuilding(),
             "failure": self.failure.as_ref().map(LogError::to_string),
             "writer_epoch": state.writer_epoch,
             "writer_name": state.writer_name,

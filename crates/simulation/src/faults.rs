@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::{Node, Role};
 use livejoin_data::{Change, append_change};
-use livejoin_log::{LogError, MemoryDisk};
+use livejoin_log::MemoryDisk;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
 use livejoin_protocol::reader::ReaderResponse;
@@ -184,14 +184,12 @@ impl Injector {
     }
 }
 
-/// Starts a process that is down, as a supervisor does. A disk that the server refuses as corrupt is replaced.
+/// Starts a process that is down, as a supervisor does.
 fn restart_process(simulation: &mut Simulation, node: usize) {
     let cluster = &mut simulation.cluster;
     cluster.hosts[node].disk.set_full(false);
     if let Err(error) = cluster.start_process(node) {
-        assert!(matches!(error, LogError::Corrupt { .. }), "{} does not start: {error}", cluster.hosts[node].name);
-        cluster.hosts[node].disk = MemoryDisk::default();
-        cluster.start_process(node).expect("an empty disk opens");
+        panic!("{} does not start: {error}", cluster.hosts[node].name);
     }
 }
 

@@ -8,6 +8,11 @@
 //!    voters can restart at once. A newer log holds every committed entry of an older one, so none is overwritten;
 //! 3. moves to the highest reported term and votes for itself in it, so that it cannot vote twice.
 //!
+//! A voter that has lost its checkpoint knows that it had a log, and may have been one of only two with some entry. So
+//! it accepts no report with the term 0, which comes from an empty disk, and gives no report before step 3. If a second
+//! voter has lost its checkpoint or its disk, both therefore wait for an operator, instead of continuing from a third
+//! that may lag, or creating a new log.
+//!
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
 
 use std::collections::BTreeMap;
@@ -61,6 +66,12 @@ fn list_other_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
     (0..config.get_voter_count()).filter(|index| *index != config.server_index)
 }
 
+/// Starts the rebuild of a directory that has lost its checkpoint. Returns whether the directory is writable.
+fn prepare_directory(replica: &mut Replica) -> bool {
+    replica.storage.start_rebuild();
+    replica.storage.quarantine.is_directory_writable()
+}
+
 impl Recovery {
     pub fn request_reports(&self, environment: &mut dyn Environment, replica: &Replica) {
         for server_index in list_other_voters(&replica.config) {
@@ -75,13 +86,18 @@ impl Recovery {
         mut report: ServerReport,
         catch_up: Option<CatchUp>,
     ) {
+        self.copy_link.take_if(|_| catch_up.is_some());
         let expected_layout = ServerLayout { server_index, ..replica.config.get_layout() };
         if report.layout != expected_layout {
             self.reports.remove(&server_index);
             return self.report_conflict(format!("expected {expected_layout:?}, but reached {:?}", report.layout));
         }
+        if replica.is_log_lost() && replica.config.is_voter() && report.term == 0 {
+            self.reports.remove(&server_index);
+            return self
+                .report_conflict(format!("this server has lost its checkpoint, and server {server_index} its disk"));
+        }
         if let Some(catch_up) = catch_up {
-            self.copy_link = None;
             let log_id = replica.get_state().log_id;
             if log_id.zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id) {
                 self.apply_catch_up(replica, server_index, &report, catch_up);
@@ -132,19 +148,19 @@ impl Recovery {
         if !self.check_log_ids(replica)? {
             return Ok(false);
         }
-        let log = replica.get_log();
         if !replica.config.is_voter() {
             let leaders = self.reports.iter().filter(|(_, report)| report.is_leader);
             let leader_index = leaders.max_by_key(|(_, report)| report.term).map(|(index, _)| *index);
             if let Some(server_index) = leader_index.filter(|_| !self.is_confirmed_by_leader) {
                 self.reports.remove(&server_index);
-                self.request_entries(environment, replica, server_index, log.get_applied_id());
+                self.request_entries(environment, replica, server_index, replica.get_log().get_applied_id());
             }
-            return Ok(self.is_confirmed_by_leader);
+            return Ok(self.is_confirmed_by_leader && prepare_directory(replica));
         }
-        if self.list_awaited_voters(&replica.config).next().is_some() {
+        if self.list_awaited_voters(&replica.config).next().is_some() || !prepare_directory(replica) {
             return Ok(false);
         }
+        let log = replica.get_log();
         let newest = self.reports.iter().max_by_key(|(_, report)| report.last_entry);
         if let Some((&server_index, _)) = newest.filter(|(_, report)| report.last_entry > log.get_last_id()) {
             self.request_entries(environment, replica, server_index, self.cursor.unwrap_or(log.get_last_id()));

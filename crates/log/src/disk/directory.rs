@@ -110,6 +110,15 @@ impl FileSystem for Directory {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
+    fn get_file_bytes(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.path.join(name))?.len())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
         let file = File::open(self.path.join(name))?;
         let mut bytes = vec![0; length.min(file.metadata()?.len().saturating_sub(offset)) as usize];

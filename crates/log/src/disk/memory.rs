@@ -106,6 +106,14 @@ impl FileSystem for MemoryDisk {
         Ok(self.lock_state().files.keys().cloned().collect())
     }
 
+    fn get_file_bytes(&self, name: &str) -> io::Result<u64> {
+        Ok(self.lock_state().files.get(name).ok_or(io::ErrorKind::NotFound)?.len() as u64)
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(if self.lock_state().is_full { 0 } else { u64::MAX })
+    }
+
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
         let state = self.lock_state();
         let bytes = state.files.get(name).ok_or(io::ErrorKind::NotFound)?.get(offset as usize..).unwrap_or_default();

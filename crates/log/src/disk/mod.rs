@@ -13,6 +13,11 @@ pub use memory::MemoryDisk;
 pub trait FileSystem {
     fn list_files(&self) -> io::Result<Vec<String>>;
 
+    fn get_file_bytes(&self, name: &str) -> io::Result<u64>;
+
+    /// Returns the disk space that this process may still use.
+    fn get_free_bytes(&self) -> io::Result<u64>;
+
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>>;
 

@@ -28,6 +28,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    pub fn create_empty(layout: ServerLayout, journal_salt: u64) -> Self {
+        let (log, inventory, data_file_numbers) = Default::default();
+        Self { layout, journal_number: 1, journal_salt, log, inventory, data_file_numbers }
+    }
+
     pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
         let bytes = file_system.read_file(CHECKPOINT_FILE_NAME, 0, u64::MAX);
         Ok(decode_frame(
@@ -74,11 +79,18 @@ impl Flush {
     }
 }
 
+pub fn format_file_name(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:010}")
+}
+
+pub fn list_file_names(file_system: &dyn FileSystem) -> Result<Vec<String>, LogError> {
+    file_system.list_files().map_err(LogError::wrap_io("list", "the data directory"))
+}
+
 /// Returns the number and name of each file with `prefix`, in ascending order.
 pub fn list_numbered_files(file_system: &dyn FileSystem, prefix: &str) -> Result<Vec<(u64, String)>, LogError> {
-    let names = file_system.list_files().map_err(LogError::wrap_io("list", "the data directory"))?;
     let parse_name = |name: String| Some((name.strip_prefix(prefix)?.parse().ok()?, name));
-    let mut files: Vec<_> = names.into_iter().filter_map(parse_name).collect();
+    let mut files: Vec<_> = list_file_names(file_system)?.into_iter().filter_map(parse_name).collect();
     files.sort_unstable();
     Ok(files)
 }

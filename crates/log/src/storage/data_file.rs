@@ -8,6 +8,7 @@ use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::checkpoint::format_file_name;
 use super::frame::{FILE_SEED, HEADER_BYTES, decode_frame, encode_frame, encode_value, parse_header};
 use crate::{FileSystem, LogError};
 
@@ -121,7 +122,7 @@ impl Block {
 }
 
 pub fn format_data_file_name(number: u64) -> String {
-    format!("{DATA_FILE_PREFIX}{number:010}")
+    format_file_name(DATA_FILE_PREFIX, number)
 }
 
 /// The list of blocks of a file on disk.

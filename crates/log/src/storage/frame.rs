@@ -1,7 +1,8 @@
 //! The checksummed envelope with which every file starts, and of which the journal consists.
 //!
 //! A header is `magic, format version: u32, payload length: u64, payload checksum: u64, header checksum: u64`, in
-//! little-endian order with XXH3 checksums. The payload is encoded by postcard.
+//! little-endian order with XXH3 checksums. The payload is encoded by postcard. Every format version must keep this
+//! header, because its checksum is what distinguishes another version from corruption.
 //!
 //! The header's checksum has a seed. Each journal file has its own, which invalidates the frames that remain from the
 //! file's previous use. All other files use `FILE_SEED`.

@@ -13,7 +13,7 @@ use livejoin_protocol::record::PartId;
 use livejoin_protocol::replication::{Gap, LogEntry};
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::list_numbered_files;
+use super::checkpoint::{format_file_name, list_numbered_files};
 use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
 use crate::consensus::{StateSnapshot, Vote};
@@ -49,7 +49,7 @@ pub enum Event {
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
-    format!("{JOURNAL_FILE_PREFIX}{number:010}")
+    format_file_name(JOURNAL_FILE_PREFIX, number)
 }
 
 /// Returns the seed of the frames in file `number`.

@@ -11,6 +11,7 @@ mod frame;
 mod history;
 mod journal;
 mod parts;
+mod quarantine;
 mod record_file;
 mod replay;
 
@@ -29,6 +30,7 @@ pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
 use livejoin_protocol::replication::Gap;
 pub use parts::{PartStore, find_part, get_first_id_after};
+use quarantine::Quarantine;
 use record_file::RecordFile;
 pub use replay::open_storage;
 
@@ -45,6 +47,7 @@ pub struct Storage {
     metrics: LogMetrics,
     pub journal: Journal,
     pub parts: PartStore,
+    pub quarantine: Quarantine,
     blocks: BlockIndex,
     next_file_number: u64,
     /// The last entry in a record file, including that of a flush in progress.
@@ -103,6 +106,7 @@ impl Storage {
             metrics: metrics.clone(),
             journal,
             parts,
+            quarantine: Quarantine::Absent,
             blocks,
             next_file_number,
             flushed_entry_index: 0,
@@ -209,8 +213,19 @@ impl Storage {
         Ok(())
     }
 
+    /// Quarantines the files of a directory that has lost its checkpoint. Requires that the other voters are intact.
+    pub fn start_rebuild(&mut self) {
+        self.quarantine.start_renaming(&*self.disk);
+    }
+
+    /// Removes any quarantined files. Requires that all data committed before the start is durable without them.
+    pub fn finish_rebuild(&mut self) {
+        self.quarantine.start_removal(&*self.disk);
+    }
+
     /// Takes the results of completed jobs. Returns whether a compaction was among them.
     pub fn finish_jobs(&mut self, log: &mut RecordLog, now: Instant) -> Result<bool, LogError> {
+        self.quarantine.finish_renaming()?;
         self.journal.finish_write(now, &self.metrics)?;
         if let Some(file) = JobHandle::take_result(&mut self.flush).transpose()? {
             self.metrics.flushed_bytes.inc_by(file.get_size_bytes());
@@ -235,6 +250,9 @@ impl Storage {
 
     /// Starts the journal write and the flush that are due.
     pub fn start_writes(&mut self, log: &RecordLog, now: Instant) {
+        if !self.quarantine.is_directory_writable() {
+            return;
+        }
         let durable_sequence = self.journal.durable_sequence;
         if let Some((_, flush)) = self.prepared_flush.take_if(|(sequence, _)| *sequence <= durable_sequence) {
             self.flush = Some(self.submit_job(Lane::Maintenance, |file_system| flush.run(file_system)));

@@ -9,7 +9,7 @@
 use livejoin_protocol::replication::{EntryId, LogEntry};
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::{list_numbered_files, remove_files};
+use super::checkpoint::{format_file_name, list_numbered_files, remove_files};
 use super::frame::{decode_frame, encode_frame_into};
 use crate::consensus::RecordLog;
 use crate::{FileSystem, LogConfig, LogError, LogMetrics};
@@ -37,7 +37,7 @@ impl RecordFile {
         if self.entries.is_empty() {
             return Ok(());
         }
-        let name = format!("{RECORD_FILE_PREFIX}{:010}", self.base_id.index + self.entries.len() as u64);
+        let name = format_file_name(RECORD_FILE_PREFIX, self.base_id.index + self.entries.len() as u64);
         let mut frame = Vec::new();
         encode_frame_into(self, salt, &mut frame);
         file_system.write_file(&name, &[&frame]).map_err(LogError::wrap_io("write", &name))

@@ -1,7 +1,7 @@
 //! Reads a data directory at start: the checkpoint, the record files, the journal, and the data files' block lists.
 //!
 //! A torn last frame is truncated. With peers, a corrupt journal is truncated too, which leaves an old disk, and a lost
-//! data file opens gaps. Without peers both are refused, and a corrupt checkpoint is always refused.
+//! data file opens gaps. A lost checkpoint leads to a `Quarantine`. Without peers all three are refused.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,8 @@ use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_numbered_files, r
 use super::data_file::{DATA_FILE_PREFIX, DataFile};
 use super::frame::{decode_frame, has_later_frame};
 use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name};
-use super::parts::{Inventory, PartStore};
+use super::parts::PartStore;
+use super::quarantine::{Quarantine, is_directory_new};
 use super::record_file::restore_records;
 use super::{Storage, apply_event};
 use crate::consensus::RecordLog;
@@ -29,7 +30,7 @@ struct Replay<'a> {
     last_file_number: u64,
 }
 
-/// `new_salt` is a random number for a directory that is empty.
+/// `new_salt` is a random number for a directory that is empty or must be rebuilt.
 pub fn open_storage(
     disk: Box<dyn Disk>,
     config: &LogConfig,
@@ -38,10 +39,16 @@ pub fn open_storage(
 ) -> Result<(Storage, RecordLog), LogError> {
     let file_system = disk.get_file_system();
     let Checkpoint { layout, journal_number, journal_salt, mut log, inventory, data_file_numbers } =
-        read_or_create_checkpoint(file_system, config, new_salt)?;
+        match read_or_create_checkpoint(file_system, config, new_salt) {
+            Err(error) if error.is_data_loss() && config.has_peers() => {
+                return open_for_rebuild(disk, config, metrics, new_salt, error);
+            }
+            result => result?,
+        };
     if layout != config.get_layout() {
         return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
     }
+    let quarantine = Quarantine::read_state(file_system)?;
     let flushed_entry_index = restore_records(file_system, &mut log, journal_salt, config, metrics)?;
     let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
     let (parts, data_file_numbers) = (PartStore::new(inventory), data_file_numbers.into_iter().collect());
@@ -53,8 +60,8 @@ pub fn open_storage(
         !data_file_numbers.contains(&number) || lost_numbers.contains(&number)
     })?;
 
-    let mut storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
-    storage.flushed_entry_index = flushed_entry_index;
+    let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
+    let mut storage = Storage { quarantine, flushed_entry_index, ..storage };
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {
@@ -71,23 +78,31 @@ fn read_or_create_checkpoint(
     config: &LogConfig,
     journal_salt: u64,
 ) -> Result<Checkpoint, LogError> {
-    let has_files = |prefix| list_numbered_files(file_system, prefix).map(|files| !files.is_empty());
     match Checkpoint::read(file_system) {
-        Err(LogError::MissingFile { .. }) if !has_files(JOURNAL_FILE_PREFIX)? && !has_files(DATA_FILE_PREFIX)? => {
+        Err(LogError::MissingFile { .. }) if is_directory_new(file_system)? => {
             tracing::info!("the data directory has no {CHECKPOINT_FILE_NAME}; starting empty");
-            let checkpoint = Checkpoint {
-                layout: config.get_layout(),
-                journal_number: 1,
-                journal_salt,
-                log: RecordLog::default(),
-                inventory: Inventory::default(),
-                data_file_numbers: Vec::new(),
-            };
+            let checkpoint = Checkpoint::create_empty(config.get_layout(), journal_salt);
             checkpoint.write(file_system)?;
             Ok(checkpoint)
         }
         result => result,
     }
+}
+
+/// Returns an empty storage for a directory whose checkpoint was lost to `cause`, and changes no file.
+fn open_for_rebuild(
+    disk: Box<dyn Disk>,
+    config: &LogConfig,
+    metrics: &LogMetrics,
+    new_salt: u64,
+    cause: LogError,
+) -> Result<(Storage, RecordLog), LogError> {
+    let checkpoint = Checkpoint::create_empty(config.get_layout(), new_salt);
+    let journal = Journal::new(new_salt, checkpoint.journal_number, 0, 0);
+    let quarantine = Quarantine::plan_rebuild(disk.get_file_system(), checkpoint, cause)?;
+    metrics.corruptions.inc();
+    let storage = Storage::new(disk, config, metrics, journal, PartStore::default(), BlockIndex::default(), 1);
+    Ok((Storage { quarantine, ..storage }, RecordLog::default()))
 }
 
 impl Replay<'_> {

@@ -2,7 +2,7 @@
 //!
 //! Nodes are numbered: the servers, then their readers, then the writers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, Node};
@@ -15,6 +15,9 @@ use crate::model::Model;
 use crate::reader::Reader;
 use crate::writer::Writer;
 use livejoin_test_network::{Conditions, Endpoint, Network, get_address};
+
+/// Contents by file name.
+pub type Files = BTreeMap<String, Vec<u8>>;
 
 pub struct Host {
     pub config: LogConfig,
@@ -93,6 +96,11 @@ impl Cluster {
         self.hosts[index].disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
     }
 
+    pub fn read_files(&self, index: usize, prefix: &str) -> Files {
+        let read_file = |name: String| (name.clone(), self.hosts[index].disk.read_file(&name, 0, u64::MAX).unwrap());
+        self.list_files(index, prefix).into_iter().map(read_file).collect()
+    }
+
     pub fn is_ready(&self, index: usize) -> bool {
         self.hosts[index].server.as_ref().is_some_and(LogServer::is_ready)
     }
@@ -166,6 +174,13 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_ready(&mut self) {
         self.run_until(|cluster| (0..cluster.hosts.len()).all(|index| cluster.is_ready(index)));
+    }
+
+    #[track_caller]
+    pub fn wait_for_quarantine_removal(&mut self) {
+        self.run_until(|cluster| {
+            (0..cluster.hosts.len()).all(|index| cluster.list_files(index, "quarantine-").is_empty())
+        });
     }
 
     #[track_caller]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use livejoin_log::{LogError, MemoryDisk};
+use livejoin_log::{FileSystem, MemoryDisk};
 use rand::Rng;
 
 use crate::cluster::Cluster;
@@ -49,6 +49,19 @@ fn inject_transient_fault(cluster: &mut Cluster) {
     }
 }
 
+/// Removes or truncates the checkpoint, or flips one of its bits.
+pub fn damage_checkpoint(disk: &MemoryDisk, random: &mut impl Rng) {
+    let bytes = disk.read_file("checkpoint", 0, u64::MAX).unwrap();
+    let offset = random.random_range(0..bytes.len());
+    let result = match random.random_range(0..4) {
+        0 => disk.remove_file("checkpoint"),
+        1 => disk.truncate_file("checkpoint", 0),
+        2 => disk.truncate_file("checkpoint", offset as u64),
+        _ => disk.write_range("checkpoint", offset as u64, &[bytes[offset] ^ 1]),
+    };
+    result.unwrap();
+}
+
 /// Replaces one disk by an empty, old or corrupt one, sometimes while all other servers crash too.
 fn inject_disk_loss(cluster: &mut Cluster, old_disks: &[MemoryDisk]) {
     cluster.wait_until_ready();
@@ -57,16 +70,17 @@ fn inject_disk_loss(cluster: &mut Cluster, old_disks: &[MemoryDisk]) {
     (0..cluster.hosts.len())
         .filter(|index| *index == server || is_total_crash)
         .for_each(|index| cluster.crash_server(index));
-    let (disk, fault) = (&mut cluster.hosts[server].disk, cluster.network.random.random_range(0..3));
+    let (disk, fault) = (&mut cluster.hosts[server].disk, cluster.network.random.random_range(0..4));
     match fault {
         0 => *disk = MemoryDisk::default(),
         1 => *disk = old_disks[server].copy_files(),
-        _ => _ = disk.corrupt_random_file(&mut cluster.network.random),
+        2 => _ = disk.corrupt_random_file(&mut cluster.network.random),
+        _ => damage_checkpoint(disk, &mut cluster.network.random),
     }
-    if let Err(error) = cluster.start_server(server) {
-        assert!(matches!(&error, LogError::Corrupt { file_name, .. } if file_name == "checkpoint"), "{error}");
-        cluster.hosts[server].disk = MemoryDisk::default();
-    }
+    cluster.start_server(server).unwrap();
+    // The next fault then interrupts any step of the recovery.
+    let duration_ms = cluster.network.random.random_range(0..400u64).saturating_sub(200);
+    cluster.run_for(duration_ms);
 }
 
 /// Returns the final head's hash.
@@ -91,6 +105,7 @@ fn run_schedule(seed: u64, server_count: usize) -> u64 {
         old_disks[server] = cluster.hosts[server].disk.copy_files();
     }
     cluster.verify_convergence();
+    cluster.wait_for_quarantine_removal();
     cluster.model.get_head().hash
 }
 

@@ -19,7 +19,25 @@ fn start_cluster(seed: u64, server_count: usize) -> Cluster {
 }
 
 fn pause_readers(cluster: &mut Cluster) {
-    cluster.paused_nodes.extend(cluster.hosts.len()..2 * cluster.hosts.len());
+    for (node, reader) in (cluster.hosts.len()..).zip(&mut cluster.readers) {
+        // An open link would buffer the records.
+        reader.close_link(&mut cluster.network.get_endpoint(node));
+        cluster.paused_nodes.insert(node);
+    }
+}
+
+/// Leaves the files of a flush that has written its record file, but has not replaced the checkpoint.
+fn crash_during_flush(cluster: &mut Cluster, index: usize) {
+    let (last_name, mut old_files) = (cluster.list_files(index, "records-").pop(), Vec::new());
+    while cluster.list_files(index, "records-").pop() == last_name {
+        old_files = ["checkpoint", "journal-"].iter().flat_map(|prefix| cluster.read_files(index, prefix)).collect();
+        cluster.run_for(1);
+    }
+    cluster.crash_server(index);
+    let journal_names = cluster.list_files(index, "journal-");
+    for (name, bytes) in old_files.iter().filter(|(name, _)| !journal_names.contains(name)) {
+        cluster.hosts[index].disk.write_file(name, &[bytes]).unwrap();
+    }
 }
 
 fn restart_and_wait(cluster: &mut Cluster, index: usize) {
@@ -46,8 +64,7 @@ fn resume_a_lagging_feed_after_rolling_restarts() {
             let record_count = cluster.network.random.random_range(0..100);
             cluster.wait_for_commits(record_count);
             if cluster.network.random.random() {
-                // With paused readers and no expired parts, a second job is usually a flush, which the crash interrupts.
-                cluster.run_until(|cluster| cluster.hosts[index].disk.get_queued_job_count() > 1);
+                crash_during_flush(&mut cluster, index);
             }
             restart_and_wait(&mut cluster, index);
         }

@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod lagging_readers;
+mod lost_checkpoint;
 mod model;
 mod reader;
 mod scenarios;

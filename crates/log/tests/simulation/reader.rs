@@ -60,6 +60,11 @@ impl Reader {
         self.link.is_some() && self.requests.is_empty()
     }
 
+    pub fn close_link(&mut self, endpoint: &mut Endpoint) {
+        self.link.take().into_iter().for_each(|link| endpoint.close_link(link));
+        self.requests.clear();
+    }
+
     fn list_stored_streams(&self) -> Vec<StreamId> {
         let is_stored = |stream: &StreamId| {
             self.topology.get_replicas(self.topology.get_shard(*stream)).any(|replica| replica == self.server)

@@ -9,13 +9,13 @@ use livejoin_protocol::reader::{FeedStart, LoadOutcome};
 use crate::cluster::Cluster;
 use livejoin_test_network::Endpoint;
 
-fn start_loaded_cluster(seed: u64, server_count: usize) -> Cluster {
+pub fn start_loaded_cluster(seed: u64, server_count: usize) -> Cluster {
     let mut cluster = Cluster::start(seed, server_count);
     cluster.wait_for_commits(300);
     cluster
 }
 
-fn restart_server(cluster: &mut Cluster, index: usize, disk: MemoryDisk) {
+pub fn restart_server(cluster: &mut Cluster, index: usize, disk: MemoryDisk) {
     cluster.crash_server(index);
     cluster.hosts[index].disk = disk;
     cluster.start_server(index).unwrap();
