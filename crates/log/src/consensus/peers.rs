@@ -98,12 +98,19 @@ impl Peers {
         self.peers[server_index].gapless_index = gapless_index;
     }
 
-    /// Returns the newest record index through which every shard has a replica without a gap.
+    /// Returns the newest record index through which every shard has two replicas without a gap, so that one remains
+    /// if a disk is lost. One suffices if all servers vote, since a committed record is then in the logs of two replicas.
     pub fn find_trimmable_index(&self, config: &LogConfig) -> u64 {
         let LogTopology { servers, shard_count } = &config.topology;
         // Further shards repeat the replicas of these.
         let shards = 0..(*shard_count).min(servers.len() as u32);
-        let get_index = |shard| config.topology.get_replicas(shard).map(|index| self.peers[index].gapless_index).max();
+        let replica_count = if servers.len() > config.get_voter_count() { 2 } else { 1 };
+        let get_index = |shard| {
+            let replicas = config.topology.get_replicas(shard);
+            let mut gapless_indexes: Vec<_> = replicas.map(|index| self.peers[index].gapless_index).collect();
+            gapless_indexes.sort_unstable();
+            gapless_indexes.into_iter().nth_back(replica_count - 1)
+        };
         shards.filter_map(get_index).min().unwrap_or(0)
     }
 

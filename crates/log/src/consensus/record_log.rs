@@ -1,7 +1,7 @@
 //! The Raft entries in memory and the state that the applied ones define.
 //!
 //! Entries stay encoded. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`, but not
-//! before one replica of every shard has applied them. A server that skips records cannot tell which of its parts they
+//! before two replicas of every shard have applied them. A server that skips records cannot tell which of its parts they
 //! name, so a shard whose replicas all skipped the same record could never be repaired.
 
 use std::collections::VecDeque;
@@ -58,7 +58,7 @@ pub struct RecordLog {
     /// The records among the applied `entries`.
     records: VecDeque<AppliedRecord>,
     state: ReplicatedState,
-    /// Every shard has a replica that has applied the records up to this index.
+    /// No shard needs the records up to this index: see `Peers::find_trimmable_index`.
     #[serde(skip)]
     trimmable_index: u64,
 }
@@ -114,11 +114,11 @@ impl RecordLog {
         self.entries.extend(entries);
     }
 
-    /// Restores trimmed entries from the `entries` that follow `base_id`, the newest first, until trimming is due.
+    /// Restores trimmed entries from the `entries` that follow `base_id`, the newest first, up to `record_bytes_max`.
     /// Returns false if they do not lead to the oldest retained entry, by their ids and by the records' hash chain.
     pub fn prepend_entries(&mut self, base_id: EntryId, mut entries: Vec<LogEntry>, config: &LogConfig) -> bool {
         entries.truncate(self.base_id.index.saturating_sub(base_id.index) as usize);
-        while let Some(entry) = entries.pop().filter(|_| !self.is_trimming_due(config)) {
+        while let Some(entry) = entries.pop().filter(|_| self.applied_bytes < config.record_bytes_max) {
             let entry_index = base_id.index + entries.len() as u64 + 1;
             if self.base_id != (EntryId { term: entry.term, index: entry_index }) {
                 return false;
@@ -182,14 +182,11 @@ impl RecordLog {
         record.map_or(self.base_id.index, |record| record.entry_index)
     }
 
-    fn is_trimming_due(&self, config: &LogConfig) -> bool {
-        self.applied_bytes > config.record_bytes_max || self.get_oldest_point().index < self.state.horizon.index
-    }
-
     fn trim_entries(&mut self, config: &LogConfig) {
         let trimmable_entry_index = self.get_trimmable_entry_index();
         loop {
-            let is_due = self.is_trimming_due(config);
+            let is_due = self.applied_bytes > config.record_bytes_max
+                || self.get_oldest_point().index < self.state.horizon.index;
             let is_over_limit = self.applied_bytes > config.record_bytes_max + EXCESS_BYTES_MAX;
             if !(is_due && self.base_id.index < trimmable_entry_index || is_over_limit) {
                 return;

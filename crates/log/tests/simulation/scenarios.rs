@@ -110,6 +110,17 @@ fn keep_commits_when_the_leader_stops_right_after_an_erased_voter_joins() {
 }
 
 #[test]
+fn keep_a_shard_when_the_only_replica_that_applied_its_records_is_erased() {
+    let mut cluster = start_loaded_cluster(1, 5);
+    // Shard 2 is on servers 2, 3 and 4. The last two store the writer's parts, but receive no records.
+    cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
+    cluster.wait_for_commits(400);
+    restart_server(&mut cluster, 2, MemoryDisk::default());
+    cluster.network.heal_partitions();
+    cluster.verify_convergence();
+}
+
+#[test]
 fn acknowledge_no_part_before_it_is_durable() {
     let mut cluster = start_loaded_cluster(1, 3);
     cluster.stop_writers();
