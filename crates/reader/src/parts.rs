@@ -26,6 +26,10 @@ const THROUGHPUT_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const THROUGHPUT_FETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// With this many recent fetches, the reader is itself behind, and asking every replica would multiply its input.
 const HEDGED_FETCH_COUNT_MAX: usize = 1024;
+/// Is added to `THROUGHPUT_FETCH_RETRY_INTERVAL` while more than `HEDGED_FETCH_COUNT_MAX` fetches are unanswered.
+const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
+const RETRY_COUNT_MAX: usize = 1024;
 /// Parts that arrive before their record beyond this limit are dropped, and fetched once it names them.
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
@@ -213,7 +217,10 @@ impl LogReader {
         };
         let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
         let first_attempt_count = due.len();
-        due.extend(std::iter::from_fn(|| awaiting_fetch.pop_front_if(|(_, deadline)| *deadline <= now)));
+        let has_backlog = self.prefers_throughput && fetches.len() > HEDGED_FETCH_COUNT_MAX;
+        let retry_delay = if has_backlog { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
+        let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
+        due.extend(std::iter::from_fn(take_retry).take(RETRY_COUNT_MAX));
 
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, (id, _)) in due.into_iter().enumerate() {
@@ -243,7 +250,7 @@ impl LogReader {
             self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
         }
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
-        push_deadline.into_iter().chain(awaiting_fetch.front().map(|(_, deadline)| *deadline)).min()
+        push_deadline.into_iter().chain(awaiting_fetch.front().map(|(_, deadline)| *deadline + retry_delay)).min()
     }
 
     /// Forgets named parts that no link can still push: a server pushes a part no later than it reports its record.

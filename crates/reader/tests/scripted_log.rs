@@ -226,6 +226,28 @@ fn hold_the_frontier_for_a_lost_part_however_long_it_takes() {
 }
 
 #[test]
+fn retry_only_some_of_many_missing_parts_per_poll() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    (0..5000).for_each(|_| _ = script.commit(&[ISSUES], &[]));
+    script.network.now += Duration::from_millis(200);
+    assert_eq!(script.reader.poll(&mut script.network), script.network.now);
+    assert_eq!(script.metrics.fetched_parts.get(), 5000 + 1024);
+    while script.reader.poll(&mut script.network) == script.network.now {}
+    assert_eq!(script.metrics.fetched_parts.get(), 2 * 5000);
+}
+
+#[test]
+fn delay_retries_for_throughput_while_many_fetches_are_unanswered() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.reader.prefer_throughput();
+    (0..5000).for_each(|_| _ = script.commit(&[ISSUES], &[]));
+    script.wait(Duration::from_secs(10));
+    assert_eq!(script.metrics.fetched_parts.get(), 5000);
+    script.wait(Duration::from_secs(2));
+    assert_eq!(script.metrics.fetched_parts.get(), 2 * 5000);
+}
+
+#[test]
 fn accept_the_late_answer_to_a_fetch_whose_part_was_also_pushed() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     let parts = script.commit(&[ISSUES], &[]);
