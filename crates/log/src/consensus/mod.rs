@@ -8,6 +8,7 @@ mod peers;
 mod raft_storage;
 mod record_log;
 mod recovery;
+mod snapshot;
 mod state;
 
 use std::collections::VecDeque;
@@ -22,8 +23,9 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfState, Message, MessageType};
 use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
 use raft_storage::RaftStorage;
-pub use record_log::{RecordLog, StateSnapshot, Vote};
+pub use record_log::{EntryRange, RecordLog, StateSnapshot, Vote};
 pub use recovery::{Recovery, answer_report_request};
+use snapshot::decode_snapshot;
 pub use state::{Command, ReplicatedState};
 
 use crate::storage::{Event, Sequence, Storage, encode_value};
@@ -46,6 +48,8 @@ pub struct Consensus {
     unpersisted: VecDeque<UnpersistedReady>,
     /// The newest journal event that Raft caused.
     sequence: Sequence,
+    /// The last entry of the newest snapshot that Raft has installed.
+    snapshot_index: u64,
     /// When the leader last sent a message; on the leader, when another voter did.
     contacted_at: Option<Instant>,
     voter_count: usize,
@@ -112,6 +116,7 @@ impl Consensus {
             is_started: false,
             unpersisted: VecDeque::new(),
             sequence: 0,
+            snapshot_index: 0,
             contacted_at: None,
             voter_count,
             acknowledgement_filter: AcknowledgementFilter::new(config.is_voter()),
@@ -167,7 +172,9 @@ impl Consensus {
     pub fn handle_tick(&mut self) {
         self.acknowledgement_filter.handle_tick();
         // raft-rs panics if it campaigns while an installed snapshot is not yet durable.
-        if self.is_started && self.node.raft.raft_log.applied >= self.get_log().get_base_id().index {
+        if self.is_started
+            && self.node.raft.raft_log.applied >= self.snapshot_index.max(self.get_log().get_base_id().index)
+        {
             self.node.tick();
         }
     }
@@ -239,6 +246,7 @@ impl Consensus {
             is_snapshot_installed: !ready.snapshot().is_empty(),
             read_states: ready.take_read_states(),
         };
+        self.snapshot_index = self.snapshot_index.max(ready.snapshot().get_metadata().index);
         for event in self.list_events(&ready)? {
             storage.record_event(self.get_log_mut(), event);
             self.sequence = storage.journal.queued_sequence;
@@ -258,7 +266,7 @@ impl Consensus {
         let mut events = Vec::from_iter(vote.filter(|vote| *vote != self.get_log().vote).map(Event::Vote));
         if !ready.snapshot().is_empty() {
             let error = LogError::MalformedEntry { entry_index: ready.snapshot().get_metadata().index };
-            events.push(Event::Snapshot(postcard::from_bytes(&ready.snapshot().data).map_err(|_| error)?));
+            events.extend(decode_snapshot(&ready.snapshot().data).ok_or(error)?.1);
         }
         if let Some(first_entry) = ready.entries().first() {
             let entries =

@@ -5,7 +5,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::RecordLog;
-use crate::storage::encode_value;
+use super::snapshot::encode_snapshot;
 
 pub struct RaftStorage {
     pub log: RecordLog,
@@ -55,7 +55,7 @@ impl raft::Storage for RaftStorage {
     }
 
     fn snapshot(&self, _request_index: u64, _recipient_id: u64) -> raft::Result<Snapshot> {
-        let mut snapshot = Snapshot { data: encode_value(&self.log.build_snapshot()).into(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: encode_snapshot(&self.log).into(), ..Snapshot::default() };
         let (metadata, EntryId { term, index }) = (snapshot.mut_metadata(), self.log.get_applied_id());
         (metadata.term, metadata.index) = (term, index);
         metadata.set_conf_state(self.members.clone());

@@ -36,6 +36,14 @@ pub struct StateSnapshot {
     pub state: ReplicatedState,
 }
 
+/// Consecutive applied entries.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EntryRange {
+    /// The entry before the first of `entries`.
+    pub base_id: EntryId,
+    pub entries: Vec<LogEntry>,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct AppliedRecord {
     previous: RecordPoint,
@@ -114,11 +122,12 @@ impl RecordLog {
         self.entries.extend(entries);
     }
 
-    /// Restores trimmed entries from the `entries` that follow `base_id`, the newest first, up to `record_bytes_max`.
+    /// Restores trimmed entries from `range`, the newest first, until the applied ones amount to `bytes_max`.
     /// Returns false if they do not lead to the oldest retained entry, by their ids and by the records' hash chain.
-    pub fn prepend_entries(&mut self, base_id: EntryId, mut entries: Vec<LogEntry>, config: &LogConfig) -> bool {
+    pub fn prepend_entries(&mut self, range: EntryRange, bytes_max: usize) -> bool {
+        let EntryRange { base_id, mut entries } = range;
         entries.truncate(self.base_id.index.saturating_sub(base_id.index) as usize);
-        while let Some(entry) = entries.pop().filter(|_| self.applied_bytes < config.record_bytes_max) {
+        while let Some(entry) = entries.pop().filter(|_| self.applied_bytes < bytes_max) {
             let entry_index = base_id.index + entries.len() as u64 + 1;
             if self.base_id != (EntryId { term: entry.term, index: entry_index }) {
                 return false;
@@ -208,6 +217,23 @@ impl RecordLog {
         self.applied_bytes -= count_entry_bytes(&entry);
         self.base_id = EntryId { term: entry.term, index: self.base_id.index + 1 };
         self.records.pop_front_if(|record| record.entry_index == self.base_id.index);
+    }
+
+    /// Copies the applied entries above `after_index` that are retained.
+    pub fn copy_applied_entries(&self, after_index: u64) -> EntryRange {
+        let base_id = self.get_entry_id(after_index).unwrap_or(self.base_id);
+        let entries = (base_id.index + 1..=self.applied_index).map(|index| self.get_entry(index).clone());
+        EntryRange { base_id, entries: entries.collect() }
+    }
+
+    /// Copies the applied entries that a shard needs, or the newest `bytes_max` of them.
+    pub fn copy_needed_entries(&self, bytes_max: usize) -> EntryRange {
+        let (trimmable_entry_index, mut byte_count) = (self.get_trimmable_entry_index(), 0);
+        let excluded_index = (trimmable_entry_index + 1..=self.applied_index).rfind(|index| {
+            byte_count += count_entry_bytes(self.get_entry(*index));
+            byte_count > bytes_max
+        });
+        self.copy_applied_entries(excluded_index.unwrap_or(trimmable_entry_index))
     }
 
     /// Returns a copy with about `applied_bytes_max` of the applied entries and all that a shard needs, for a checkpoint.

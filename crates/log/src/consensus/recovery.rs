@@ -20,9 +20,10 @@ use std::collections::BTreeMap;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport};
 
-use super::{MESSAGE_BYTES_MAX, StateSnapshot, Vote, get_node_id};
+use super::snapshot::{decode_snapshot, encode_snapshot};
+use super::{MESSAGE_BYTES_MAX, Vote, get_node_id};
 use crate::replica::Replica;
-use crate::storage::{Event, Sequence, encode_value};
+use crate::storage::{Event, Sequence};
 use crate::{LogConfig, LogError};
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> Repli
     let log = replica.get_log();
     let catch_up = after.map(|after| {
         if after.index < log.get_base_id().index {
-            CatchUp::Snapshot(encode_value(&log.build_snapshot()).into())
+            CatchUp::Snapshot(encode_snapshot(log).into())
         } else if log.get_entry_id(after.index) == Some(after) {
             CatchUp::Entries { after, entries: log.list_entries(after.index, MESSAGE_BYTES_MAX).cloned().collect() }
         } else {
@@ -133,10 +134,10 @@ impl Recovery {
                 }
             }
             CatchUp::Snapshot(bytes) => {
-                if let Ok(snapshot) = postcard::from_bytes::<Box<StateSnapshot>>(&bytes) {
-                    self.cursor = Some(snapshot.applied_id);
-                    if log.get_entry_id(snapshot.applied_id.index) != self.cursor {
-                        self.sequence = replica.record_event(Event::Snapshot(snapshot));
+                if let Some((last_id, events)) = decode_snapshot(&bytes) {
+                    self.cursor = Some(last_id);
+                    if log.get_entry_id(last_id.index) != self.cursor {
+                        events.into_iter().for_each(|event| self.sequence = replica.record_event(event));
                     }
                 }
             }

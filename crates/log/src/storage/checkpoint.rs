@@ -9,8 +9,8 @@ use super::data_file::{DataFile, DataFileBuilder};
 use super::frame::{FILE_SEED, decode_frame, encode_frame};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
-use super::record_file::{RECORD_FILE_PREFIX, RecordFile};
-use crate::consensus::RecordLog;
+use super::record_file::{RECORD_FILE_PREFIX, write_record_file};
+use crate::consensus::{EntryRange, RecordLog};
 use crate::{FileSystem, LogError};
 
 pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -57,7 +57,8 @@ pub struct Flush {
     pub memtable: Arc<Memtable>,
     /// Freed by the job, since it holds many allocations.
     pub evicted_memtable: Arc<Memtable>,
-    pub record_file: RecordFile,
+    /// The entries that were applied since the previous flush.
+    pub applied_entries: EntryRange,
     /// The server no longer retains the entries up to this index.
     pub trimmed_entry_index: u64,
 }
@@ -71,7 +72,7 @@ impl Flush {
         let mut builder = DataFileBuilder::default();
         streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
         let file = builder.write_file(file_system, self.data_file_number)?;
-        self.record_file.write_file(file_system, self.checkpoint.journal_salt)?;
+        write_record_file(file_system, &self.applied_entries, self.checkpoint.journal_salt)?;
         self.checkpoint.write(file_system)?;
         recycle_journal_files(file_system, self.checkpoint.journal_number)?;
         remove_files(file_system, RECORD_FILE_PREFIX, |last_index| last_index <= self.trimmed_entry_index)?;

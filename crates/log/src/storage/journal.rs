@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::checkpoint::{format_file_name, list_numbered_files};
 use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
-use crate::consensus::{StateSnapshot, Vote};
+use crate::consensus::{EntryRange, StateSnapshot, Vote};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError, LogMetrics};
 
@@ -46,6 +46,8 @@ pub enum Event {
     },
     /// The next event is in the next file.
     FileEnded,
+    /// The last entries that the preceding `Snapshot` covers, for the replicas that have yet to apply them.
+    SkippedEntries(EntryRange),
 }
 
 pub fn format_journal_file_name(number: u64) -> String {

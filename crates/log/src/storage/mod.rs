@@ -31,7 +31,6 @@ use livejoin_data::StreamId;
 use livejoin_protocol::replication::Gap;
 pub use parts::{PartStore, find_part, get_first_id_after};
 use quarantine::Quarantine;
-use record_file::RecordFile;
 pub use replay::open_storage;
 
 use crate::consensus::RecordLog;
@@ -73,6 +72,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
             parts.skip_records(head_index, snapshot.state.head.index, config);
             log.install_snapshot(*snapshot);
         }
+        Event::SkippedEntries(range) => _ = log.prepend_entries(range, usize::MAX),
         Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
         Event::GapOpened(gap) => parts.open_gap(gap),
         Event::GapClosed(gap) => parts.close_gap(gap, config),
@@ -279,10 +279,10 @@ impl Storage {
             data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),
         };
         let (memtable, evicted_memtable) = self.parts.freeze_memtable();
-        let record_file = RecordFile::copy_applied_entries(log, self.flushed_entry_index);
+        let applied_entries = log.copy_applied_entries(self.flushed_entry_index);
         self.flushed_entry_index = log.get_applied_id().index;
         let trimmed_entry_index = log.get_base_id().index;
-        Flush { checkpoint, data_file_number, memtable, evicted_memtable, record_file, trimmed_entry_index }
+        Flush { checkpoint, data_file_number, memtable, evicted_memtable, applied_entries, trimmed_entry_index }
     }
 
     /// Starts the deletions and the compaction that are due. Its cost is proportional to the number of files.

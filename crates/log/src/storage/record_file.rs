@@ -6,47 +6,27 @@
 //! The files only spare lagging readers and peers a reload. No state depends on them, so a missing or corrupt one just
 //! ends the restored records, also on a single server.
 
-use livejoin_protocol::replication::{EntryId, LogEntry};
-use serde::{Deserialize, Serialize};
-
 use super::checkpoint::{format_file_name, list_numbered_files, remove_files};
 use super::frame::{decode_frame, encode_frame_into};
-use crate::consensus::RecordLog;
+use crate::consensus::{EntryRange, RecordLog};
 use crate::{FileSystem, LogConfig, LogError, LogMetrics};
 
 pub const RECORD_FILE_PREFIX: &str = "records-";
 
-/// Its frame is seeded with the journal's salt, so a file of another directory is invalid.
-#[derive(Serialize, Deserialize)]
-pub struct RecordFile {
-    /// The entry before the first of `entries`.
-    base_id: EntryId,
-    entries: Vec<LogEntry>,
+/// Writes nothing if `range` is empty. The frame is seeded with `salt`, so it is invalid in another directory.
+pub fn write_record_file(file_system: &dyn FileSystem, range: &EntryRange, salt: u64) -> Result<(), LogError> {
+    if range.entries.is_empty() {
+        return Ok(());
+    }
+    let name = format_file_name(RECORD_FILE_PREFIX, range.base_id.index + range.entries.len() as u64);
+    let mut frame = Vec::new();
+    encode_frame_into(range, salt, &mut frame);
+    file_system.write_file(&name, &[&frame]).map_err(LogError::wrap_io("write", &name))
 }
 
-impl RecordFile {
-    /// Copies the applied entries above `after_index` that `log` retains.
-    pub fn copy_applied_entries(log: &RecordLog, after_index: u64) -> Self {
-        let base_id = log.get_entry_id(after_index).unwrap_or(log.get_base_id());
-        let entry_count = (log.get_applied_id().index - base_id.index) as usize;
-        Self { base_id, entries: log.list_entries(base_id.index, usize::MAX).take(entry_count).cloned().collect() }
-    }
-
-    /// Writes nothing if there are no entries.
-    pub fn write_file(&self, file_system: &dyn FileSystem, salt: u64) -> Result<(), LogError> {
-        if self.entries.is_empty() {
-            return Ok(());
-        }
-        let name = format_file_name(RECORD_FILE_PREFIX, self.base_id.index + self.entries.len() as u64);
-        let mut frame = Vec::new();
-        encode_frame_into(self, salt, &mut frame);
-        file_system.write_file(&name, &[&frame]).map_err(LogError::wrap_io("write", &name))
-    }
-
-    fn read_file(file_system: &dyn FileSystem, name: &str, salt: u64) -> Result<Self, LogError> {
-        let bytes = file_system.read_file(name, 0, u64::MAX).map_err(LogError::wrap_io("read", name))?;
-        Ok(decode_frame(name, &bytes, 0, salt)?.0)
-    }
+fn read_record_file(file_system: &dyn FileSystem, name: &str, salt: u64) -> Result<EntryRange, LogError> {
+    let bytes = file_system.read_file(name, 0, u64::MAX).map_err(LogError::wrap_io("read", name))?;
+    Ok(decode_frame(name, &bytes, 0, salt)?.0)
 }
 
 /// Extends the `log` of a checkpoint backwards, and removes the files that do not adjoin it. Returns the index of the
@@ -62,7 +42,7 @@ pub fn restore_records(
     let files = list_numbered_files(file_system, RECORD_FILE_PREFIX)?;
     // A later file belongs to a flush that did not replace the checkpoint.
     for (last_index, name) in files.into_iter().rev().filter(|(last_index, _)| *last_index <= applied_index) {
-        let file = match RecordFile::read_file(file_system, &name, salt) {
+        let range = match read_record_file(file_system, &name, salt) {
             Err(error) if error.is_data_loss() => {
                 tracing::error!(%error, "discarding the records up to entry {last_index}; no rows are lost");
                 metrics.corruptions.inc();
@@ -70,7 +50,7 @@ pub fn restore_records(
             }
             result => result?,
         };
-        if !log.prepend_entries(file.base_id, file.entries, config) {
+        if !log.prepend_entries(range, config.record_bytes_max) {
             break;
         }
         used_numbers.push(last_index);

@@ -121,6 +121,25 @@ fn keep_a_shard_when_the_only_replica_that_applied_its_records_is_erased() {
 }
 
 #[test]
+fn keep_a_shard_when_its_erased_replica_leads_the_two_lagging_ones() {
+    let mut cluster = start_loaded_cluster(1, 5);
+    cluster.wait_for_commits(300);
+    // Shard 3 is on servers 3, 4 and 0.
+    cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
+    cluster.wait_for_commits(30);
+    (0..5).for_each(|index| cluster.crash_server(index));
+    cluster.network.heal_partitions();
+    cluster.hosts[0].disk = MemoryDisk::default();
+    while cluster.find_leader() != Some(0) {
+        (0..3).for_each(|index| cluster.crash_server(index));
+        (0..3).for_each(|index| cluster.start_server(index).unwrap());
+        cluster.run_until(|cluster| cluster.find_leader().is_some());
+    }
+    (3..5).for_each(|index| cluster.start_server(index).unwrap());
+    cluster.verify_convergence();
+}
+
+#[test]
 fn acknowledge_no_part_before_it_is_durable() {
     let mut cluster = start_loaded_cluster(1, 3);
     cluster.stop_writers();
