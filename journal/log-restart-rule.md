@@ -51,3 +51,37 @@ planted, one at a time, and the default suite (12 seeds and the scenarios) was r
 The wrong guess was that random schedules would find the first two. A leader refills a follower within milliseconds, so
 the first needs the leader to stop at the moment of joining. The second is masked because the record follows its parts in
 the same journal. Both now have a directed scenario.
+
+## A lost checkpoint
+
+A server with a corrupt checkpoint refused to start, so the next restart of another voter stopped commits until an operator
+emptied the directory. That happened twice in [the promise check](promise-check.md). Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Delete the files and start empty | Three corrupt voters would create a new log. Two would continue from a third that may lag. |
+| Rename the files at start | The same, unless the server remembers why it is empty. It also changes directories that cannot be rebuilt. |
+| Delete the files once the peers prove that they hold everything | With a second voter in recovery there is no leader, so no confirmed head. And blocks are not scrubbed, so only copying them is proof. |
+| Keep the data files | Nothing says which log they belong to, or which parts they lack. |
+| Wait for intact voters, rename, copy, then delete | Chosen. It needs space for two copies, and refuses to start without it. |
+
+- **The term marks an intact voter, not the log's id.** An erased voter gets the id with its first snapshot, but a term only
+  in the last step of recovery. The term is journaled already, so the files needed no new field.
+- **The damaged voter gives no report** until it has a term. Otherwise two erased voters would take it for a third empty one.
+- **Not detected:** a second voter with an old disk at the same time, which is outside the fault model.
+
+## Two ways to lose a shard with more than three servers
+
+Adding lost checkpoints shifted the random schedules, and seed 193 with 5 servers then left one shard with a gap on all three
+replicas, for good. The run had one old disk and no lost checkpoint. A replica that skips a record cannot verify its parts, so
+each record must be applied by a replica that survives.
+
+1. **One replica was enough to trim a record.** If it then lost its disk, the other two got snapshots. This was the first guess.
+   A scenario confirmed the defect, but the seed still failed after its fix. Trimming now needs two replicas. The cost: with one
+   replica down and another still copying, records accumulate, and commits wait at 128 MiB until the copy ends.
+2. **A snapshot had no records.** In the seed, the rebuilt server became the leader, and had to send snapshots to replicas that
+   lagged by 2 and 3 records, although another voter had those. A snapshot now includes the records that may not be trimmed.
+
+The second fix stops at 32 MiB, to fit one message, so the loss remains possible if both other replicas lag by more. A snapshot
+of the state at the trimmable record would remove that bound, but a restarted server does not have that state. Three servers
+were never affected: a committed record is in the logs of two replicas of every shard.

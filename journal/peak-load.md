@@ -61,7 +61,7 @@ now sends one per connection, which is stricter, since a lost one is not repaire
 - **A rolling restart stopped commits for 43 s.** Four log servers restarted within 8 s, the standby's feed was answered
   `Expired`, and it began to reload all rows. The active primary was stopped 3 s later. By the code, a restarted log server keeps only
   2 MiB of records, under a second at peak, and the standby lagged by more. The procedure now waits for `livejoin status --check`
-  after each node. The reload itself remains; a reader could first ask the other servers, or servers could keep more records.
+  after each node. The reload was [removed later](log-storage.md#records-across-a-restart).
   The new procedure has not been run at peak. In the same run, the worker of the hot team fell 165 s behind after the outage, and
   its deliveries with it.
 

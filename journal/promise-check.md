@@ -80,8 +80,8 @@ restart rule the other two waited for it. Commits would have resumed only after 
 A server now syncs every file when it opens its directory. Syncing after the copy in the test would have hidden the
 failure, and an operator's `cp` does not sync either. No local test reproduces this: it needs a real loss of the page cache.
 
-Two documented properties made one bad file a total outage, and both remain: a corrupt checkpoint needs an operator
-even when peers hold everything, and a restarted voter waits for both others.
+Two documented properties made one bad file a total outage: a corrupt checkpoint needed an operator even when peers held
+everything, which was [fixed later](log-restart-rule.md#a-lost-checkpoint), and a restarted voter waits for both others.
 
 ### 4. The checker missed the last fork of a failed run
 
