@@ -64,3 +64,33 @@ that for the inode, whose size every append changes.
 - An append-only memtable, grouped by stream in the flush job, which would remove the event loop's largest cache miss.
 
 Recycled journal files and skipping the first merge after a bulk load were built later: see [write-path.md](write-path.md).
+
+## Records across a restart
+
+A restarted server had only the 2 MiB of records in its checkpoint, and those of its journal. In a rolling restart at peak a
+lagging standby therefore reloaded all rows, and [commits stopped for 43 s](peak-load.md).
+
+| Option | Outcome |
+| --- | --- |
+| All 64 MiB in the checkpoint | Not built: it is rewritten about once per second at peak. |
+| Keep the old journal files | Not built: about 1.8 GB for 50 s, all read at start, and no file could be recycled. |
+| Copy the records from a peer at start | Not built: it needs a new message, and fails if all servers restart. |
+| The reader asks the other servers | Built, for servers rebuilt from a snapshot. Alone it fails once all have restarted. |
+| Each flush writes its applied entries to a file | Built. An estimated 1.3 MB/s at peak, and the checkpoint's format is unchanged. |
+
+**The wrong guess was that a resumed feed would be enough.** It was in the simulation. With real processes at 60,000 commits/s, a
+standby that was paused for 10 s resumed and then never caught up. Retrying its 400,000 missing parts took about as long as the
+retry interval, so every poll retried all of them, and only 256 KiB per link were read between polls. A poll now retries at most
+1,024 parts, and a standby delays retries by 10 s while more than 1,024 fetches are unanswered. The two were not measured apart.
+
+In each run the standby was paused for 10 s while all three log servers restarted. The 32-vCPU machine had a load average of 45 to 90.
+
+| Commits/s | Code | Runs | Fetch attempts | Outcome |
+| ---: | --- | ---: | ---: | --- |
+| 30,000 | Before | 1 | 7.0M | The feed resumed, but the backlog still grew after 22 s |
+| 30,000 | Record files, bounded retries | 1 | 0.17M | Current after 6.8 s, with no load |
+| 60,000 | Record files only | 2 | 11M in 36 s | 21,000 parts received in 36 s; the second run was alike |
+| 60,000 | Record files, bounded retries | 2 | 0.57M, 0.47M | Still 1 s behind after 32 s and 25 s. The second run reloaded 25 streams at the limit of pending bytes |
+
+A third run of the last kind ended before it could be measured, since one restart took 19 s. The guess is that the standby lacked
+CPU in these runs. Neither an idle machine nor the full peak has been measured.
