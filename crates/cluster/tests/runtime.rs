@@ -24,6 +24,16 @@ struct TestNode {
     received: Vec<Message>,
     closed_links: Vec<LinkId>,
     members: Vec<Member>,
+    blocking_drop: Option<BlockingDrop>,
+}
+
+/// Dropping it blocks until the channel's sender is dropped.
+struct BlockingDrop(std::sync::mpsc::Receiver<()>);
+
+impl Drop for BlockingDrop {
+    fn drop(&mut self) {
+        _ = self.0.recv();
+    }
 }
 
 impl Node for TestNode {
@@ -257,5 +267,23 @@ fn serve_common_endpoints() {
         assert!(
             metrics.contains("\nprocess_cpu_seconds_total ") && metrics.contains("\nprocess_resident_memory_bytes ")
         );
+    });
+}
+
+#[test]
+fn close_links_before_dropping_the_node_at_exit() {
+    run_test(async |server| {
+        let (address, (_sender, receiver)) = (server.link_address.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            run_test(async move |client| {
+                client.handle.call(|node, environment| {
+                    (node.should_echo, node.blocking_drop) = (false, Some(BlockingDrop(receiver)));
+                    let link = environment.open_link(&address);
+                    environment.send_message(link, ReaderResponse::ForkAwaited.into());
+                });
+                client.wait_until(|node| !node.received.is_empty()).await;
+            });
+        });
+        server.wait_until(|node| !node.closed_links.is_empty()).await;
     });
 }

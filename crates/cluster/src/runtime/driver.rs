@@ -25,8 +25,9 @@ pub(super) const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(super) type PollHook<N> = Box<dyn FnMut(&mut N, &mut dyn Environment)>;
 
 pub(super) struct DriverState<N> {
-    pub node: N,
+    /// Dropped before `node`, whose memory can take seconds to free, so that peers see an exit at once.
     pub table: LinkTable,
+    pub node: N,
     read_buffer: Box<[u8]>,
     received_messages: Vec<Message>,
 }
