@@ -56,7 +56,36 @@ decide its reset.
 Step 2 had a bug that 2,900 simulation seeds missed and a review found. A fetch that crossed a view's `Ended` opened the same
 subscriber again, and the delayed release of the old one dropped the view, so the engine panicked.
 
-An input with outstanding parts is still reloaded at a rewind, and loses its history.
+## A rewind while an input lags
+
+An input with outstanding parts was reloaded at a fork, and lost its history. That hit every busy input of an engine or standby
+that caught up over a rewind, and [took up to 37 s](promise-check.md#7-fetches-went-to-engines-that-did-not-have-the-partition).
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Judgment |
+| --- | --- |
+| Hold the feed at the fork until the parts arrive, and reload after a timeout | One unavailable stream delays all others for the timeout, and a long catch-up exceeds any short one |
+| Drop the discarded parts at the fork, and trim the one that it splits | Needs no new event, but a join would pass the discarded versions with only some of their changes. Every path that reports a version would have to avoid those |
+| Queue the fork behind the input's parts | Every version stays exact, no input waits for another, and there is no timer. The discarded parts must still be fetched |
+
+The engine undoes an input at the reader's `Rewound` event. The standby cannot, because its one undo log for all streams must lose the
+discarded positions before any stream reuses them. It undoes at the fork record, and trims the parts that arrive later. That is
+safe there, since it reads its rows only at the head. A load as of a surviving version now continues too.
+
+These pairs ran alternately with seeds 1 to 3, at a load average of 47 to 117. The command was `livejoin bench --scale 0.05 --duration 25
+--fault 10s:pause:engine:6s --fault 13s:rewind:1s`.
+
+| | Before | After |
+| --- | --- | --- |
+| Loaded from the log | 161, 174, 307 MB | 0, 0, 0 |
+| Slowest delivery after the rewind | 0.18, 0.28, 2.97 s | 0.34, 0.61, 2.65 s |
+| Slowest delivery with `--engines 2 --log-servers 4 --fault 17s:kill:engine-1` | 10.2, 9.8, 9.4 s | 9.4, 7.3, 10.9 s |
+
+**The reloads are gone, but these runs show no gain in latency.** Gateways already avoid a reloading engine, and a log this young loads
+quickly. The last row was meant to expose the reload by killing the other replica. It took 8.4 s even without the rewind, presumably
+to rebuild all 53,000 views.
+
+Simulation seeds 0 to 5,999 pass, with 11,965 forks.
 
 ## All tabs reconnect
 
@@ -99,11 +128,14 @@ a drain then hit its 20 s timeout. The limit is now 384 divided by the number of
 | Large, limit 96 | 70 to 80 | 0.73 s | 0 of 4 |
 
 The measured windows of the large runs covered only the first two or three restarts. The 20 s stall began when the second
-drain timed out, and its cause is not known: the repeat with metrics did not show it. So the larger limit is not proven to help. Two
-leads are untested:
+drain timed out, and its cause is not known: the repeat with metrics did not show it. So the larger limit is not proven to help. One
+lead is untested: a cursor with a pending change resumes from its connection's last update, up to 21 s ago, which a new engine
+reads from the log.
 
-- An exiting engine keeps its sockets open for 1 to 5 s, probably while it frees its memory, so gateways notice only by timeout.
-- A cursor with a pending change resumes from its connection's last update, up to 21 s ago, which a new engine reads from the log.
+Another lead was a real defect, though not shown to cause that stall. The runtime dropped the node before its links, so an exiting
+engine was silent with open sockets while it freed its memory. In one rolling restart at `--scale 0.05`, a gateway saw each of three
+engines as lagging for 1.6 to 3.0 s before the link closed. With the links dropped first, each went directly from healthy to down, 1.8
+to 3.9 s before its process ended. The slowest delivery was 0.6 s in both runs, whose drains had finished.
 
 ## Measured and left alone
 
