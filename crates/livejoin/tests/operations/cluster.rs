@@ -16,8 +16,8 @@ pub const SECRET: &str = "a-test-secret-of-at-least-32-bytes";
 const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_NAMES: [&str; 3] = ["log-0", "log-1", "log-2"];
 
-const SCHEMA: &str = "CREATE TABLE notes (id bigint PRIMARY KEY, owner_id bigint NOT NULL);";
-const QUERIES: &str = "-- name: totals\nSELECT count(*), max(id) FROM notes WHERE owner_id = :owner_id;\n";
+pub const SCHEMA: &str = "CREATE TABLE notes (id bigint PRIMARY KEY, owner_id bigint NOT NULL);";
+pub const QUERIES: &str = "-- name: totals\nSELECT count(*), max(id) FROM notes WHERE owner_id = :owner_id;\n";
 const CONFIGURATION: &str = "[partitioning]\ncolumn = \"owner_id\"\ncount = 16\n";
 
 /// A node's ports stay the same across its restarts.

@@ -1,11 +1,13 @@
 //! The operator's view, and the protection of the endpoints that serve it.
 
+use std::fs;
+
 use livejoin_monitor::{DelayCause, NodeState, Snapshot};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, QUERIES, SCHEMA, wait_until};
 use crate::run_test;
 use crate::traffic::Traffic;
 
@@ -55,9 +57,13 @@ fn name_the_stream_and_shard_that_a_view_waits_on() {
         assert!(text.contains(&format!("notes partition {partition} (shard {})", stream.shard)), "{text}");
         assert!(cluster.run_command("status --check").await.is_err());
 
-        // After a rewind the engine reloads the stream, so the view waits for its rows instead of a part.
         traffic.stop_writer().await;
         cluster.run_command("rewind --position=0").await.unwrap();
+        // A query of a new column makes the engine reload the stream, so the view waits for rows instead of a part.
+        fs::write(cluster.get_path("schema.sql"), SCHEMA.replace(");", ", title text);")).unwrap();
+        let query = "-- name: titles\nSELECT title FROM notes WHERE owner_id = :owner_id;";
+        fs::write(cluster.get_path("queries.sql"), [QUERIES, query].concat()).unwrap();
+        cluster.run_command("deploy --app=.").await.unwrap();
         let is_loading = |snapshot: &Snapshot| {
             let mut streams = snapshot.delayed_streams.iter();
             streams.any(|it| (it.cause, it.partition) == (DelayCause::Loading, partition) && it.queries == ["totals"])
