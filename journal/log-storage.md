@@ -83,14 +83,15 @@ standby that was paused for 10 s resumed and then never caught up. Retrying its 
 retry interval, so every poll retried all of them, and only 256 KiB per link were read between polls. A poll now retries at most
 1,024 parts, and a standby delays retries by 10 s while more than 1,024 fetches are unanswered. The two were not measured apart.
 
-In each run the standby was paused for 10 s while all three log servers restarted. The 32-vCPU machine had a load average of 45 to 90.
+In each run the standby was paused for 10 s while all three log servers restarted. The 32-vCPU machine had a load average of 33 to 90.
 
 | Commits/s | Code | Runs | Fetch attempts | Outcome |
 | ---: | --- | ---: | ---: | --- |
 | 30,000 | Before | 1 | 7.0M | The feed resumed, but the backlog still grew after 22 s |
 | 30,000 | Record files, bounded retries | 1 | 0.17M | Current after 6.8 s, with no load |
 | 60,000 | Record files only | 2 | 11M in 36 s | 21,000 parts received in 36 s; the second run was alike |
-| 60,000 | Record files, bounded retries | 2 | 0.57M, 0.47M | Still 1 s behind after 32 s and 25 s. The second run reloaded 25 streams at the limit of pending bytes |
+| 60,000 | Record files, bounded retries; load average 33 | 1 | 0.79M | Current after 14.1 s, with no load |
+| 60,000 | The same; load average near 90 | 2 | 0.57M, 0.47M | Still 1 s behind after 32 s and 25 s. The second run reloaded 25 streams at the limit of pending bytes |
 
 A third run of the last kind ended before it could be measured, since one restart took 19 s. The guess is that the standby lacked
-CPU in these runs. Neither an idle machine nor the full peak has been measured.
+CPU in those three. Neither an idle machine nor the full peak has been measured.
