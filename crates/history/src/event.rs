@@ -83,6 +83,7 @@ pub enum Event {
         url: String,
         claims: Claims,
     },
+    /// A `hello` lacks its `token`.
     MessageSent {
         tab: usize,
         message: Value,

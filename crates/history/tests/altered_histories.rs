@@ -248,6 +248,89 @@ fn detect_forbidden_resets() {
     });
 }
 
+/// Returns the violations after `result` replaces the last result of the entry `label`. The tab requests resets as
+/// differences at `hello_time`: 2.0 on its first connection, and 25.0 on the one that sees the rewind.
+fn list_encoding_violations(hello_time: Option<f64>, label: &str, result: Value) -> Vec<Guarantee> {
+    let mut history = build_history();
+    if let Some(time) = hello_time {
+        history.add_sent_message(time, json!({"type": "hello", "reset_differences": true}));
+    }
+    *history.get_payload(label)["results"].as_array_mut().unwrap().last_mut().unwrap() = result;
+    history.list_violations(&[])
+}
+
+fn build_reset_difference(deleted_key: &str) -> Value {
+    json!({"id": 2, "reset": "rewind", "difference": true, "delete": [deleted_key]})
+}
+
+#[test]
+fn accept_both_reset_encodings_on_request() {
+    let whole_result = build_history().get_payload("reset")["results"][0].clone();
+    for result in [build_reset_difference("r3"), whole_result] {
+        assert_eq!(list_encoding_violations(Some(25.0), "reset", result), []);
+    }
+}
+
+#[test]
+fn detect_reset_difference_without_request_on_its_connection() {
+    for hello_time in [None, Some(2.0)] {
+        let violations = list_encoding_violations(hello_time, "reset", build_reset_difference("r3"));
+        assert_eq!(violations, [Guarantee::ExactDifference]);
+    }
+}
+
+#[test]
+fn detect_invalid_reset_encodings() {
+    let (rows, indexes) = (json!({"r1": [1], "r2": [2]}), json!({"r2": 0, "r1": 1}));
+    let cases = [
+        (Guarantee::ExactResult, "reset", build_reset_difference("r2")),
+        (Guarantee::ExactDifference, "reset", json!({"id": 2, "reset": "rewind", "columns": [], "delete": ["r3"]})),
+        (Guarantee::ExactDifference, "reset", json!({"id": 2, "reset": "rewind", "insert": rows, "index": indexes})),
+        (
+            Guarantee::ExactDifference,
+            "reset",
+            json!({"id": 2, "reset": "rewind", "difference": true, "insert": rows, "index": indexes}),
+        ),
+        (
+            Guarantee::ExactDifference,
+            "reset",
+            json!({"id": 2, "reset": "expired", "difference": true, "delete": ["r3"]}),
+        ),
+        (
+            Guarantee::ExactDifference,
+            "last update",
+            json!({"id": 2, "difference": true, "insert": {"r4": [4]}, "index": {"r4": 0}}),
+        ),
+    ];
+    for (expected, label, result) in cases {
+        let violations = list_encoding_violations(Some(25.0), label, result.clone());
+        assert!(violations.contains(&expected), "expected {expected:?} for {result}, found {violations:?}");
+    }
+}
+
+#[test]
+fn detect_reset_difference_in_subscribed() {
+    let mut history = build_history();
+    history.add_event("", 29.0, json!({"disconnected": {"tab": 0, "reason": "churn"}}));
+    history.add_event("", 29.0, json!({"connected": {"tab": 0, "url": "", "claims": {"team_id": 0, "user_id": 0}}}));
+    history.add_sent_message(29.0, json!({"type": "hello", "reset_differences": true}));
+    let subscriptions = [(1, "team_balances"), (2, "recent_receipts")]
+        .map(|(id, query)| json!({"id": id, "query": query, "resume": {"handle": "", "version": [1, 3]}}));
+    history.add_sent_message(29.0, json!({"type": "subscribe", "subscriptions": subscriptions}));
+    let results = [json!({"id": 1, "resumed": true}), build_reset_difference("r3")];
+    *history.get_payload("reset") = json!({"type": "subscribed", "version": [2, 2], "results": results});
+    assert_eq!(history.list_violations(&[]), [Guarantee::ExactDifference]);
+}
+
+#[test]
+fn detect_forbidden_reset_difference() {
+    check_alteration(Guarantee::ForbiddenReset, |history| {
+        history.add_sent_message(25.0, json!({"type": "hello", "reset_differences": true}));
+        let result = json!({"id": 1, "reset": "rewind", "difference": true});
+        history.get_payload("reset")["results"].as_array_mut().unwrap().push(result);
+    });
+}
+
 #[test]
 fn detect_guard_errors() {
     check_alteration(Guarantee::Guard, |history| history.remove_entry("forbidden"));

@@ -18,6 +18,8 @@ pub struct Difference {
     pub id: u64,
     pub resumed: bool,
     pub reset: Option<String>,
+    #[serde(rename = "difference")]
+    pub is_reset_difference: bool,
     columns: Option<Vec<Column>>,
     insert: BTreeMap<String, Vec<Value>>,
     update: BTreeMap<String, BTreeMap<String, Value>>,
@@ -28,6 +30,18 @@ pub struct Difference {
 impl Difference {
     pub fn is_empty(&self) -> bool {
         self.insert.is_empty() && self.update.is_empty() && self.delete.is_empty() && self.index.is_empty()
+    }
+
+    /// Checks that a reset has a permitted encoding. `is_requested` is `reset_differences` of the connection's `hello`.
+    pub fn check_reset_encoding(&self, is_subscribed: bool, is_requested: bool) -> Result<()> {
+        if self.is_reset_difference {
+            ensure!(is_requested, "`difference` without `reset_differences` in `hello`");
+            ensure!(!is_subscribed, "`difference` in `subscribed`");
+            ensure!(self.reset.as_deref() == Some("rewind"), "`difference` with `reset` {:?}", self.reset);
+        } else {
+            ensure!(self.reset.is_none() || self.columns.is_some(), "`reset` with neither `difference` nor `columns`");
+        }
+        Ok(())
     }
 }
 
@@ -52,7 +66,7 @@ impl Rows {
         if let Some(columns) = &difference.columns {
             self.column_names = columns.iter().map(|column| column.name.clone()).collect();
         }
-        if difference.reset.is_some() {
+        if difference.reset.is_some() && !difference.is_reset_difference {
             self.rows.clear();
         }
         for key in delete {

@@ -69,7 +69,6 @@ impl Subscription<'_> {
                 version,
                 difference.and_then(|difference| difference.reset.as_deref()),
                 reference,
-                report,
             )?;
         }
         if let Some(difference) = difference {
@@ -78,6 +77,14 @@ impl Subscription<'_> {
             }
             if difference.resumed {
                 report.increment_count("resumes");
+            }
+            if difference.reset.is_some() {
+                report.increment_count("resets");
+                report.increment_count(match (difference.is_reset_difference, self.is_active) {
+                    (true, _) => "resets_as_differences",
+                    (false, true) => "resets_as_whole_results",
+                    (false, false) => "resets_on_resume",
+                });
             }
             self.rows
                 .apply_difference(difference, self.view.is_ordered)
@@ -96,7 +103,6 @@ impl Subscription<'_> {
         version: Version,
         reset: Option<&str>,
         reference: &Reference,
-        report: &mut Report,
     ) -> Outcome {
         let log = &reference.log;
         let surviving_version = log.get_surviving_version(previous_version, version.0);
@@ -109,7 +115,6 @@ impl Subscription<'_> {
                 is_discarded && self.view.get_rows(surviving_version).is_some_and(|rows| rows != self.formatted_rows);
             return if is_required { Err((Guarantee::RequiredReset, describe("no reset"))) } else { Ok(()) };
         };
-        report.increment_count("resets");
         let is_touched = || {
             let snapshots = self.view.list_snapshots_from((1, 0)).iter();
             snapshots
@@ -180,6 +185,8 @@ struct Tab<'a> {
     reference: &'a Reference,
     claims: Claims,
     is_connected: bool,
+    /// `reset_differences` of this connection's `hello`.
+    accepts_reset_differences: bool,
     /// The newest version of this connection.
     version: Option<Version>,
     subscriptions: BTreeMap<u64, Subscription<'a>>,
@@ -232,10 +239,13 @@ impl Tab<'_> {
             subscription.check_deadlines(time, reference, report).map(|()| subscription.is_active = false)
         });
         self.end_syncs(time, report, |_| true);
-        (self.is_connected, self.version) = (false, None);
+        (self.is_connected, self.accepts_reset_differences, self.version) = (false, false, None);
     }
 
     fn handle_sent_message(&mut self, time: f64, message: &Value, report: &mut Report) {
+        if message["type"] == "hello" {
+            self.accepts_reset_differences = message["reset_differences"] == true;
+        }
         for request in message["subscriptions"].as_array().into_iter().flatten() {
             let id = request["id"].as_u64().unwrap_or_default();
             if request.get("resume").is_none() {
@@ -316,6 +326,13 @@ impl Tab<'_> {
         }
         self.version = Some(version);
         self.end_syncs(time, report, |sync_version| sync_version <= version);
+        for difference in results {
+            if let Err(error) = difference.check_reset_encoding(is_subscribed, self.accepts_reset_differences) {
+                let description =
+                    format!("tab {}, subscription {}: at {version:?}: {error}", self.index, difference.id);
+                report.add_violation(Guarantee::ExactDifference, time, description);
+            }
+        }
         let reference = self.reference;
         self.check_subscriptions(time, report, |id, subscription, report| {
             let difference = results.iter().find(|difference| difference.id == id);
@@ -343,8 +360,16 @@ pub fn check_tabs(entries: &[Entry], reference: &Reference, report: &mut Report)
             Event::Connected { tab: index, claims, .. } => {
                 report.increment_count("connections");
                 let (subscriptions, pending_syncs) = Default::default();
-                let tab =
-                    Tab { index, reference, claims, is_connected: true, version: None, subscriptions, pending_syncs };
+                let tab = Tab {
+                    index,
+                    reference,
+                    claims,
+                    is_connected: true,
+                    accepts_reset_differences: false,
+                    version: None,
+                    subscriptions,
+                    pending_syncs,
+                };
                 tabs.entry(index).or_insert(tab).is_connected = true;
             }
             Event::MessageSent { tab, ref message } => {

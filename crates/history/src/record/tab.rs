@@ -70,7 +70,13 @@ impl Tab<'_> {
 
     /// Returns `Ok` if the tab chose to disconnect.
     async fn run_connection(&mut self, mut socket: Socket) -> Result<()> {
-        let hello = json!({"type": "hello", "token": self.recorder.sign_token(self.claims)});
+        // Half of the passive tabs (even index) and half of the active tabs (odd index) request resets as differences.
+        let mut hello = json!({"type": "hello"});
+        if self.index % 4 >= 2 {
+            hello["reset_differences"] = json!(true);
+        }
+        self.recorder.log_event(Event::MessageSent { tab: self.index, message: hello.clone() });
+        hello["token"] = json!(self.recorder.sign_token(self.claims));
         socket.send(Message::text(hello.to_string())).await?;
         self.subscriptions.values_mut().for_each(|subscription| subscription.is_active = false);
         let mut entries: Vec<Value> = self.subscriptions.values().map(|entry| entry.entry.clone()).collect();
