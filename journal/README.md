@@ -44,6 +44,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [The load generator and its checker](benchmark.md)
 - [The baseline](baseline.md)
 - [The write path at peak](write-path.md)
+- [Failovers in quick succession](failover.md)
 - [Tail latency and CPU time of the read path](read-path.md)
 - [The runs at peak](peak-load.md)
 

@@ -230,6 +230,7 @@ Rejected: counting the loss as a fault, or larger load machines. Either might pa
 ### 11. Late seconds that are not explained
 
 - At 21 s in both runs, deliveries took 2.2 and 2.6 s. Two failovers in a row had stopped commits for 3 s, and the backlog was being committed.
+  [failover.md](failover.md) has the causes and their fixes.
 - In both runs tabs disconnected up to 13 s after the isolation of a gateway machine had ended: 14 and 22 of them after the 10 s limit. The
   guess is connections opened during the isolation, whose `hello` the client's own backoff delayed beyond the gateway's timeout.
 - At `e111173` only, some of the benchmark's acknowledgements took 16 to 20 s until 67 s after the cold start, while the median was under
