@@ -44,6 +44,12 @@ impl TimelineHistory {
         later_forks.iter().copied().min_by_key(|fork| fork.position).filter(|fork| fork.position < version.position)
     }
 
+    /// Returns whether a fork has skipped `timeline`, because the log was restored to a point before its start.
+    pub fn is_timeline_lost(&self, timeline: u32) -> bool {
+        (Version::INITIAL.timeline + 1..self.get_current_timeline()).contains(&timeline)
+            && self.forks.binary_search_by_key(&timeline, |fork| fork.timeline).is_err()
+    }
+
     /// Returns whether the database at `as_of` contains the commit at `commit`.
     pub fn is_visible(&self, commit: Version, as_of: Version) -> bool {
         commit.timeline <= as_of.timeline

@@ -232,10 +232,12 @@ impl Services {
         self.catalog.as_ref().expect("connections are refused until there is a context")
     }
 
-    /// Returns `version`, or the start of the current timeline if a rewind discarded `version`.
+    /// Returns `version`, or the start of the current timeline if a rewind discarded `version`. That includes a lost
+    /// timeline: an engine that never read it passes its versions without their changes.
     fn skip_discarded(&self, version: Version) -> Version {
+        let is_discarded = || self.timelines.is_discarded(version) || self.timelines.is_timeline_lost(version.timeline);
         match self.timelines.get_forks().last() {
-            Some(&fork) if version < fork && self.timelines.is_discarded(version) => fork,
+            Some(&fork) if version < fork && is_discarded() => fork,
             _ => version,
         }
     }

@@ -145,6 +145,37 @@ fn send_a_reset_as_a_difference_without_a_fetch() {
     assert_eq!(cluster.metrics.fetches.get(), fetch_count);
 }
 
+/// Only one engine reads a fork before a restore of all log servers loses it.
+#[test]
+fn send_nothing_on_a_timeline_that_the_log_has_lost() {
+    let mut cluster = Cluster::start();
+    let remote_list = cluster.find_remote_list();
+    let [kept_version, head] = [0; 2].map(|list_id| cluster.commit_change(list_id));
+    let client = cluster.add_client(&[("items", 0), ("items", remote_list)]);
+    cluster.take_transcript(client);
+    let [unaware_engine, aware_engine] = [0, remote_list].map(|list_id| cluster.find_engine(list_id));
+    cluster.engines[unaware_engine].is_cut_off = true;
+    let lists = cluster.log.get_head().lists.clone();
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(5);
+
+    cluster.engines[aware_engine].is_cut_off = true;
+    cluster.engines[unaware_engine].is_cut_off = false;
+    cluster.log.records.last_mut().unwrap().lists = lists;
+    let context_index = cluster.log.records.len();
+    cluster.log.append_record(|record| {
+        (record.version, record.context_index) = (Version::new(3, head.position), context_index);
+        record.timelines = Default::default();
+        record.timelines.add_fork(record.version);
+    });
+    cluster.send_message(client, ClientMessage::Sync { version: Version::new(2, 0) });
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_transcript(client), "");
+    cluster.engines[aware_engine].is_cut_off = false;
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+}
+
 #[test]
 fn spread_a_burst_of_resets_and_delay_no_other_connection() {
     let mut cluster = Cluster::start();
