@@ -35,7 +35,10 @@ impl Upstream {
         }
         let (view_key, start) = (cursor.view, cursor.start);
         let (resume, advance_above) = match start.forced_reset {
-            Some(_) => (None, start.resume.map(|(_, version)| version)),
+            // The log is past every version below the context's, so the resets of those clients share one fetch.
+            Some(_) => {
+                (None, start.resume.map(|(_, version)| version).filter(|&version| version >= self.context_version))
+            }
             None => (start.resume, None),
         };
         let minimum_version = advance_above.map_or(start.minimum_version, get_successor).max(self.context_version);

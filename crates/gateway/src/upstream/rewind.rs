@@ -4,9 +4,10 @@
 //! through the fork identifies the surviving result, and a client must be reset exactly if it holds another one. An
 //! engine applies the same rule to a fetch, for the forks up to the version of its answer.
 
+use livejoin_protocol::view::{FetchKind, ResetReason};
+
 use super::cursor::CursorState;
 use super::{CursorId, CursorRole, Upstream};
-use livejoin_protocol::view::FetchKind;
 
 impl Upstream {
     /// Returns whether the client holds a result that a rewind discarded, and no fetch answer resets it. This is final
@@ -38,6 +39,13 @@ impl Upstream {
         };
         if needs_fetch {
             self.detach_cursor(id);
+            // From the fork on, the decision is final. A fetch without a resume point serves clients at any version.
+            let cursor = &mut self.cursors[id];
+            if let (CursorRole::Result, CursorState::Suspended { since }) = (cursor.role, &cursor.state)
+                && Some(since) >= self.timelines.get_forks().last()
+            {
+                cursor.start.forced_reset = Some(ResetReason::Rewind);
+            }
             self.resume_cursor(id);
         }
     }

@@ -177,6 +177,26 @@ fn send_nothing_on_a_timeline_that_the_log_has_lost() {
 }
 
 #[test]
+fn share_one_fetch_among_the_whole_resets_of_a_view() {
+    let mut cluster = Cluster::start();
+    let kept_version = cluster.commit_change(0);
+    cluster.commit_change(0);
+    // Each client is at another version.
+    let clients = [0; 20].map(|_| {
+        cluster.commit_change(1);
+        cluster.add_client(&[("items", 0)])
+    });
+    let fetch_count = cluster.metrics.fetches.get();
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(10);
+    for client in clients {
+        cluster.assert_current(client);
+        assert_eq!(cluster.clients[client].resets, [ResetReason::Rewind]);
+    }
+    assert_eq!(cluster.metrics.fetches.get() - fetch_count, 1);
+}
+
+#[test]
 fn spread_a_burst_of_resets_and_delay_no_other_connection() {
     let mut cluster = Cluster::start();
     let rows = Vec::from_iter((0..2000).map(|key| (key, [key.into(); 2])));

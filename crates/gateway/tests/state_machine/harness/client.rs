@@ -79,6 +79,18 @@ impl Subscription {
         self.rows.iter().position(|(row_key, _)| format!("k{row_key}") == key)
     }
 
+    /// A reset is required if the rows differ from those that survive, and `rewind` only after a discarded version.
+    fn check_reset(&self, log: &Log, version: Version, reset: Option<ResetReason>) {
+        let Some(ResumeToken { version: previous, .. }) = self.resume else { return };
+        let fork = log.find_record(version).timelines.find_discarding_fork(previous);
+        let get_rows = |version| log.find_record(version).get_rows(self.query_name, self.list_id);
+        let is_valid = match reset {
+            None => fork.is_none_or(|fork| get_rows(fork) == get_rows(previous)),
+            Some(reason) => reason != ResetReason::Rewind || fork.is_some(),
+        };
+        assert!(is_valid, "{}({}) has reset {reset:?} from {previous} to {version}", self.query_name, self.list_id);
+    }
+
     fn check_result(&mut self, log: &Log, version: Version) {
         let record = log.find_record(version);
         assert_eq!(record.version, version, "the version is not the end of a record");
@@ -142,6 +154,10 @@ impl Client {
 
     fn apply_results(&mut self, log: &Log, version: Version, results: &[SubscriptionResult]) {
         self.version = Some(version);
+        for (&id, subscription) in self.subscriptions.iter().filter(|(_, subscription)| subscription.is_active) {
+            let reset = results.iter().find(|result| result.id == id).and_then(|result| result.reset);
+            subscription.check_reset(log, version, reset);
+        }
         for result in results {
             let subscription = self.subscriptions.get_mut(&result.id).unwrap();
             assert!(!result.difference || self.accepts_reset_differences && result.reset.is_some(), "{result:?}");
