@@ -271,3 +271,36 @@ Where the description was silent, these choices were made:
 - The old disk is 105 s old instead of 87 s, so that its fault does not extend the cold start's deadline. Its immutable data files are
   hard links, to keep the outage short, so only the restored checkpoint and journals are unsynced.
 - The benchmark's windows are 800 s and 435 s. All of their seconds are checked, including up to 190 s before the recorder starts.
+
+## A review of the reconstruction and of the changed tests
+
+By a reader who wrote neither the product nor these changes.
+
+- **The reconstruction is as strict as the description, and is not the same test.** The kinds and counts of faults and every limit
+  match, and 52% of the fixed schedule is outside every allowance (48% for the benchmark's tabs). No limit needed tightening. But:
+  - Failure 7 needed a rewind one second after a partition healed. No schedule enforces that coincidence, so a pass does not prove its fix.
+  - The old disk's hard links are synced, which is weaker than failure 8 describes. No power loss follows the restore, so it changes no outcome.
+  - A latency's start is computed without the series' rounding of up to 6.25%, which favors the service by up to 2.4 s of a 40 s latency.
+  - The verdict ignores the achieved commit rate, and a fault that ran shorter or longer than planned. Publish both with each run.
+- **Resets as differences fix the system for clients that request them, and weaken the test for the others.** The bytes were the cause of
+  failure 10, the TypeScript client requests differences, and the benchmark verifies rows and resets as before. But the workload of a failing
+  test changed: all 100,000 tabs had received whole results, which are still the protocol's default. Only 50 of the recorder's 100 tabs
+  now do, which checks their correctness and not their burst. So a pass must not be reported as a pass of the earlier test, and the docs must say:
+  1. that the results under load are for clients that send `reset_differences`;
+  2. that other clients, including earlier builds of the TypeScript client, get exact whole results, spread over up to 700 ms of the 2 s;
+  3. that with 100,000 such clients the fixed schedule last **failed**, with deliveries of up to 4.5 s after a rewind at `f75ea00`, until a
+     run without the request passes.
+- **Skipping unrelated transactions in the benchmark's model is as strict.** Each of the five queries reads only users, and the issues and
+  comments that `View::iterate_for_issue` maps to it. The filter tests the issue before and after each change and keeps every change of a
+  user, as the live path already did, so the digests are the same. No limit or offered rate changed. It does shorten measured latencies,
+  which include the generator's lag, so that part of any gain is not the service's.
+- **The other tests changed between `3bb3ecb` and `0211b5b` are as strict.** No timeout or asserted limit was loosened.
+  - The monitoring test causes its reload with a deploy. It keeps its rewind and every assertion.
+  - Three tests no longer empty a corrupt directory for the server, and the reader's test of a lagging input now forbids a reload: stricter.
+  - The log's schedule has a fourth kind of disk loss, so its unchanged seeds draw other faults.
+  - The store's test trims at 768 KiB instead of 1 MiB, and still requires that trimming happens.
+  - The simulated clients are split between the two encodings of a reset, so each encoding gets about half of the cases.
+
+A review of the rewind code found one defect, in the path that the benchmark no longer loads. Whole resets took one fetch per client
+version instead of one per view: 20 instead of 1 in `share_one_fetch_among_the_whole_resets_of_a_view`. The gateway's random test now also
+checks for missing and forbidden resets.
