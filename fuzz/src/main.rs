@@ -4,6 +4,7 @@
 
 mod clients;
 mod frames;
+mod log_entries;
 mod log_files;
 mod mutation;
 mod values;
@@ -27,6 +28,8 @@ enum Target {
     Clients,
     /// The files of one log server of a simulated cluster
     LogFiles,
+    /// The entries in a log server's record files and journal, with valid checksums
+    LogEntries,
 }
 
 #[derive(Parser)]
@@ -48,6 +51,7 @@ fn run_seed(target: Target, seed: u64) -> usize {
         Target::Values => values::fuzz_values(random),
         Target::Clients => clients::fuzz_clients(random),
         Target::LogFiles => log_files::fuzz_log_files(random),
+        Target::LogEntries => log_entries::fuzz_log_entries(random),
     }
 }
 
