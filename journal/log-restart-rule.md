@@ -78,10 +78,20 @@ each record must be applied by a replica that survives.
 
 1. **One replica was enough to trim a record.** If it then lost its disk, the other two got snapshots. This was the first guess.
    A scenario confirmed the defect, but the seed still failed after its fix. Trimming now needs two replicas. The cost: with one
-   replica down and another still copying, records accumulate, and commits wait at 128 MiB until the copy ends.
+   replica down and another still copying, records accumulate, and commits wait at a bound until the copy ends.
 2. **A snapshot had no records.** In the seed, the rebuilt server became the leader, and had to send snapshots to replicas that
    lagged by 2 and 3 records, although another voter had those. A snapshot now includes the records that may not be trimmed.
 
-The second fix stops at 32 MiB, to fit one message, so the loss remains possible if both other replicas lag by more. A snapshot
-of the state at the trimmable record would remove that bound, but a restarted server does not have that state. Three servers
-were never affected: a committed record is in the logs of two replicas of every shard.
+Three servers were never affected: a committed record is in the logs of two replicas of every shard.
+
+The second fix stopped at 32 MiB, to fit one message, while the leader accepted 128 MiB. A scenario with 44 MiB still lost the shard.
+
+| Option | Result |
+| --- | --- |
+| A snapshot of the state at the trimmable record | A restarted server does not have that state |
+| A snapshot of 128 MiB | Exceeds a frame, and would delay pings until the link is replaced |
+| The leader accepts no more than a snapshot holds (chosen) | Commits wait after 32 MiB, about 25 s at 60,000 commits/s, but only while two replicas of one shard lag or copy |
+
+The leader counts unapplied entries too, and a snapshot does not count its newest record, so one constant serves both without a
+margin. The trimmable index no longer decreases: otherwise an erased disk beside a copying replica would stop commits at once.
+With the bound lowered to 8,000 bytes, 450 random schedules on five servers passed.

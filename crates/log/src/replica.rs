@@ -40,7 +40,9 @@ impl Replica {
     /// Trims the entries that no shard needs any longer.
     pub fn trim_entries(&mut self) {
         self.peers.set_gapless_index(self.config.server_index, self.get_gapless_index());
-        self.consensus.get_log_mut().set_trimmable_index(self.peers.find_trimmable_index(&self.config), &self.config);
+        self.consensus
+            .get_log_mut()
+            .advance_trimmable_index(self.peers.find_trimmable_index(&self.config), &self.config);
     }
 
     /// Applies `event`, and returns the sequence at which it is durable.

@@ -3,6 +3,9 @@
 //! Entries stay encoded. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`, but not
 //! before two replicas of every shard have applied them. A server that skips records cannot tell which of its parts they
 //! name, so a shard whose replicas all skipped the same record could never be repaired.
+//!
+//! For the same reason a snapshot must hold all entries that a shard needs. The leader therefore appends a record only
+//! after at most `NEEDED_BYTES_MAX` of them, and a snapshot holds that much before its newest record.
 
 use std::collections::VecDeque;
 
@@ -17,11 +20,12 @@ use crate::{LogConfig, LogError};
 /// The estimated memory of an entry beyond its command.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
-/// A leader accepts no record while its applied entries exceed `LogConfig::record_bytes_max` by this much.
-const EXCESS_BYTES_LIMIT: usize = 64 << 20;
+/// A leader accepts no record while the entries that a shard needs exceed this. Keeps a snapshot within one message.
+const NEEDED_BYTES_MAX: usize = 32 << 20;
 
-/// Any server trims at this excess. The leader would have stopped long before, so only reports can be missing.
-const EXCESS_BYTES_MAX: usize = 3 * EXCESS_BYTES_LIMIT;
+/// Any server trims at this excess over `LogConfig::record_bytes_max`. The leader would have stopped long before, so only
+/// reports can be missing.
+const EXCESS_BYTES_MAX: usize = 192 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -69,6 +73,9 @@ pub struct RecordLog {
     /// No shard needs the records up to this index: see `Peers::find_trimmable_index`.
     #[serde(skip)]
     trimmable_index: u64,
+    /// The part of `applied_bytes` that follows record `trimmable_index`.
+    #[serde(skip)]
+    needed_bytes: usize,
 }
 
 fn count_entry_bytes(entry: &LogEntry) -> usize {
@@ -141,7 +148,7 @@ impl RecordLog {
             }
             let term = entries.last().map_or(base_id.term, |previous| previous.term);
             self.base_id = EntryId { term, index: entry_index - 1 };
-            self.applied_bytes += count_entry_bytes(&entry);
+            self.add_applied_bytes(count_entry_bytes(&entry));
             self.entries.push_front(entry);
         }
         true
@@ -168,20 +175,32 @@ impl RecordLog {
             orphan_count = parts.apply_record(record, config);
             self.records.push_back(AppliedRecord { previous: record.previous, entry_index });
         }
-        self.applied_bytes += count_entry_bytes(self.get_entry(entry_index));
+        self.add_applied_bytes(count_entry_bytes(self.get_entry(entry_index)));
         self.applied_index = entry_index;
         self.trim_entries(config);
         Ok(AppliedEntry { command, orphan_count })
     }
 
-    pub fn set_trimmable_index(&mut self, record_index: u64, config: &LogConfig) {
-        self.trimmable_index = record_index;
+    fn add_applied_bytes(&mut self, byte_count: usize) {
+        self.applied_bytes += byte_count;
+        self.needed_bytes += byte_count;
+    }
+
+    /// Ignores a lower `record_index`: if one of the two replicas that had applied a record loses its disk, the other
+    /// still has no use for that record, so commits need not wait for the rebuild.
+    pub fn advance_trimmable_index(&mut self, record_index: u64, config: &LogConfig) {
+        self.trimmable_index = self.trimmable_index.max(record_index);
         self.trim_entries(config);
+        self.needed_bytes = self.count_bytes_after(self.get_trimmable_entry_index());
     }
 
     /// Returns whether so many entries wait for a lagging shard that no record may be added.
-    pub fn is_full(&self, config: &LogConfig) -> bool {
-        self.applied_bytes > config.record_bytes_max + EXCESS_BYTES_LIMIT
+    pub fn is_full(&self) -> bool {
+        self.needed_bytes + self.count_bytes_after(self.applied_index) > NEEDED_BYTES_MAX
+    }
+
+    fn count_bytes_after(&self, entry_index: u64) -> usize {
+        self.list_entries(entry_index, usize::MAX).map(count_entry_bytes).sum()
     }
 
     /// Returns the index of the newest entry that no shard needs.
@@ -226,12 +245,14 @@ impl RecordLog {
         EntryRange { base_id, entries: entries.collect() }
     }
 
-    /// Copies the applied entries that a shard needs, or the newest `bytes_max` of them.
-    pub fn copy_needed_entries(&self, bytes_max: usize) -> EntryRange {
+    /// Copies the applied entries that a shard needs. Even without reports, none is more than `NEEDED_BYTES_MAX` before
+    /// the newest record, because a leader has accepted that record.
+    pub fn copy_needed_entries(&self) -> EntryRange {
+        let newest_record_entry_index = self.records.back().map_or(0, |record| record.entry_index);
         let (trimmable_entry_index, mut byte_count) = (self.get_trimmable_entry_index(), 0);
-        let excluded_index = (trimmable_entry_index + 1..=self.applied_index).rfind(|index| {
+        let excluded_index = (trimmable_entry_index + 1..newest_record_entry_index).rfind(|index| {
             byte_count += count_entry_bytes(self.get_entry(*index));
-            byte_count > bytes_max
+            byte_count > NEEDED_BYTES_MAX
         });
         self.copy_applied_entries(excluded_index.unwrap_or(trimmable_entry_index))
     }
@@ -255,7 +276,7 @@ impl RecordLog {
             applied_bytes,
             records: self.records.range(first_record..).copied().collect(),
             state: self.state.clone(),
-            trimmable_index: self.trimmable_index,
+            ..Self::default()
         }
     }
 
@@ -292,33 +313,60 @@ mod tests {
 
     const RECORD_BYTES: usize = 1 << 20;
 
-    fn apply_large_record(log: &mut RecordLog, config: &LogConfig) {
+    fn create_config() -> LogConfig {
+        let topology = LogTopology { servers: (0..5).map(|index| index.to_string()).collect(), shard_count: 5 };
+        LogConfig { record_bytes_max: 0, ..LogConfig::new(topology, 0) }
+    }
+
+    fn append_large_record(log: &mut RecordLog) {
         let previous = log.get_state().head;
         let (version, body) = (Version::new(1, previous.index + 1), RecordBody::Deploy(vec![0; RECORD_BYTES].into()));
         let command = Command::Append(Record { writer_epoch: 1, previous, version, unix_time_us: 0, body });
         let entry = LogEntry { term: 1, command: encode_value(&command).into() };
         log.replace_entries(previous.index + 1, vec![entry]);
+    }
+
+    fn apply_large_record(log: &mut RecordLog, config: &LogConfig) {
+        append_large_record(log);
         log.apply_next_entry(&mut PartStore::new(Default::default()), config).unwrap();
     }
 
     #[test]
     fn keep_records_for_a_lagging_shard_within_the_limits() {
-        let topology = LogTopology { servers: (0..5).map(|index| index.to_string()).collect(), shard_count: 5 };
-        let config = LogConfig { record_bytes_max: 0, ..LogConfig::new(topology, 0) };
-        let mut log = RecordLog::default();
-        for _ in 0..EXCESS_BYTES_LIMIT / RECORD_BYTES {
-            assert!(!log.is_full(&config));
+        let (mut log, config) = (RecordLog::default(), create_config());
+        for _ in 0..NEEDED_BYTES_MAX / RECORD_BYTES {
+            assert!(!log.is_full());
             apply_large_record(&mut log, &config);
         }
-        assert!(log.is_full(&config));
+        assert!(log.is_full());
+        assert_eq!(log.copy_needed_entries().base_id.index, 0);
         assert_eq!(log.get_oldest_point(), RecordPoint::ORIGIN);
 
-        log.set_trimmable_index(2, &config);
-        assert!(!log.is_full(&config));
+        log.advance_trimmable_index(2, &config);
+        assert!(!log.is_full());
         assert_eq!(log.get_oldest_point().index, 2);
 
         // A follower cannot refuse records, and may receive no reports.
         (0..EXCESS_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
         assert!((EXCESS_BYTES_MAX - 2 * RECORD_BYTES..=EXCESS_BYTES_MAX).contains(&log.applied_bytes));
+        assert_eq!(log.copy_needed_entries().entries.len(), NEEDED_BYTES_MAX / RECORD_BYTES);
+    }
+
+    #[test]
+    fn count_unapplied_records_toward_the_limit() {
+        let (mut log, config) = (RecordLog::default(), create_config());
+        (1..NEEDED_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
+        assert!(!log.is_full());
+        append_large_record(&mut log);
+        assert!(log.is_full());
+    }
+
+    #[test]
+    fn accept_records_after_a_replica_reports_a_lower_index() {
+        let (mut log, config) = (RecordLog::default(), LogConfig { record_bytes_max: 64 << 20, ..create_config() });
+        (0..NEEDED_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
+        log.advance_trimmable_index(2, &config);
+        log.advance_trimmable_index(0, &config);
+        assert!(!log.is_full());
     }
 }

@@ -8,11 +8,8 @@ use livejoin_protocol::replication::EntryId;
 use super::{RecordLog, StateSnapshot};
 use crate::storage::{Event, encode_value};
 
-/// Keeps a snapshot within one message.
-const NEEDED_ENTRY_BYTES_MAX: usize = 32 << 20;
-
 pub fn encode_snapshot(log: &RecordLog) -> Vec<u8> {
-    encode_value(&(log.build_snapshot(), log.copy_needed_entries(NEEDED_ENTRY_BYTES_MAX)))
+    encode_value(&(log.build_snapshot(), log.copy_needed_entries()))
 }
 
 /// Returns the snapshot's last entry and the events that install it, or `None` if `bytes` are malformed.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use livejoin_data::{Change, PartitionId, StreamId, TableId, append_change};
 use livejoin_progress::Version;
 use livejoin_protocol::record::{Part, PartEntry, Record, RecordBody, RecordPoint};
@@ -36,6 +37,8 @@ pub struct Model {
     proposals: BTreeMap<u64, Rc<Proposal>>,
     /// The records that any server has reported as committed, or that precede one.
     pub committed: Vec<Rc<Proposal>>,
+    /// The applications that the next proposals deploy instead of commits.
+    pub queued_applications: Vec<Bytes>,
 }
 
 impl Model {
@@ -87,6 +90,9 @@ impl Model {
             RecordBody::Fork
         } else if previous.index == 0 {
             RecordBody::Deploy("application".into())
+        } else if let Some(application) = self.queued_applications.pop() {
+            version.position += 1;
+            RecordBody::Deploy(application)
         } else {
             let first_index = commits.len();
             for _ in 0..random.random_range(1..8) {

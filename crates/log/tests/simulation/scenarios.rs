@@ -120,13 +120,13 @@ fn keep_a_shard_when_the_only_replica_that_applied_its_records_is_erased() {
     cluster.verify_convergence();
 }
 
-#[test]
-fn keep_a_shard_when_its_erased_replica_leads_the_two_lagging_ones() {
+/// Lets two replicas of a shard lag during `write_records`, then erases the third and makes it the leader.
+fn check_erased_leader_of_lagging_replicas(write_records: impl FnOnce(&mut Cluster)) {
     let mut cluster = start_loaded_cluster(1, 5);
     cluster.wait_for_commits(300);
     // Shard 3 is on servers 3, 4 and 0.
     cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
-    cluster.wait_for_commits(30);
+    write_records(&mut cluster);
     (0..5).for_each(|index| cluster.crash_server(index));
     cluster.network.heal_partitions();
     cluster.hosts[0].disk = MemoryDisk::default();
@@ -136,6 +136,46 @@ fn keep_a_shard_when_its_erased_replica_leads_the_two_lagging_ones() {
         cluster.run_until(|cluster| cluster.find_leader().is_some());
     }
     (3..5).for_each(|index| cluster.start_server(index).unwrap());
+    cluster.verify_convergence();
+}
+
+#[test]
+fn keep_a_shard_when_its_erased_replica_leads_the_two_lagging_ones() {
+    check_erased_leader_of_lagging_replicas(|cluster| _ = cluster.wait_for_commits(30));
+}
+
+/// Makes the writer propose 44 MiB of records, and runs until they are committed or commits have stopped.
+fn propose_large_records(cluster: &mut Cluster) {
+    cluster.network.conditions.queued_bytes_factor = 1;
+    let sizes = [1, 11 << 20, 11 << 20, 11 << 20, 11 << 20];
+    cluster.model.queued_applications = sizes.map(|byte_count| vec![0; byte_count].into()).into();
+    cluster.run_for(3000);
+    assert!(cluster.model.queued_applications.is_empty());
+}
+
+#[test]
+fn keep_a_shard_when_more_records_are_proposed_than_a_snapshot_holds() {
+    check_erased_leader_of_lagging_replicas(|cluster| {
+        cluster.wait_for_commits(30);
+        propose_large_records(cluster);
+    });
+}
+
+#[test]
+fn delay_commits_only_until_a_second_replica_of_each_shard_has_caught_up() {
+    let mut cluster = start_loaded_cluster(1, 5);
+    cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
+    propose_large_records(&mut cluster);
+    let head = cluster.model.get_head();
+    cluster.run_for(1000);
+    assert_eq!(cluster.model.get_head(), head);
+    cluster.crash_server(4);
+    cluster.network.heal_partitions();
+    cluster.wait_for_commits(20);
+    // A single lagging replica delays nothing.
+    propose_large_records(&mut cluster);
+    cluster.wait_for_commits(20);
+    cluster.start_server(4).unwrap();
     cluster.verify_convergence();
 }
 
