@@ -117,7 +117,7 @@ impl LogWriter {
     pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: WriterResponse) {
         let Some(server_index) = self.find_server(link) else { return };
         let server = &mut self.servers[server_index];
-        server.record_response();
+        server.record_response(environment.get_time());
         let Some(session) = &mut self.session else {
             match response {
                 WriterResponse::EpochGranted { epoch, state } => {
@@ -237,11 +237,15 @@ impl LogWriter {
         if self.session.is_none() && !self.is_candidate {
             return idle_deadline;
         }
-        for server in &mut self.servers {
+        for (server_index, server) in self.servers.iter_mut().enumerate() {
+            let previous_link = server.link;
             if !server.poll_request_timer(environment) {
                 continue;
             }
-            if let Some(session) = &self.session {
+            if let Some(session) = &mut self.session {
+                if server.link != previous_link {
+                    session.pipeline.discard_copies(server_index);
+                }
                 server.send_request(environment, WriterRequest::Heartbeat { epoch: session.epoch });
             } else if !server.is_awaiting_response() {
                 // Only the leader grants an epoch, so a candidate asks every server and tracks no leader.

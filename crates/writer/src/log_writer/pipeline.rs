@@ -35,8 +35,9 @@ struct PendingRecord {
 }
 
 impl PendingRecord {
-    fn has_write_quorum(&self, topology: &LogTopology) -> bool {
-        let count_copies = |shard| topology.get_replicas(shard).filter(|&index| self.is_stored[index]).count();
+    fn has_write_quorum(&self, topology: &LogTopology, servers: &[Server], leader: &Server) -> bool {
+        let has_copy = |&index: &usize| self.is_stored[index] && servers[index].has_responded_since_connecting(leader);
+        let count_copies = |shard| topology.get_replicas(shard).filter(has_copy).count();
         self.shards.iter().all(|&shard| count_copies(shard) >= topology.get_write_quorum())
     }
 }
@@ -166,11 +167,14 @@ impl Pipeline {
     }
 
     /// Appends the records whose parts are durable, in order.
-    pub fn send_appends(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
+    pub fn send_appends(&mut self, environment: &mut dyn Environment, servers: &mut [Server], leader_index: usize) {
         let unsent = self.records.iter_mut().skip((self.appended_index - self.committed.head.index) as usize);
-        for pending in unsent.take_while(|pending| pending.has_write_quorum(&self.committed.topology)) {
+        for pending in unsent {
+            if !pending.has_write_quorum(&self.committed.topology, servers, &servers[leader_index]) {
+                return;
+            }
             pending.first_appended_at.get_or_insert(environment.get_time());
-            leader.send_request(environment, WriterRequest::Append(pending.record.clone()));
+            servers[leader_index].send_request(environment, WriterRequest::Append(pending.record.clone()));
             self.appended_index = pending.point.index;
         }
     }

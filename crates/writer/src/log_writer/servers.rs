@@ -20,6 +20,9 @@ pub(super) struct Server {
     pub next_request_at: Option<Instant>,
     /// When the oldest request since the last response was sent.
     unanswered_since: Option<Instant>,
+    /// When the first and the latest response on this link arrived.
+    first_response_at: Option<Instant>,
+    last_response_at: Option<Instant>,
     pub reported_leader: Option<usize>,
     /// The record index and the part index before which all parts have been sent on this link, or skipped.
     pub next_part: (u64, usize),
@@ -41,6 +44,8 @@ impl Server {
             link: None,
             next_request_at: None,
             unanswered_since: None,
+            first_response_at: None,
+            last_response_at: None,
             reported_leader: None,
             next_part: (0, 0),
             last_batch_id: 0,
@@ -60,8 +65,16 @@ impl Server {
         self.unacknowledged_batches.iter().map(|batch| batch.byte_count).sum()
     }
 
-    pub fn record_response(&mut self) {
+    pub fn record_response(&mut self, now: Instant) {
         self.unanswered_since = None;
+        self.first_response_at.get_or_insert(now);
+        self.last_response_at = Some(now);
+    }
+
+    /// Returns whether this server has responded since the first response on the link to `leader`. If not, this link may
+    /// be half-open, and its acknowledgements may precede a restore of all disks.
+    pub fn has_responded_since_connecting(&self, leader: &Server) -> bool {
+        leader.first_response_at.is_some() && self.last_response_at >= leader.first_response_at
     }
 
     /// Sends `request`, or drops it if the link is closed.

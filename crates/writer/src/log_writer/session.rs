@@ -19,7 +19,7 @@ const GROUP_BYTES_TARGET: usize = 2 << 20;
 /// At this many records in flight, the open group grows instead of being sealed.
 const PENDING_RECORD_COUNT_MAX: usize = 32;
 
-/// Requests to the leader are repeated when none of them has been answered for this long.
+/// The appends, or the confirmation, are repeated when no request of that kind has succeeded for this long.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The delay before requests that the leader refused are repeated.
@@ -31,6 +31,24 @@ struct Confirmations {
     requested: u64,
     sent: u64,
     confirmed: u64,
+}
+
+/// Appends and confirmations have one each, because the success of one kind does not imply that the other was accepted.
+#[derive(Default)]
+struct RetransmissionTimer {
+    deadline: Option<Instant>,
+}
+
+impl RetransmissionTimer {
+    /// Sets the deadline, unless an earlier one is set.
+    fn limit_deadline(&mut self, deadline: Instant) {
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Returns whether the deadline has passed, and clears it if so.
+    fn poll_expiry(&mut self, now: Instant) -> bool {
+        self.deadline.take_if(|deadline| now >= *deadline).is_some()
+    }
 }
 
 pub(super) struct Session {
@@ -46,7 +64,8 @@ pub(super) struct Session {
     leader_index: usize,
     /// The link on which the unanswered requests to the leader were sent.
     leader_link: Option<LinkId>,
-    retransmit_at: Option<Instant>,
+    append_timer: RetransmissionTimer,
+    confirmation_timer: RetransmissionTimer,
     /// The start of the current wait for a commit or a confirmation.
     pub waiting_since: Option<Instant>,
 }
@@ -63,7 +82,8 @@ impl Session {
             next_seal_at: now,
             leader_index,
             leader_link: None,
-            retransmit_at: None,
+            append_timer: RetransmissionTimer::default(),
+            confirmation_timer: RetransmissionTimer::default(),
             waiting_since: None,
         }
     }
@@ -100,7 +120,7 @@ impl Session {
         self.pipeline.truncate_records(record_index);
         self.group = Group::default();
         self.version = self.pipeline.get_sealed_point().version;
-        self.record_progress();
+        (self.append_timer.deadline, self.waiting_since) = (None, None);
     }
 
     fn has_open_group(&self) -> bool {
@@ -134,7 +154,7 @@ impl Session {
     pub fn handle_confirmation(&mut self, request_id: u64) {
         if request_id > self.confirmations.confirmed {
             self.confirmations.confirmed = request_id;
-            self.record_progress();
+            (self.confirmation_timer.deadline, self.waiting_since) = (None, None);
         }
     }
 
@@ -143,18 +163,13 @@ impl Session {
         if head.index <= self.pipeline.get_committed_state().head.index {
             return true;
         }
-        self.record_progress();
+        (self.append_timer.deadline, self.waiting_since) = (None, None);
         self.pipeline.commit_through(head, now)
     }
 
-    fn record_progress(&mut self) {
-        self.retransmit_at = None;
-        self.waiting_since = None;
-    }
-
     pub fn schedule_retransmission(&mut self, now: Instant) {
-        let deadline = now + REFUSAL_BACKOFF;
-        self.retransmit_at = Some(self.retransmit_at.map_or(deadline, |earlier| earlier.min(deadline)));
+        self.append_timer.limit_deadline(now + REFUSAL_BACKOFF);
+        self.confirmation_timer.limit_deadline(now + REFUSAL_BACKOFF);
     }
 
     /// Seals the group if it is due, sends what can be sent, and returns the session's next deadline.
@@ -173,11 +188,12 @@ impl Session {
             self.pipeline.send_parts(environment, self.epoch, server_index, server);
         }
         self.leader_index = choose_leader(servers, self.leader_index, now);
-        self.send_to_leader(environment, &mut servers[self.leader_index]);
+        self.send_to_leader(environment, servers);
         if self.pipeline.get_record_count() > 0 || self.confirmations.requested > self.confirmations.confirmed {
             self.waiting_since.get_or_insert(now);
         }
-        self.can_seal_group().then_some(self.next_seal_at).into_iter().chain(self.retransmit_at).min()
+        let seal_deadline = self.can_seal_group().then_some(self.next_seal_at);
+        [seal_deadline, self.append_timer.deadline, self.confirmation_timer.deadline].into_iter().flatten().min()
     }
 
     fn can_seal_group(&self) -> bool {
@@ -186,25 +202,32 @@ impl Session {
             && self.pipeline.get_record_count() < PENDING_RECORD_COUNT_MAX
     }
 
-    fn send_to_leader(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
+    fn send_to_leader(&mut self, environment: &mut dyn Environment, servers: &mut [Server]) {
         let now = environment.get_time();
-        let must_retransmit =
-            leader.link != self.leader_link || self.retransmit_at.is_some_and(|deadline| now >= deadline);
-        if must_retransmit {
-            self.leader_link = leader.link;
-            self.retransmit_at = None;
+        let leader_link = servers[self.leader_index].link;
+        let is_new_link = std::mem::replace(&mut self.leader_link, leader_link) != leader_link;
+        if is_new_link {
+            self.append_timer.limit_deadline(now);
+            self.confirmation_timer.limit_deadline(now);
+        }
+        if self.append_timer.poll_expiry(now) {
             self.pipeline.restart_appends();
         }
-        self.pipeline.send_appends(environment, leader);
+        self.pipeline.send_appends(environment, servers, self.leader_index);
+        let leader = &mut servers[self.leader_index];
         self.pipeline.announce_records(environment, leader);
         let Confirmations { requested, sent, confirmed } = self.confirmations;
         let is_confirming = requested > confirmed;
+        let must_retransmit = self.confirmation_timer.poll_expiry(now);
         if is_confirming && (sent == confirmed || must_retransmit) {
             self.confirmations.sent = requested;
             leader.send_request(environment, WriterRequest::ConfirmEpoch { epoch: self.epoch, request_id: requested });
         }
-        if is_confirming || self.pipeline.has_unanswered_appends() {
-            self.retransmit_at.get_or_insert(now + RETRANSMISSION_TIMEOUT);
+        if is_confirming {
+            self.confirmation_timer.limit_deadline(now + RETRANSMISSION_TIMEOUT);
+        }
+        if self.pipeline.has_unanswered_appends() {
+            self.append_timer.limit_deadline(now + RETRANSMISSION_TIMEOUT);
         }
     }
 }

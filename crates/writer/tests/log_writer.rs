@@ -1,0 +1,177 @@
+//! `LogWriter` against three scripted log servers, of which server 0 leads.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{Change, PartitionId, StreamId, TableId};
+use livejoin_progress::TimelineHistory;
+use livejoin_protocol::record::{LogId, LogState, LogTopology, RecordPoint};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest, WriterResponse};
+use livejoin_protocol::{Address, Message};
+use livejoin_writer::{LogWriter, WriterConfig};
+
+const STATUS: WriterResponse = WriterResponse::Status { leader_index: Some(0) };
+const NOT_LEADER: WriterResponse = WriterResponse::NotLeader { leader_index: None };
+
+#[derive(Default)]
+struct ScriptedServer {
+    link: Option<LinkId>,
+    last_batch_id: u64,
+}
+
+struct Network {
+    now: Instant,
+    link_count: u64,
+    servers: [ScriptedServer; 3],
+    last_append: Option<RecordPoint>,
+    last_confirmation_id: Option<u64>,
+}
+
+impl Environment for Network {
+    fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    fn get_unix_time_us(&self) -> u64 {
+        0
+    }
+
+    fn open_link(&mut self, address: &Address) -> LinkId {
+        self.link_count += 1;
+        *self.servers[address.parse::<usize>().unwrap()].link.insert(LinkId(self.link_count))
+    }
+
+    fn send_message(&mut self, link: LinkId, message: Message) {
+        let server = self.servers.iter_mut().find(|server| server.link == Some(link)).unwrap();
+        let Message::WriterRequest(request) = message else { panic!("{message:?} is not a writer request") };
+        match request {
+            WriterRequest::StoreParts { batch_id, .. } => server.last_batch_id = batch_id,
+            WriterRequest::Append(record) => self.last_append = Some(record.compute_point()),
+            WriterRequest::ConfirmEpoch { request_id, .. } => self.last_confirmation_id = Some(request_id),
+            _ => {}
+        }
+    }
+
+    fn close_link(&mut self, _link: LinkId) {}
+
+    fn get_queued_bytes(&self, _link: LinkId) -> usize {
+        0
+    }
+}
+
+struct Driver {
+    writer: LogWriter,
+    network: Network,
+}
+
+impl Driver {
+    fn acquire_epoch() -> Self {
+        let servers: Vec<Address> = (0..3).map(|index| index.to_string()).collect();
+        let writer = LogWriter::new(WriterConfig {
+            name: "writer".to_owned(),
+            log_servers: servers.clone(),
+            commit_interval: Duration::ZERO,
+            buffer_bytes_max: 1 << 20,
+        });
+        let network = Network {
+            now: Instant::now(),
+            link_count: 0,
+            servers: Default::default(),
+            last_append: None,
+            last_confirmation_id: None,
+        };
+        let state = LogState {
+            log_id: LogId([0; 16]),
+            topology: LogTopology { servers, shard_count: 1 },
+            head: RecordPoint::ORIGIN,
+            timelines: TimelineHistory::default(),
+            application: None,
+        };
+        let mut driver = Self { writer, network };
+        driver.writer.set_candidate(true);
+        driver.writer.poll(&mut driver.network);
+        driver.send_response(0, WriterResponse::EpochGranted { epoch: 1, state });
+        driver.run_heartbeat(&[0, 1, 2]);
+        driver
+    }
+
+    fn send_response(&mut self, server_index: usize, response: WriterResponse) {
+        let link = self.network.servers[server_index].link.unwrap();
+        self.writer.handle_response(&mut self.network, link, response);
+        self.writer.poll(&mut self.network);
+    }
+
+    fn run_heartbeat(&mut self, responding_servers: &[usize]) {
+        self.network.now += HEARTBEAT_INTERVAL;
+        self.writer.poll(&mut self.network);
+        responding_servers.iter().for_each(|&server_index| self.send_response(server_index, STATUS));
+    }
+
+    fn add_record(&mut self) {
+        let position = self.writer.add_commit(self.writer.get_version().position + 1).position;
+        let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
+        self.writer.add_change(stream, Change { position, key: &[], row: None });
+        self.writer.poll(&mut self.network);
+    }
+
+    fn acknowledge_parts(&mut self, server_indexes: &[usize]) {
+        for &server_index in server_indexes {
+            let batch_id = self.network.servers[server_index].last_batch_id;
+            self.send_response(server_index, WriterResponse::PartsStored { batch_id });
+        }
+    }
+}
+
+#[test]
+fn retransmit_a_refused_append_while_confirmations_succeed() {
+    let mut driver = Driver::acquire_epoch();
+    let request_id = driver.writer.request_confirmation();
+    driver.add_record();
+    driver.acknowledge_parts(&[0, 1, 2]);
+    let refused_append = driver.network.last_append.take().unwrap();
+    driver.send_response(0, NOT_LEADER);
+    driver.send_response(0, WriterResponse::EpochConfirmed { request_id });
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert_eq!(driver.network.last_append, Some(refused_append));
+}
+
+#[test]
+fn retransmit_a_refused_confirmation_while_appends_succeed() {
+    let mut driver = Driver::acquire_epoch();
+    driver.writer.request_confirmation();
+    driver.add_record();
+    driver.acknowledge_parts(&[0, 1, 2]);
+    let refused_id = driver.network.last_confirmation_id.take().unwrap();
+    driver.send_response(0, NOT_LEADER);
+    driver.send_response(0, WriterResponse::Committed { head: driver.network.last_append.unwrap() });
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert_eq!(driver.network.last_confirmation_id, Some(refused_id));
+}
+
+#[test]
+fn ignore_a_copy_on_a_half_open_link_after_the_leader_restarts() {
+    let mut driver = Driver::acquire_epoch();
+    driver.add_record();
+    driver.acknowledge_parts(&[2]);
+    driver.writer.handle_link_closed(driver.network.servers[0].link.unwrap());
+    driver.run_heartbeat(&[0, 1]);
+    driver.acknowledge_parts(&[0]);
+    assert_eq!(driver.network.last_append, None);
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert!(driver.network.last_append.is_some());
+}
+
+#[test]
+fn discard_a_copy_when_its_link_times_out() {
+    let mut driver = Driver::acquire_epoch();
+    driver.add_record();
+    driver.acknowledge_parts(&[2]);
+    let silent_link = driver.network.servers[2].link;
+    (0..30).for_each(|_| driver.run_heartbeat(&[0, 1]));
+    assert_ne!(driver.network.servers[2].link, silent_link);
+    driver.run_heartbeat(&[0, 1, 2]);
+    driver.acknowledge_parts(&[0]);
+    assert_eq!(driver.network.last_append, None);
+    driver.acknowledge_parts(&[2]);
+    assert!(driver.network.last_append.is_some());
+}
