@@ -1,7 +1,7 @@
 //! What a gateway may send, given the committed history: results, resets and errors.
 //!
 //! After a restore from a backup, one version can name a lost record and a new one. A result must then be exact for
-//! one of them, and any reset is allowed.
+//! one of them, and come with a reset if that same record requires one. Any reset is allowed.
 
 use std::time::Duration;
 
@@ -61,6 +61,19 @@ impl Rules<'_> {
         panic!("{message}");
     }
 
+    /// Checks `rows` and the reset of `transition` against one record that ends at its new version, and returns that record.
+    pub fn check_transition(&self, transition: &Transition<'_>, rows: &[ResultRow]) -> RecordId {
+        let Transition { view, new_version, reset, .. } = *transition;
+        let is_consistent = |&id: &RecordId| {
+            self.find_result_error(view, id, rows).is_none()
+                && (reset.is_some() || !Interval::new(self.history, transition, id).requires_reset())
+        };
+        let record = self.history.find_records(new_version).iter().copied().find(is_consistent);
+        let record = record.unwrap_or_else(|| self.check_result(view, new_version, rows));
+        self.check_reset(transition, record);
+        record
+    }
+
     /// Checks that the query ends with `code` at some version from `minimum_version` on.
     pub fn check_error(&self, view: View, minimum_version: Version, code: &str) {
         let minimum_version = if self.history.has_lost_records { Version::INITIAL } else { minimum_version };
@@ -95,7 +108,7 @@ impl Rules<'_> {
     }
 
     /// Checks that the subscription was reset if it had to be, and otherwise only for a reason that holds.
-    pub fn check_reset(&self, transition: &Transition<'_>, new_record: RecordId) {
+    fn check_reset(&self, transition: &Transition<'_>, new_record: RecordId) {
         let Transition { view, old_version, new_version, reset, .. } = *transition;
         let interval = Interval::new(self.history, transition, new_record);
         match reset {
@@ -188,5 +201,61 @@ impl<'a> Interval<'a> {
         };
         let later_records = self.history.list_record_ancestors(self.new_record).filter(|it| is_later(it.point.version));
         later_records.map(|record| record.committed_at).min().unwrap_or(Duration::MAX / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_protocol::record::{Record, RecordBody};
+    use livejoin_protocol::writer::{WriterRequest, WriterResponse};
+
+    use super::*;
+    use crate::model::{Query, Variant};
+
+    fn commit_record(history: &mut History, position: u64, variant: Variant) {
+        let (previous, version) = (history.get_head().point, Version::new(1, position));
+        let record = Record {
+            writer_epoch: 1,
+            previous,
+            version,
+            unix_time_us: history.records.len() as u64,
+            body: RecordBody::Commits(Vec::new()),
+        };
+        let head = record.compute_point();
+        history.observe_message(&WriterRequest::Append(record).into(), Duration::ZERO);
+        history.observe_message(&WriterResponse::Committed { head }.into(), Duration::ZERO);
+        history.records.last_mut().unwrap().deployment.variant = variant;
+    }
+
+    /// Moves an empty board, without a reset, to a version that names a lost record and a new one.
+    fn check_ambiguous_transition(lost_variant: Variant, new_variant: Variant) {
+        let mut history = History::default();
+        commit_record(&mut history, 1, Variant::default());
+        commit_record(&mut history, 2, lost_variant);
+        history.chain.pop();
+        history.has_lost_records = true;
+        commit_record(&mut history, 2, new_variant);
+        let rules = Rules {
+            history: &history,
+            now: Duration::ZERO,
+            partition_count: 1,
+            resume_window: Duration::ZERO,
+            has_late_message: false,
+        };
+        let view = View { query: Query::Board, team_id: 0, user_id: 0 };
+        let (old_version, new_version) = (Version::new(1, 1), Version::new(1, 2));
+        let transition = Transition { view, old_version, old_rows: &[], new_version, reset: None };
+        assert_eq!(rules.check_transition(&transition, &[]), history.get_head_id());
+    }
+
+    #[test]
+    fn require_no_reset_if_only_the_lost_record_changed_the_query() {
+        check_ambiguous_transition(Variant::ALL_CHANGES, Variant::default());
+    }
+
+    #[test]
+    #[should_panic(expected = "missing reset")]
+    fn require_a_reset_if_both_records_changed_the_query() {
+        check_ambiguous_transition(Variant::ALL_CHANGES, Variant::ALL_CHANGES);
     }
 }

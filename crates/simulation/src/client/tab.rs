@@ -272,14 +272,15 @@ impl Tab {
         for (id, subscription) in self.subscriptions.iter_mut().filter(|(_, subscription)| subscription.is_active) {
             let (result, old_rows) = (results_by_id.get(id).copied(), subscription.list_rows());
             result.inspect(|result| subscription.apply_result(result));
-            let record = rules.check_result(subscription.view, version, &subscription.list_rows());
+            let rows = subscription.list_rows();
             let (view, reset) = (subscription.view, result.and_then(|result| result.reset));
-            if let Some(ResumeToken { version: old_version, .. }) = subscription.token {
-                rules.check_reset(
+            let record = match subscription.token {
+                Some(ResumeToken { version: old_version, .. }) => rules.check_transition(
                     &Transition { view, old_version, old_rows: &old_rows, new_version: version, reset },
-                    record,
-                );
-            }
+                    &rows,
+                ),
+                None => rules.check_result(view, version, &rows),
+            };
             let handle = result.and_then(|result| result.handle.clone());
             let handle =
                 handle.or(subscription.token.take().map(|token| token.handle)).expect("a first result has a handle");
