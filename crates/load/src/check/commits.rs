@@ -32,6 +32,8 @@ pub struct CommitLog {
     commits: VecDeque<Commit>,
     first_sequence: Sequence,
     acknowledged_sequence: Sequence,
+    /// The commits with `is_rewind`, in ascending order.
+    rewind_sequences: Vec<Sequence>,
     /// Discarded versions that may contain commits whose acknowledgement never arrived.
     ambiguous_ranges: Vec<RangeInclusive<Version>>,
 }
@@ -39,7 +41,13 @@ pub struct CommitLog {
 impl CommitLog {
     pub fn new(load_version: Version) -> Self {
         let commits = VecDeque::from([Commit { version: load_version, ..Commit::new(0, false) }]);
-        Self { commits, first_sequence: 0, acknowledged_sequence: 0, ambiguous_ranges: Vec::new() }
+        Self {
+            commits,
+            first_sequence: 0,
+            acknowledged_sequence: 0,
+            rewind_sequences: Vec::new(),
+            ambiguous_ranges: Vec::new(),
+        }
     }
 
     pub fn get_first_sequence(&self) -> Sequence {
@@ -64,7 +72,17 @@ impl CommitLog {
     }
 
     pub fn append_commit(&mut self, commit: Commit) {
+        if commit.is_rewind {
+            self.rewind_sequences.push(self.first_sequence + self.commits.len() as u64);
+        }
         self.commits.push_back(commit);
+    }
+
+    /// Returns the retained rewinds in `(after, through]`.
+    pub fn list_rewinds(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, &Commit)> {
+        let start = self.rewind_sequences.partition_point(|&sequence| sequence < self.first_sequence.max(after + 1));
+        let sequences = self.rewind_sequences[start..].iter().take_while(move |&&sequence| sequence <= through);
+        sequences.map(|&sequence| (sequence, self.get_commit(sequence)))
     }
 
     /// Sets the version of the oldest unacknowledged commit. `version` must not be below the previous one.

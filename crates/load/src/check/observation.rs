@@ -127,10 +127,9 @@ impl Checker {
         if previous.timeline == version.timeline {
             return;
         }
-        let later_commits =
-            (previous_sequence + 1..=sequence).map(|sequence| (sequence, self.commits.get_commit(sequence)));
+        let rewinds = self.commits.list_rewinds(previous_sequence, sequence);
         // After an unverifiable result, `previous_sequence` may precede forks that `previous` has already passed.
-        let later_forks = later_commits.filter(|(_, commit)| commit.is_rewind && commit.version > previous);
+        let later_forks = rewinds.filter(|(_, commit)| commit.version > previous);
         let lowest_fork = later_forks.min_by_key(|(_, commit)| commit.version.position);
         if let Some((fork_sequence, &commit)) = lowest_fork
             && commit.version.position < previous.position

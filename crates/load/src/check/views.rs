@@ -20,8 +20,11 @@ pub struct ViewHistory {
 impl ViewHistory {
     /// Returns the number of entries at or before `sequence`.
     pub fn count_entries_through(&self, sequence: Sequence) -> usize {
-        // Nearly every lookup is for one of the newest entries.
-        self.digests.iter().rposition(|entry| entry.0 <= sequence).map_or(0, |index| index + 1)
+        // Nearly every lookup is for one of the newest entries, except while the writer has a backlog.
+        match self.digests.iter().rev().take(8).position(|entry| entry.0 <= sequence) {
+            Some(newer_count) => self.digests.len() - newer_count,
+            None => self.digests.partition_point(|entry| entry.0 <= sequence),
+        }
     }
 
     pub fn get_latest_digest(&self) -> Digest {
