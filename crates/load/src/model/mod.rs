@@ -9,6 +9,8 @@ mod team;
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashSet;
+
 pub use digest::{Digest, ValueHash};
 pub use query::View;
 pub use team::{Change, Comment, Issue, Status, Table, Team, User};
@@ -88,7 +90,10 @@ impl Model {
     }
 
     fn add_affected_views(&mut self, team: usize, change: Change) {
-        self.write_set.views.extend(iterate_affected_views(&self.teams[team], change).map(|view| (team, view)));
+        let Some(number) = change.get_issue_number() else { return };
+        if let Some(issue) = self.teams[team].get_issue(number) {
+            self.write_set.views.extend(View::iterate_for_issue(number, *issue).map(|view| (team, view)));
+        }
     }
 
     /// Ends the current transaction, which gets the next sequence.
@@ -118,21 +123,16 @@ impl Model {
     ) -> VecDeque<(Sequence, Digest)> {
         let mut changes = self.list_inverse_changes(team, first_sequence);
         let team = &mut self.teams[team];
+        retain_changes_of_view(&mut changes, team, view);
         changes.iter_mut().for_each(|(_, change)| *change = team.apply_change(*change));
         changes.reverse();
         let mut history = VecDeque::from([(first_sequence, team.evaluate_view(view))]);
         for transaction in changes.chunk_by(|left, right| left.0 == right.0) {
-            let mut is_affected = false;
-            for &(_, change) in transaction {
-                let lists_view = |team: &Team| iterate_affected_views(team, change).any(|other| other == view);
-                is_affected |= change.get_table() == Table::Users || lists_view(team);
-                team.apply_change(change);
-                is_affected |= lists_view(team);
+            for (_, change) in transaction {
+                team.apply_change(*change);
             }
-            if is_affected
-                && let digest = team.evaluate_view(view)
-                && history[history.len() - 1].1 != digest
-            {
+            let digest = team.evaluate_view(view);
+            if history[history.len() - 1].1 != digest {
                 history.push_back((transaction[0].0, digest));
             }
         }
@@ -146,8 +146,18 @@ impl Model {
     }
 }
 
-/// Returns the views that can depend on the issue of `change`, as that issue is now.
-fn iterate_affected_views(team: &Team, change: Change) -> impl Iterator<Item = View> + use<> {
-    let iterate_views = |number| Some(View::iterate_for_issue(number, *team.get_issue(number)?));
-    change.get_issue_number().and_then(iterate_views).into_iter().flatten()
+/// Keeps the inverse `changes` of users, and of the issues that `view` can depend on now or after any of them. Changes of
+/// different issues commute, so the others need not be undone to evaluate `view`.
+fn retain_changes_of_view(changes: &mut Vec<(Sequence, Change)>, team: &Team, view: View) {
+    let is_in_view = |number, issue: &Issue| View::iterate_for_issue(number, *issue).any(|other| other == view);
+    let get_former_number = |&(_, change): &(Sequence, Change)| match change {
+        Change::Issue { number, issue: Some(issue) } if is_in_view(number, &issue) => Some(number),
+        _ => None,
+    };
+    let former_numbers: FxHashSet<u32> = changes.iter().filter_map(get_former_number).collect();
+    let is_relevant = |number| match view {
+        View::IssueDetail { issue_number } => number == issue_number,
+        _ => former_numbers.contains(&number) || team.get_issue(number).is_some_and(|issue| is_in_view(number, issue)),
+    };
+    changes.retain(|(_, change)| change.get_issue_number().is_none_or(is_relevant));
 }
