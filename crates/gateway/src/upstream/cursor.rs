@@ -33,12 +33,18 @@ pub(crate) struct CursorStart {
 }
 
 impl CursorStart {
-    /// Returns to the client's own version, if `detach_cursor` has raised `resume` above it and no rewind discards it.
-    /// A result can be equal at both versions and differ at a fork between them, which must not reset this client.
-    pub(super) fn lower_resume_version(&mut self, timelines: &TimelineHistory) -> bool {
+    /// Returns to the client's own version, if `detach_cursor` has raised `resume` above it and an answer of `kind` may not
+    /// hold for the client's version.
+    pub(super) fn lower_resume_version(&mut self, kind: FetchKind, timelines: &TimelineHistory) -> bool {
         let Some((_, version)) = self.resume.as_mut().filter(|_| self.is_active) else { return false };
-        !timelines.is_discarded(self.minimum_version)
-            && std::mem::replace(version, self.minimum_version) > self.minimum_version
+        let is_inconclusive = match kind {
+            // A result can be equal at both versions and differ at a fork between them, which must not reset this client.
+            FetchKind::Reset(ResetReason::Rewind) => !timelines.is_discarded(self.minimum_version),
+            // On a lost timeline, the raised position can be below the position that survives of the client's version.
+            FetchKind::Resumed => timelines.is_timeline_lost(version.timeline),
+            _ => false,
+        };
+        is_inconclusive && std::mem::replace(version, self.minimum_version) > self.minimum_version
     }
 }
 

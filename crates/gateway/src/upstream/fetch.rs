@@ -190,9 +190,7 @@ impl Upstream {
                 cursor.start.forced_reset = forced_reset;
                 cursor.state = CursorState::Suspended { since: version };
                 self.resume_cursor(id);
-            } else if kind == FetchKind::Reset(ResetReason::Rewind)
-                && cursor.start.lower_resume_version(&self.timelines)
-            {
+            } else if cursor.start.lower_resume_version(kind, &self.timelines) {
                 cursor.state = CursorState::Suspended { since: version };
                 self.resume_cursor(id);
             } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {

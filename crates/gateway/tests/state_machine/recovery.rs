@@ -145,6 +145,16 @@ fn send_a_reset_as_a_difference_without_a_fetch() {
     assert_eq!(cluster.metrics.fetches.get(), fetch_count);
 }
 
+/// Appends `fork` to a log that has lost all earlier forks.
+fn fork_restored_log(cluster: &mut Cluster, fork: Version) {
+    let context_index = cluster.log.records.len();
+    cluster.log.append_record(|record| {
+        (record.version, record.context_index) = (fork, context_index);
+        record.timelines = Default::default();
+        record.timelines.add_fork(record.version);
+    });
+}
+
 /// Only one engine reads a fork before a restore of all log servers loses it.
 #[test]
 fn send_nothing_on_a_timeline_that_the_log_has_lost() {
@@ -162,12 +172,7 @@ fn send_nothing_on_a_timeline_that_the_log_has_lost() {
     cluster.engines[aware_engine].is_cut_off = true;
     cluster.engines[unaware_engine].is_cut_off = false;
     cluster.log.records.last_mut().unwrap().lists = lists;
-    let context_index = cluster.log.records.len();
-    cluster.log.append_record(|record| {
-        (record.version, record.context_index) = (Version::new(3, head.position), context_index);
-        record.timelines = Default::default();
-        record.timelines.add_fork(record.version);
-    });
+    fork_restored_log(&mut cluster, Version::new(3, head.position));
     cluster.send_message(client, ClientMessage::Sync { version: Version::new(2, 0) });
     cluster.run_for_ms(5);
     assert_eq!(cluster.take_transcript(client), "");
@@ -194,6 +199,33 @@ fn share_one_fetch_among_the_whole_resets_of_a_view() {
         assert_eq!(cluster.clients[client].resets, [ResetReason::Rewind]);
     }
     assert_eq!(cluster.metrics.fetches.get() - fetch_count, 1);
+}
+
+/// The result is equal at the client's version and at a fork that a restore then loses, but differs at the restored position.
+#[test]
+fn reset_a_client_whose_resume_point_was_raised_to_a_lost_timeline() {
+    let mut cluster = Cluster::start();
+    cluster.engines.iter_mut().for_each(|engine| engine.reloads_at_fork = true);
+    let remote_list = cluster.find_remote_list();
+    let kept_version = cluster.commit_rows(Table::Items, 0, &[(1, [1, 1])]);
+    let restored_version = cluster.commit_rows(Table::Items, 0, &[(1, [2, 2])]);
+    let restored_lists = cluster.log.get_head().lists.clone();
+    cluster.commit_rows(Table::Items, 0, &[(1, [1, 1])]);
+    let client = cluster.add_client(&[("items", 0), ("items", remote_list)]);
+    cluster.take_transcript(client);
+    let remote_engine = cluster.find_engine(remote_list);
+    cluster.engines[remote_engine].is_cut_off = true;
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(5);
+
+    fork_restored_log(&mut cluster, Version::new(3, restored_version.position));
+    cluster.log.records.last_mut().unwrap().lists = restored_lists;
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_transcript(client), "");
+    cluster.engines[remote_engine].is_cut_off = false;
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+    assert_eq!(cluster.clients[client].resets, [ResetReason::Rewind]);
 }
 
 #[test]
