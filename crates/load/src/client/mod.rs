@@ -34,9 +34,9 @@ pub fn sign_token(secret: &str, mut claims: Map<String, Value>, lifetime: Durati
 }
 
 /// Connects to the gateway at `url` and queues `hello`.
-pub(crate) async fn connect_gateway(url: &str, token: &str) -> anyhow::Result<Socket> {
+pub(crate) async fn connect_gateway(url: &str, token: &str, reset_differences: bool) -> anyhow::Result<Socket> {
     let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, Socket::connect(url, "/v1/live", None)).await??;
-    socket.queue_text(&json!({"type": "hello", "token": token, "reset_differences": true}).to_string());
+    socket.queue_text(&json!({"type": "hello", "token": token, "reset_differences": reset_differences}).to_string());
     Ok(socket)
 }
 
@@ -117,7 +117,7 @@ impl LiveClient {
         let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];
         self.attempt_count += 1;
         self.consecutive_failure_count += 1;
-        match connect_gateway(url, &self.token).await {
+        match connect_gateway(url, &self.token, true).await {
             Ok(socket) => {
                 self.state.handle_disconnect();
                 self.socket = Some(socket);

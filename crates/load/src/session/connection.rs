@@ -43,9 +43,8 @@ impl SessionHandle {
                 ("sub".into(), team.get_id(tab.user).to_string().into()),
             ])
         };
-        let socket =
-            connect_gateway(gateway_url, &sign_token(&self.primary.endpoints.jwt_secret, claims, TOKEN_LIFETIME)?)
-                .await?;
+        let token = sign_token(&self.primary.endpoints.jwt_secret, claims, TOKEN_LIFETIME)?;
+        let socket = connect_gateway(gateway_url, &token, self.requests_reset_differences).await?;
         let tab = &mut self.borrow_session().viewers.tabs[tab_index];
         (tab.pending_disconnect, tab.last_activity_time_us) = (None, self.clock.get_time_us());
         Ok(socket)

@@ -81,6 +81,7 @@ pub struct SessionHandle {
     primary: Rc<PrimaryClient>,
     writer_wakeup: Rc<Notify>,
     clock: Clock,
+    requests_reset_differences: bool,
 }
 
 impl SessionHandle {
@@ -101,6 +102,7 @@ impl SessionHandle {
             primary,
             writer_wakeup: Rc::default(),
             clock: Clock(Instant::now()),
+            requests_reset_differences: !options.whole_resets,
         })
     }
 

@@ -63,6 +63,9 @@ pub struct WorkloadOptions {
     /// Commit nothing and keep every subscription, to measure the idle cost
     #[arg(long)]
     pub no_commits: bool,
+    /// Do not request resets as differences, so that a rewind sends whole results
+    #[arg(long)]
+    pub whole_resets: bool,
     /// Move this share of all commits to the team with the most projects
     #[arg(long, default_value = "0", value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
     pub hot_team_share: f64,
@@ -86,6 +89,7 @@ impl WorkloadOptions {
             seed,
             partition_count: None,
             no_commits: false,
+            whole_resets: false,
             hot_team_share: 0.0,
             hot_view_tabs: 0,
         }
