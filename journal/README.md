@@ -28,6 +28,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 
 - [Fan-out in the gateway](gateway-fan-out.md)
 - [One recovery path in the gateway](gateway-recovery.md)
+- [The bytes of a rewind's resets](reset-pacing.md)
 - [Result rows in the gateway](gateway-result-cache.md)
 - [The TypeScript client](typescript-client.md)
 - [The demo's web page](demo-page.md)
