@@ -18,6 +18,7 @@ use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority, Reade
 use livejoin_sql::Application;
 
 use crate::undo::ReplicaUndoLog;
+use crate::workers::PART_BYTES_MIN;
 use crate::{ReplicaWorkers, RowAccess, RowStore, UndoLog};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
@@ -271,7 +272,9 @@ impl Replica {
 
     /// Applies many parts together, so that the cache misses of different streams overlap.
     fn apply_parts(&mut self, parts: &[(StreamId, Bytes)], is_undoable: bool) {
-        let compression = self.workers.as_ref().and_then(|it| it.start_compression(self.store.get_codec(), parts));
+        // Loaded rows are all inserts, so the rows of small streams are compressed too.
+        let (codec, part_bytes_min) = (self.store.get_codec(), if is_undoable { PART_BYTES_MIN } else { 0 });
+        let compression = self.workers.as_ref().and_then(|it| it.start_compression(codec, parts, part_bytes_min));
         let mut changes = Vec::new();
         for (stream, bytes) in parts {
             changes.extend(ChangeReader::new(bytes).map(|change| (*stream, change)));

@@ -29,6 +29,22 @@ impl RowCodec {
         self.compressors.get(&table).filter(|_| row.len() >= ROW_BYTES_MIN).map(|compressor| compressor.compress(row))
     }
 
+    /// Appends the result of `compress_row` for each of `rows` to `bytes`, and its end to `offsets`. `None` appends no
+    /// bytes. It is faster per row, because the symbol lookups of several rows overlap.
+    pub(crate) fn compress_rows<'a>(
+        &self,
+        table: TableId,
+        rows: impl Iterator<Item = &'a [u8]>,
+        bytes: &mut Vec<u8>,
+        offsets: &mut Vec<u64>,
+    ) {
+        let Some(compressor) = self.compressors.get(&table) else {
+            return offsets.extend(rows.map(|_| bytes.len() as u64));
+        };
+        let rows: Vec<_> = rows.map(|row| if row.len() >= ROW_BYTES_MIN { row } else { &row[..0] }).collect();
+        compressor.compress_bulk_into::<{ Compressor::DEFAULT_BULK_LANES }>(&rows, bytes, offsets);
+    }
+
     pub(super) fn decompress_row<'a>(&self, table: TableId, entry: Entry<'a>) -> Cow<'a, [u8]> {
         if entry.is_compressed {
             self.compressors[&table].decompressor().decompress(entry.row).into()
