@@ -40,11 +40,37 @@ update, each with a cache miss in the index, which took 2.7 µs.
 The slotted pages were later replaced: under the peak workload, copying them and allocating their buffers were chains of
 cache misses. A page now holds only 32-bit addresses into slabs of equal-sized blocks. See [write-path.md](write-path.md).
 
+## Loading after a cold start
+
+After a cold start at a quarter of peak, the first commit came after 44 s. To reproduce the load, one primary on 4 cores
+read 17M rows in 10,000 partitions, after 1.5M commits, from three idle log servers. Its serial thread spent 40% in FSST,
+12% in parsing and 6% in zeroing new pages. FSST was also half of all threads' time, and page zeroing a fifth. Index growth
+was a wrong guess: all index inserts took 4% of the serial thread.
+
+1. **Compression.** The serial thread compressed a batch again whenever a worker had not finished it, and compressed all
+   streams below 8 KiB alone. Now it takes unstarted batches first, workers take small streams too, and a batch uses
+   `compress_bulk_into`, which interleaves four rows with the same output. These three were measured only together.
+2. **The window.** A group of 64 streams takes two round trips, however small they are. A replica now loads 512 streams at
+   once instead of 128. Engines keep 128, because their urgent loads queue with the others.
+
+Runs alternated, at a load average of 30 to 80 on 32 vCPUs, so CPU times compare better than the time until ready. A proxy
+added the round trip. Resident memory was 2.5 to 2.6 GiB in every run.
+
+| Version | Round trip | Until ready (s) | CPU, all threads (s) | CPU, serial thread (s) |
+| --- | --- | --- | --- | --- |
+| Before | 0 | 34.1, 31.5, 28.5 | 51, 52, 53 | 20, 22, 21 |
+| Compression | 0 | 30.7, 20.0, 16.6 | 36, 30, 37 | 16, 14, 15 |
+| Before | 6 ms | 34.8 | 63 | 24 |
+| Compression | 6 ms | 31.2, 19.6, 20.4, 21.6 | 47, 42, 45, 43 | 18, 15, 16, 16 |
+| Compression and window | 6 ms | 22.2, 15.4, 16.5, 28.0 | 45, 43, 45, 44 | 17, 15, 15, 17 |
+
+Not tried: parsing each message once instead of twice (5% of the serial thread), and loading the system table last.
+
 ## Limits
 
 - Full scale has not been run. Extrapolated, the rows take about 25 GiB and 5.5 minutes of idempotency keys at 60,000/s
   about 1 GiB. Updated rows add to that, so 32 GiB is tight.
-- A standby or a restarting primary spends about 1.5 µs per row on its one thread: extrapolated, 4 minutes for 160M rows.
+- A standby or a restarting primary spends about 0.9 µs per row on its serial thread: extrapolated, 2.4 minutes for 160M rows.
 - A slab returns its memory only when all of its blocks are free, and a free block serves only its own size class.
 - The symbol table is never retrained. If a table's text changes character, compression gets worse; a row that would grow
   is stored as it is.

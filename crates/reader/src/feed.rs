@@ -20,6 +20,8 @@ use crate::record_times::RecordTime;
 /// That bounds the parts that wait for their input's rows, and the time that an urgent load queues.
 const GROUP_STREAM_COUNT: usize = 64;
 const ACTIVE_STREAM_COUNT_MAX: usize = 128;
+/// Replaces the above after `LogReader::prefer_throughput`. A group takes two round trips however small its streams are.
+const THROUGHPUT_ACTIVE_STREAM_COUNT_MAX: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -123,9 +125,11 @@ impl LogReader {
         while !self.feed.urgent_queue.is_empty() {
             self.follow_group(environment, feed_index, |feed| feed.urgent_queue.pop_front());
         }
+        let active_stream_count_max =
+            if self.prefers_throughput { THROUGHPUT_ACTIVE_STREAM_COUNT_MAX } else { ACTIVE_STREAM_COUNT_MAX };
         while !self.feed.background_queue.is_empty()
             && self.feed.requests.len() * GROUP_STREAM_COUNT + self.loads.get_active_stream_count()
-                < ACTIVE_STREAM_COUNT_MAX
+                < active_stream_count_max
         {
             self.follow_group(environment, feed_index, |feed| feed.background_queue.pop_front());
         }

@@ -174,6 +174,7 @@ impl LogReader {
     }
 
     /// Waits seconds instead of milliseconds for a server that is behind, and first fetches a part from one replica.
+    /// Also loads more background streams at once.
     ///
     /// A consumer that is itself behind sees its links at different points. The default then multiplies its input, from
     /// which a reader of all streams does not recover (journal/write-path.md). Engines keep the default for its latency.

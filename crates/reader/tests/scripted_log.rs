@@ -248,6 +248,26 @@ fn delay_retries_for_throughput_while_many_fetches_are_unanswered() {
 }
 
 #[test]
+fn load_more_background_streams_at_once_for_throughput() {
+    let mut script = Script::start(usize::MAX);
+    for partition in (0..1000).map(PartitionId) {
+        let input = InputId::Stream(StreamId { partition, ..ISSUES });
+        script.reader.follow_input(InputSource { input, partition_count: 1 }, Priority::Background);
+    }
+    let count_requested_streams = |script: &mut Script| -> usize {
+        script.reader.poll(&mut script.network);
+        let count_streams = |(_, request): &(LinkId, ReaderRequest)| match request {
+            ReaderRequest::Follow { streams, .. } => streams.len(),
+            _ => 0,
+        };
+        script.network.requests.iter().map(count_streams).sum()
+    };
+    assert_eq!(count_requested_streams(&mut script), 128);
+    script.reader.prefer_throughput();
+    assert_eq!(count_requested_streams(&mut script), 512);
+}
+
+#[test]
 fn accept_the_late_answer_to_a_fetch_whose_part_was_also_pushed() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     let parts = script.commit(&[ISSUES], &[]);
