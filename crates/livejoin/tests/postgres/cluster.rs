@@ -86,6 +86,13 @@ pub fn send_signal(node: &Value, signal: Signal) {
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
 }
 
+/// Returns whether every thread of the process `pid` has `state`, as in `/proc/PID/status`.
+pub fn has_process_state(pid: u64, state: &str) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+    statuses.all(|status| status.contains(&format!("({state})")))
+}
+
 impl Cluster {
     pub fn start(url: &str, query_sql: &str, arguments: &[&str]) -> Self {
         let cluster = Self::spawn(create_application(query_sql), url, arguments);
@@ -164,6 +171,12 @@ impl Cluster {
                 status.is_some_and(|status| status.to_string().contains(&format!("\"state\":\"{state}\"")))
             })
         })
+    }
+
+    /// `kill` returns before the signal is delivered, and until then the node's threads continue.
+    pub fn pause_node(&self, node: &Value) {
+        send_signal(node, Signal::STOP);
+        self.wait_until("the node is stopped", || has_process_state(node["pid"].as_u64().unwrap(), "stopped"));
     }
 
     pub fn wait_for_readiness(&self) {

@@ -4,8 +4,9 @@
 use livejoin_progress::Version;
 use livejoin_test_postgres::query_text_rows;
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
+use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
 use crate::recorder::sync_to_version;
 use crate::script::Script;
@@ -84,10 +85,26 @@ fn check_invisible_commit(publication_sql: &str, sql: &'static str) -> Script {
     script
 }
 
+/// Returns the source once it is stopped and PostgreSQL has answered every catalog query that it had sent.
+fn pause_source(Script { cluster, client, .. }: &mut Script) -> Value {
+    let source = cluster.wait_for_source("streaming");
+    cluster.pause_node(&source);
+    let backends_sql = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name ^@ 'livejoin'";
+    let rows = query_text_rows(client, &format!("SELECT pid {backends_sql}")).unwrap();
+    assert!(!rows.is_empty(), "the source has no connection for queries");
+    for pid in rows.iter().map(|row| row[0].as_ref().unwrap().parse().unwrap()) {
+        let active_count_sql = format!("SELECT count(*) {backends_sql} AND pid = {pid} AND state = 'active'");
+        // A backend that has yet to read its query is reported as idle, but its process is runnable.
+        cluster.wait_until("the source's backend is idle", || {
+            has_process_state(pid, "sleeping") && query_integer(client, &active_count_sql) == 0
+        });
+    }
+    source
+}
+
 /// Commits `statements` as one transaction each between two catalog checks. Returns the end LSN of the last.
 fn commit_between_checks(script: &mut Script, statements: &[&str]) -> u64 {
-    let source = script.cluster.wait_for_source("streaming");
-    send_signal(&source, Signal::STOP);
+    let source = pause_source(script);
     let lsn = statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap();
     send_signal(&source, Signal::CONT);
     lsn
@@ -263,8 +280,7 @@ fn reload_after_a_temporary_inheritance_child_and_an_analyze() {
 fn reload_after_an_inheritance_child_that_an_awaited_transaction_drops() {
     let mut script = start_unpartitioned_script("");
     script.check_reloaded_after(|script| {
-        let source = script.cluster.wait_for_source("streaming");
-        send_signal(&source, Signal::STOP);
+        let source = pause_source(script);
         script.commit_transaction(CREATE_CHILD_SQL);
         script.client.batch_execute("BEGIN; GRANT SELECT ON items TO PUBLIC").unwrap();
         send_signal(&source, Signal::CONT);

@@ -168,7 +168,7 @@ fn never_confirm_a_commit_that_the_log_has_not_made_durable() {
     let database = Database::start(SCHEMA_SQL);
     let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
     let (log_server, mut client) = (&cluster.list_nodes()[0], database.server.connect());
-    send_signal(log_server, Signal::STOP);
+    cluster.pause_node(log_server);
     let lsn = query_flush_lsn(&mut client);
     let mut read_lsn = |column| {
         query_integer(&mut client, &format!("SELECT {column} - '0/0' FROM pg_stat_replication, pg_replication_slots"))
