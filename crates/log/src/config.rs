@@ -20,12 +20,21 @@ pub struct LogConfig {
     pub flush_bytes: usize,
     /// Bounds the applied records in memory. A feed or a peer that is further behind starts again from a snapshot.
     pub record_bytes_max: usize,
+    /// Beyond this, the missing parts of the records that all other replicas hold completely are replaced by gaps.
+    pub missing_part_count_target: usize,
 }
 
 impl LogConfig {
     pub fn new(topology: LogTopology, server_index: usize) -> Self {
         let retention = Duration::from_secs(360);
-        Self { topology, server_index, retention, flush_bytes: 32 << 20, record_bytes_max: 64 << 20 }
+        Self {
+            topology,
+            server_index,
+            retention,
+            flush_bytes: 32 << 20,
+            record_bytes_max: 64 << 20,
+            missing_part_count_target: 500_000,
+        }
     }
 
     pub(crate) fn validate(&self) -> Result<(), LogError> {

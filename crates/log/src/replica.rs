@@ -1,10 +1,14 @@
 //! The state that all services of a log server share.
 
 use livejoin_cluster::LinkId;
+use livejoin_protocol::replication::{Gap, RepairProgress};
 
 use crate::consensus::{Confirmations, Consensus, Peers, RecordLog, ReplicatedState, Waiter};
 use crate::storage::{Event, JobError, Sequence, Storage};
 use crate::{LogConfig, LogError, LogMetrics};
+
+/// Commits wait while a server misses more parts than this multiple of `LogConfig::missing_part_count_target`.
+const FULL_MISSING_LIST_FACTOR: usize = 8;
 
 pub struct Replica {
     pub config: LogConfig,
@@ -32,14 +36,41 @@ impl Replica {
         self.storage.quarantine.is_rebuilding() && self.consensus.get_term() == 0
     }
 
-    /// Returns the value for `ReplicationMessage::Pong`.
-    pub fn get_gapless_index(&self) -> u64 {
-        self.storage.parts.get_gaps().iter().map(|gap| gap.after_index).fold(self.get_state().head.index, u64::min)
+    pub fn get_repair_progress(&self) -> RepairProgress {
+        let (parts, head_index) = (&self.storage.parts, self.get_state().head.index);
+        let gapless_index = parts.get_gaps().iter().map(|gap| gap.after_index).fold(head_index, u64::min);
+        let complete_index = parts.get_first_missing_index().map_or(head_index, |index| index - 1).min(gapless_index);
+        let missing_count_max = FULL_MISSING_LIST_FACTOR * self.config.missing_part_count_target;
+        let is_missing_list_full = parts.get_missing_count() > missing_count_max;
+        RepairProgress { gapless_index, complete_index, is_missing_list_full }
+    }
+
+    /// Replaces a long list of missing parts by gaps, but only for records of which all other replicas hold every part.
+    ///
+    /// A gap can be filled only by a complete replica. If two replicas had one over the same record, the loss of the
+    /// third disk would leave no replica that can tell which parts the record has.
+    pub fn limit_missing_parts(&mut self) {
+        if self.storage.parts.get_missing_count() > self.config.missing_part_count_target
+            && let Some(first_index) = self.storage.parts.get_first_missing_index()
+            && let through_index = self.peers.find_complete_index(&self.config).min(self.get_state().head.index)
+            && first_index <= through_index
+        {
+            self.storage.journal.note_applied_index(self.get_log().get_applied_id().index);
+            for shard in self.config.list_stored_shards() {
+                let gap = Gap { shard, after_index: first_index - 1, through_index };
+                self.storage.record_event(self.consensus.get_log_mut(), Event::GapOpened(gap));
+            }
+        }
+    }
+
+    /// Returns whether the leader must add no record until some replica has caught up.
+    pub fn is_replication_behind(&self) -> bool {
+        self.get_log().is_full() || self.peers.has_full_missing_list(&self.config)
     }
 
     /// Trims the entries that no shard needs any longer.
     pub fn trim_entries(&mut self) {
-        self.peers.set_gapless_index(self.config.server_index, self.get_gapless_index());
+        self.peers.set_progress(self.config.server_index, self.get_repair_progress());
         self.consensus
             .get_log_mut()
             .advance_trimmable_index(self.peers.find_trimmable_index(&self.config), &self.config);

@@ -134,11 +134,11 @@ impl LogServer {
         let Self { replica, reads, .. } = self;
         match request {
             ReplicationMessage::Ping => {
-                environment
-                    .send_message(link, ReplicationMessage::Pong { gapless_index: replica.get_gapless_index() }.into());
+                environment.send_message(link, ReplicationMessage::Pong(replica.get_repair_progress()).into());
             }
             ReplicationMessage::Raft { recipient_incarnation, payload } => {
                 if recipient_incarnation == replica.peers.own_incarnation {
+                    replica.consensus.skip_trimmed_entries(sender, &replica.peers);
                     replica.consensus.handle_message(sender, &payload, environment.get_time());
                 }
             }
@@ -169,7 +169,7 @@ impl LogServer {
     fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
         let Self { replica, recovery, repair, .. } = self;
         match response {
-            ReplicationMessage::Pong { gapless_index } => replica.peers.set_gapless_index(sender, gapless_index),
+            ReplicationMessage::Pong(progress) => replica.peers.set_progress(sender, progress),
             ReplicationMessage::Report { report, catch_up } => {
                 if let Some(recovery) = recovery {
                     recovery.handle_report(replica, sender, report, catch_up);
@@ -213,6 +213,7 @@ impl LogServer {
         let Self { replica, feeds, reads, repair, .. } = self;
         let has_work = feeds.send_batches(environment, replica, is_tick) | reads.poll(environment, replica)?;
         if replica.consensus.is_started() {
+            replica.limit_missing_parts();
             repair.poll(environment, replica)?;
             if replica.storage.quarantine.is_rebuilding() && repair.is_complete(replica) {
                 replica.storage.finish_rebuild();
@@ -292,6 +293,7 @@ impl LogServer {
                 replica.metrics.applied_records.inc();
                 replica.metrics.orphan_parts.inc_by(entry.orphan_count as u64);
                 feeds.add_record(environment, replica, record);
+                replica.limit_missing_parts();
             }
         }
         if committed_index > applied_index {

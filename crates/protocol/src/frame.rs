@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use crate::Message;
 
 /// Nodes with different versions refuse each other's links. Increment it with every change to a message.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 pub const FRAME_HEADER_BYTES: usize = 8;
 

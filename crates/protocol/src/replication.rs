@@ -18,10 +18,7 @@ pub enum ReplicationMessage {
     },
     /// Answered by `Pong`.
     Ping,
-    Pong {
-        /// The sender has applied every record up to this index, and skipped none of them without a copy of its data.
-        gapless_index: u64,
-    },
+    Pong(RepairProgress),
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.
     Raft {
@@ -46,6 +43,7 @@ pub enum ReplicationMessage {
         is_last: bool,
     },
     /// Asks for the data that fills `gap`, for some of the shard's streams above `after_stream` in ascending order.
+    /// An empty `gap` asks for the snapshots that cover later records, which an incomplete replica can send too.
     /// Answered by any number of `CopyFragment`, which concatenate to one data file, and one `CopyEnded`.
     CopyShard {
         request_id: u64,
@@ -65,6 +63,16 @@ pub enum ReplicationMessage {
         record_index: u64,
         digest: u64,
     },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairProgress {
+    /// The server has applied every record up to this index, and none of them is in a `Gap`.
+    pub gapless_index: u64,
+    /// It also holds every part of the records up to this index.
+    pub complete_index: u64,
+    /// It misses so many parts that no record may be added.
+    pub is_missing_list_full: bool,
 }
 
 /// Identifies a Raft entry. Of two logs, the one whose last entry has the greater id is the newer.

@@ -21,7 +21,7 @@ use livejoin_protocol::replication::{LogEntry, ReplicationMessage};
 pub use peers::Peers;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfState, Message, MessageType};
-use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
+use raft::{ProgressState, RawNode, ReadState, SnapshotStatus, StateRole};
 use raft_storage::RaftStorage;
 pub use record_log::{EntryRange, RecordLog, StateSnapshot, Vote};
 pub use recovery::{Recovery, answer_report_request};
@@ -179,10 +179,45 @@ impl Consensus {
         }
     }
 
+    /// After a rejection, raft-rs continues from the follower's last acknowledgement, with a snapshot if that entry is
+    /// trimmed. But the follower may have later entries, and its shards may depend on it not skipping the retained ones.
+    /// A probe continues from the rejection's hint instead.
+    fn start_probe_at_rejection(&mut self, rejection: &Message) {
+        let base_index = self.get_log().get_base_id().index;
+        if self.is_leader()
+            && rejection.term == self.node.raft.term
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(rejection.from)
+            && progress.state == ProgressState::Replicate
+            && progress.matched < base_index
+            && base_index <= rejection.reject_hint
+        {
+            progress.become_probe();
+            progress.next_idx = rejection.index + 1;
+        }
+    }
+
+    /// Continues a probe at the oldest retained entry, and not with a snapshot, if the follower has reported that it has
+    /// applied the trimmed records. Its answer to the previous probe may have been lost.
+    pub fn skip_trimmed_entries(&mut self, server_index: usize, peers: &Peers) {
+        let (base_index, oldest_point) = (self.get_log().get_base_id().index, self.get_log().get_oldest_point());
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(get_node_id(server_index))
+            && progress.state == ProgressState::Probe
+            && peers.get_progress(server_index).gapless_index >= oldest_point.index
+        {
+            progress.next_idx = progress.next_idx.max(base_index + 1);
+        }
+    }
+
     pub fn handle_message(&mut self, sender_index: usize, payload: &bytes::Bytes, now: Instant) {
         let Ok(message) = Message::parse_from_carllerche_bytes(payload) else { return };
         let term = message.term;
-        if !self.is_started || message.from != get_node_id(sender_index) || self.node.step(message).is_err() {
+        if !self.is_started || message.from != get_node_id(sender_index) {
+            return;
+        }
+        if message.reject && message.get_msg_type() == MessageType::MsgAppendResponse {
+            self.start_probe_at_rejection(&message);
+        }
+        if self.node.step(message).is_err() {
             return;
         }
         let is_from_quorum = self.is_leader() && sender_index < self.voter_count;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::record::LogTopology;
-use livejoin_protocol::replication::ReplicationMessage;
+use livejoin_protocol::replication::{RepairProgress, ReplicationMessage};
 
 use crate::LogConfig;
 
@@ -26,13 +26,18 @@ struct Peer {
     inbound_link: Option<LinkId>,
     incarnation: Option<u64>,
     /// From its newest `Pong`.
-    gapless_index: u64,
+    progress: RepairProgress,
 }
 
 pub struct Peers {
-    /// Indexed by server index. This server's own entry has only its `gapless_index`.
+    /// Indexed by server index. This server's own entry has only its `progress`.
     peers: Vec<Peer>,
     pub own_incarnation: u64,
+}
+
+/// Further shards repeat the replicas of these.
+fn list_distinct_shards(topology: &LogTopology) -> impl Iterator<Item = u32> {
+    0..topology.shard_count.min(topology.servers.len() as u32)
 }
 
 impl Peers {
@@ -94,24 +99,40 @@ impl Peers {
         Some(server_index)
     }
 
-    pub fn set_gapless_index(&mut self, server_index: usize, gapless_index: u64) {
-        self.peers[server_index].gapless_index = gapless_index;
+    pub fn get_progress(&self, server_index: usize) -> RepairProgress {
+        self.peers[server_index].progress
+    }
+
+    pub fn set_progress(&mut self, server_index: usize, progress: RepairProgress) {
+        self.peers[server_index].progress = progress;
+    }
+
+    /// Returns the newest record index through which all other replicas of this server's shards hold every part.
+    pub fn find_complete_index(&self, config: &LogConfig) -> u64 {
+        let shards = list_distinct_shards(&config.topology).filter(|shard| config.stores_shard(*shard));
+        let replicas = shards.flat_map(|shard| config.topology.get_replicas(shard));
+        let other_replicas = replicas.filter(|index| *index != config.server_index);
+        other_replicas.map(|index| self.peers[index].progress.complete_index).min().unwrap_or(0)
+    }
+
+    /// Ignores a peer that does not answer, since it applies no records either.
+    pub fn has_full_missing_list(&self, config: &LogConfig) -> bool {
+        self.peers.iter().enumerate().any(|(index, peer)| {
+            peer.progress.is_missing_list_full && (index == config.server_index || self.get_live_link(index).is_some())
+        })
     }
 
     /// Returns the newest record index through which every shard has two replicas without a gap, so that one remains
     /// if a disk is lost. One suffices if all servers vote, since a committed record is then in the logs of two replicas.
     pub fn find_trimmable_index(&self, config: &LogConfig) -> u64 {
-        let LogTopology { servers, shard_count } = &config.topology;
-        // Further shards repeat the replicas of these.
-        let shards = 0..(*shard_count).min(servers.len() as u32);
-        let replica_count = if servers.len() > config.get_voter_count() { 2 } else { 1 };
+        let replica_count = if config.topology.servers.len() > config.get_voter_count() { 2 } else { 1 };
         let get_index = |shard| {
             let replicas = config.topology.get_replicas(shard);
-            let mut gapless_indexes: Vec<_> = replicas.map(|index| self.peers[index].gapless_index).collect();
+            let mut gapless_indexes: Vec<_> = replicas.map(|index| self.peers[index].progress.gapless_index).collect();
             gapless_indexes.sort_unstable();
             gapless_indexes.into_iter().nth_back(replica_count - 1)
         };
-        shards.filter_map(get_index).min().unwrap_or(0)
+        list_distinct_shards(&config.topology).filter_map(get_index).min().unwrap_or(0)
     }
 
     /// Returns the link for requests to a peer, if that peer answers on it.

@@ -71,7 +71,7 @@ impl Leader {
         if let Err(cause) = self.tail.validate_record(&record) {
             return Some(WriterResponse::Refused { record_index, cause });
         }
-        if replica.get_log().is_full() || !self.propose_command(replica, &Command::Append(record)) {
+        if replica.is_replication_behind() || !self.propose_command(replica, &Command::Append(record)) {
             return Some(RETRY_RESPONSE);
         }
         self.proposed_points.push_back(self.tail.head);

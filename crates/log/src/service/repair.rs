@@ -38,6 +38,8 @@ pub struct Repair {
 
 struct ShardCopy {
     gap: Gap,
+    /// If `gap` is empty: the link to the peer whose snapshots are copied, until that copy has ended.
+    snapshot_link: Option<LinkId>,
     after_stream: Option<StreamId>,
     refusal_count: usize,
     phase: CopyPhase,
@@ -135,12 +137,15 @@ impl Repair {
             replica.metrics.repaired_parts.inc_by(parts.len() as u64);
             replica.record_event(Event::Parts(parts));
         }
-        // The peer has merged these parts into snapshots, which only a copy can bring.
+        // The peer has merged these parts into snapshots, so those are copied. No gap is opened, since only a complete
+        // replica could fill it, and after the loss of a disk there may be none.
         for id in expired {
+            replica.storage.remove_merged_missing_part(id);
             let (parts, shard) = (&replica.storage.parts, replica.config.topology.get_shard(id.stream));
             if parts.is_part_missing(id) && parts.get_gaps().iter().all(|gap| gap.shard != shard) {
-                let through_index = replica.get_state().horizon.index.max(id.record_index);
-                replica.record_event(Event::GapOpened(Gap { shard, after_index: id.record_index - 1, through_index }));
+                let after_index = parts.get_first_missing_index().map_or(0, |index| index - 1);
+                let gap = Gap { shard, after_index, through_index: after_index };
+                self.copies.entry(shard).or_insert(ShardCopy::new(gap, Some(link)));
             }
         }
     }
@@ -150,11 +155,12 @@ impl Repair {
             |copy: &&ShardCopy| matches!(copy.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. });
         let mut active_count = self.copies.values().filter(is_active).count();
         for &gap in replica.storage.parts.get_gaps() {
-            let new_copy = ShardCopy { gap, after_stream: None, refusal_count: 0, phase: CopyPhase::Ready };
-            let copy = self.copies.entry(gap.shard).or_insert(new_copy);
+            self.copies.entry(gap.shard).or_insert(ShardCopy::new(gap, None));
+        }
+        for (&shard, copy) in &mut self.copies {
             if active_count < CONCURRENT_COPY_COUNT_MAX
                 && matches!(copy.phase, CopyPhase::Ready)
-                && let Some(link) = choose_peer_link(replica, gap.shard, copy.refusal_count)
+                && let Some(link) = copy.snapshot_link.or_else(|| choose_peer_link(replica, shard, copy.refusal_count))
             {
                 (self.request_count, active_count) = (self.request_count + 1, active_count + 1);
                 let (request_id, gap, after_stream) = (self.request_count, copy.gap, copy.after_stream);
@@ -208,16 +214,24 @@ impl Repair {
                 _ => {}
             }
         }
-        self.copies.retain(|_, copy| replica.storage.parts.get_gaps().contains(&copy.gap));
+        self.copies.retain(|_, copy| match copy.snapshot_link {
+            Some(link) => replica.peers.is_link_open(link) || matches!(copy.phase, CopyPhase::Writing { .. }),
+            None => replica.storage.parts.get_gaps().contains(&copy.gap),
+        });
         Ok(())
     }
 }
 
 impl ShardCopy {
+    fn new(gap: Gap, snapshot_link: Option<LinkId>) -> Self {
+        Self { gap, snapshot_link, after_stream: None, refusal_count: 0, phase: CopyPhase::Ready }
+    }
+
     fn advance_cursor(&mut self, replica: &mut Replica, outcome: CopyOutcome) {
         self.phase = CopyPhase::Ready;
         match outcome {
             CopyOutcome::Partial { last_stream } => self.after_stream = Some(last_stream),
+            _ if self.snapshot_link.is_some() => self.snapshot_link = None,
             CopyOutcome::Complete => _ = replica.record_event(Event::GapClosed(self.gap)),
             CopyOutcome::Unavailable => (self.phase, self.refusal_count) = (CopyPhase::Refused, self.refusal_count + 1),
         }

@@ -28,6 +28,7 @@ pub use history::{ScanSummary, StreamHistory};
 use journal::Journal;
 pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
+use livejoin_protocol::record::PartId;
 use livejoin_protocol::replication::Gap;
 pub use parts::{PartStore, find_part, get_first_id_after};
 use quarantine::Quarantine;
@@ -74,7 +75,10 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         }
         Event::SkippedEntries(range) => _ = log.prepend_entries(range, usize::MAX),
         Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
-        Event::GapOpened(gap) => parts.open_gap(gap),
+        Event::GapOpened(gap) => {
+            parts.open_gap(gap);
+            parts.remove_missing_parts_in_gaps(config);
+        }
         Event::GapClosed(gap) => parts.close_gap(gap, config),
         Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded => {}
     }
@@ -162,6 +166,14 @@ impl Storage {
         history.memory_parts.extend(parts.cloned());
         history.memory_parts.sort_by_key(|part| part.get_sort_key());
         history
+    }
+
+    /// Stops listing `id` as missing if its stream's snapshot covers it. No event is needed: repair repeats this after
+    /// a restart.
+    pub fn remove_merged_missing_part(&mut self, id: PartId) {
+        if self.blocks.streams.get(&id.stream).is_some_and(|blocks| id.record_index <= blocks.get_snapshot_index()) {
+            self.parts.remove_missing_part(id);
+        }
     }
 
     /// Returns the streams of `shard` that have data, in ascending order.

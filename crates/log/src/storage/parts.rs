@@ -18,8 +18,6 @@ use serde::{Deserialize, Serialize};
 use super::data_file::StoredPart;
 use crate::LogConfig;
 
-/// Beyond this, the missing parts are replaced by gaps.
-const MISSING_PART_COUNT_MAX: usize = 500_000;
 /// Bounds `Inventory::skipped`. Further parts are dropped; their records are committed, so peers are repairing them.
 const SKIPPED_BYTES_MAX: usize = 256 << 20;
 /// The estimated memory of a part beyond its changes.
@@ -28,7 +26,7 @@ const PART_OVERHEAD_BYTES: usize = 80;
 pub type Memtable = FxHashMap<StreamId, Vec<StoredPart>>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct MissingPart {
+pub(super) struct MissingPart {
     ordinal: u32,
     /// The part's changes are above this version, and on its timeline.
     previous_version: Version,
@@ -67,10 +65,14 @@ pub fn get_first_id_after(record_index: u64) -> PartId {
     PartId { record_index: record_index.saturating_add(1), stream, checksum: 0 }
 }
 
+/// Returns the entry of `PartStore::missing_by_stream`.
+fn get_stream_key((id, part): (&PartId, &MissingPart)) -> (StreamId, Version, u32) {
+    (id.stream, part.previous_version, part.ordinal)
+}
+
 impl PartStore {
     pub fn new(inventory: Inventory) -> Self {
-        let missing = inventory.missing.iter();
-        let missing_by_stream = missing.map(|(id, part)| (id.stream, part.previous_version, part.ordinal)).collect();
+        let missing_by_stream = inventory.missing.iter().map(get_stream_key).collect();
         let pending_bytes = count_part_bytes(inventory.pending.values());
         Self { inventory, missing_by_stream, pending_bytes, ..Self::default() }
     }
@@ -114,14 +116,8 @@ impl PartStore {
             if let Some(changes) = parts.remove(&id) {
                 self.add_verified_part(id, expected, changes);
             } else if config.stores_stream(stream) && self.inventory.missing.insert(id, expected).is_none() {
-                self.missing_by_stream.insert((stream, expected.previous_version, ordinal));
+                self.missing_by_stream.insert(get_stream_key((&id, &expected)));
             }
-        }
-        if self.inventory.missing.len() > MISSING_PART_COUNT_MAX {
-            let after_index = self.get_first_missing_index().map_or(0, |index| index - 1);
-            self.inventory.missing.clear();
-            self.missing_by_stream.clear();
-            self.open_gaps(after_index, record_index, config);
         }
         parts.len()
     }
@@ -152,9 +148,9 @@ impl PartStore {
         parts.insert(predecessor.map_or(0, |index| index + 1), part);
     }
 
-    fn remove_missing_part(&mut self, id: PartId) -> Option<MissingPart> {
+    pub(super) fn remove_missing_part(&mut self, id: PartId) -> Option<MissingPart> {
         let missing = self.inventory.missing.remove(&id)?;
-        self.missing_by_stream.remove(&(id.stream, missing.previous_version, missing.ordinal));
+        self.missing_by_stream.remove(&get_stream_key((&id, &missing)));
         Some(missing)
     }
 
@@ -195,7 +191,7 @@ impl PartStore {
         self.inventory.missing.range(first_id..).map(|(id, _)| *id)
     }
 
-    fn get_first_missing_index(&self) -> Option<u64> {
+    pub fn get_first_missing_index(&self) -> Option<u64> {
         self.inventory.missing.first_key_value().map(|(id, _)| id.record_index)
     }
 
@@ -212,7 +208,8 @@ impl PartStore {
 
     /// Returns whether this replica holds the data that another one lacks in `gap`, given that it applied its records.
     pub fn can_fill_gap(&self, gap: Gap, config: &LogConfig) -> bool {
-        let is_overlapping = |own: &Gap| own.after_index < gap.through_index && gap.after_index < own.through_index;
+        let is_overlapping =
+            |own: &Gap| own.after_index.max(gap.after_index) < own.through_index.min(gap.through_index);
         config.stores_shard(gap.shard)
             && !self.inventory.gaps.iter().any(|own| own.shard == gap.shard && is_overlapping(own))
             && self.list_missing_parts_in_gap(gap, config).next().is_none()
@@ -228,7 +225,7 @@ impl PartStore {
         &self.inventory.gaps
     }
 
-    pub fn open_gaps(&mut self, after_index: u64, through_index: u64, config: &LogConfig) {
+    fn open_gaps(&mut self, after_index: u64, through_index: u64, config: &LogConfig) {
         if after_index < through_index {
             config.list_stored_shards().for_each(|shard| self.open_gap(Gap { shard, after_index, through_index }));
         }
@@ -244,6 +241,24 @@ impl PartStore {
             through_index: merged.through_index.max(other.through_index),
         });
         self.inventory.gaps.push(merged);
+    }
+
+    /// Removes the oldest missing parts, as far as every stored shard has a gap over their records.
+    pub fn remove_missing_parts_in_gaps(&mut self, config: &LogConfig) {
+        let Some(first_index) = self.get_first_missing_index() else { return };
+        let gaps = self.inventory.gaps.iter();
+        let gaps = gaps.filter(|gap| gap.after_index < first_index && first_index <= gap.through_index);
+        let Some(through_index) = gaps.clone().map(|gap| gap.through_index).min() else { return };
+        if gaps.count() < config.list_stored_shards().count() {
+            return;
+        }
+        let later_parts = self.inventory.missing.split_off(&get_first_id_after(through_index));
+        let removed_parts = std::mem::replace(&mut self.inventory.missing, later_parts);
+        if removed_parts.len() > self.inventory.missing.len() {
+            self.missing_by_stream = self.inventory.missing.iter().map(get_stream_key).collect();
+        } else {
+            removed_parts.iter().for_each(|entry| _ = self.missing_by_stream.remove(&get_stream_key(entry)));
+        }
     }
 
     /// Records that the data of `gap` is in data files. A gap that has grown in the meantime stays open.

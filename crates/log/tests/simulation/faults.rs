@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use livejoin_log::{FileSystem, MemoryDisk};
+use livejoin_log::{FileSystem, LogConfig, MemoryDisk};
 use rand::Rng;
 
 use crate::cluster::Cluster;
@@ -85,8 +85,12 @@ fn inject_disk_loss(cluster: &mut Cluster, old_disks: &[MemoryDisk]) {
 
 /// Returns the final head's hash.
 fn run_schedule(seed: u64, server_count: usize) -> u64 {
+    run_schedule_with_config(seed, server_count, |_| {})
+}
+
+fn run_schedule_with_config(seed: u64, server_count: usize, adjust_config: impl FnOnce(&mut LogConfig)) -> u64 {
     println!("seed {seed}");
-    let mut cluster = Cluster::start(seed, server_count);
+    let mut cluster = Cluster::start_with_config(seed, server_count, adjust_config);
     let mut old_disks = vec![MemoryDisk::default(); server_count];
     for _ in 0..12 {
         if server_count > 1 && cluster.network.random.random_ratio(1, 3) {
@@ -122,6 +126,13 @@ fn survive_random_faults_with_three_servers() {
 #[test]
 fn survive_random_faults_with_five_servers() {
     get_seeds().for_each(|seed| _ = run_schedule(seed, 5));
+}
+
+#[test]
+fn survive_random_faults_with_a_low_target_of_missing_parts() {
+    for (seed, server_count) in get_seeds().flat_map(|seed| [(seed, 3), (seed, 5)]) {
+        run_schedule_with_config(seed, server_count, |config| config.missing_part_count_target = 8 << (seed % 4));
+    }
 }
 
 #[test]

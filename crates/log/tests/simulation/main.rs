@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod lagging_readers;
 mod lost_checkpoint;
+mod missing_parts;
 mod model;
 mod reader;
 mod scenarios;
