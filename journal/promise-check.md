@@ -305,5 +305,5 @@ A review of the rewind code found one defect, in the path that the benchmark no 
 version instead of one per view: 20 instead of 1 in `share_one_fetch_among_the_whole_resets_of_a_view`. The gateway's random test now also
 checks for missing and forbidden resets.
 
-Of the simulation's seeds 20,000 to 21,999, seed 21756 reported a missing reset. It is a false report, and is not fixed: after a restore, a lost and a
-new record both end at `[3, 16]`. The empty result matches both, and `Rules::check_result` takes the lost one, whose query had changed.
+Of the simulation's seeds 20,000 to 21,999, seed 21756 reported a missing reset. It is a false report, [since fixed](simulation.md#false-alarms): after a restore, a lost and a
+new record both end at `[3, 16]`. The empty result matches both, and `Rules::check_result` took the lost one, whose query had changed.

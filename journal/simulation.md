@@ -46,6 +46,16 @@ Each scenario was confirmed to fail with its fix disabled.
 | 5 | The scenario for bug 3 | With 5 servers, no commit although a quorum was reachable | Two learners kept reporting the deposed leader, and tied the writer's vote. | Only voters' reports count. |
 | 6 | 6316 | `query_failed` for a query that did not fail at the tab's version | With a lagging input, the view hydrated at position 136 and failed there. That ended a subscription of a connection at 220. | A failure below a cursor's minimum version causes another fetch, and an engine creates a view only once its inputs have reached that version. |
 | 7 | 4638 | No commit after a restore | The disks went back just after a rewind's fork, while the writer was reloading its rows. Only the writer had seen the new timeline, so it ignored the readers' requests to fork the old one, and it appended nothing that the log could refuse. | A writer whose loaded replica does not reach the head within 5 s ends its epoch and asks for a new one, which returns the log's true head. |
+| 8 | 15251 | No commit after a leader change | Appends and epoch confirmations shared one retransmission timer, which any success cleared. Clients' retries caused a confirmation every 100 ms or so, so a refused append was never repeated. Steady commits could postpone a refused confirmation likewise. | One timer for each kind. |
+| 9 | 17220 | A committed record whose part no replica has | Two replicas acknowledged a part and lost power, and all disks were restored. Their links were half-open, so the writer still counted both copies, and appended the record at the restored leader. It also kept counting a copy after closing a silent link. | A copy counts only if its server has responded since the first response on the leader's link. A link's timeout discards its copies. |
+| 10 | 39458 | Exact rows without their `rewind` reset, after two restores | The gateway had raised a resume point onto a timeline that the second restore lost. The engine compared the result at that position, which was below the surviving position of the tab's version. | If the raised point's timeline is lost, the gateway fetches again from the tab's own version. |
+
+Bugs 8 and 9 came from 20,000 seeds. The first guess was the new epoch hand-over, since both runs end soon after a primary
+reloads its rows. Neither cause involves it. Their tests script the log servers, in `crates/writer/tests/log_writer.rs`. The next
+28,000 seeds found bug 10, and 25,000 more found nothing.
+
+The fix for bug 9 leaves a window: a response of the old process that arrives after the restored leader's first one. Closing it
+needs the replicas' incarnations in `Append`, for the leader to check.
 
 For bug 3, refusing parts while out of contact was considered. It does not suffice: the parts acknowledged just before that
 are still named by records that get trimmed.
@@ -67,6 +77,8 @@ With faults that chose their servers independently, 300 seeds found seven of the
 
 ## False alarms
 
+- Seed 21756 reported a missing reset. After a restore, a lost deploy and a new record ended at one version with the same result,
+  and the checker took the first. Now one of the records must justify both the result and the absence of a reset.
 - Seed 287 got an `expired` reset 0.2 s after its successor record was first reported. A server that was cut off had applied
   that record 4.5 s earlier. The model now dates a record from when any server applied it.
 - The progress test first drew random transactions for three engines, and its counts differed by up to 7% with placement and
