@@ -65,6 +65,13 @@ reader has passed, since then nobody asks for a fork.
 
 Random seeds could not find bug 5, because they check liveness only after all faults have ended.
 
+## Open: a deploy that a gateway never sees
+
+Seed 306555 at commit 3c791ec, one of 7,000, gives a wrong result. Deploys commit at `[2, 260]` and `[2, 268]` while an engine is
+paused. The gateway adopts only the second context, and then sends an update at `[2, 260]` without the column that the first
+deploy added. By reasoning, a guard that exists only between two such deploys can be skipped too. An untested fix: the context
+names the earlier deploys' versions, and connections skip the versions of an application that the gateway has not adopted.
+
 ## What the planted bugs showed
 
 With faults that chose their servers independently, 300 seeds found seven of the ten planted bugs, but none of these three:
