@@ -95,3 +95,24 @@ The second fix stopped at 32 MiB, to fit one message, while the leader accepted 
 The leader counts unapplied entries too, and a snapshot does not count its newest record, so one constant serves both without a
 margin. The trimmable index no longer decreases: otherwise an erased disk beside a copying replica would stop commits at once.
 With the bound lowered to 8,000 bytes, 450 random schedules on five servers passed.
+
+## Two incomplete replicas and a lost disk
+
+Only a complete replica can fill a gap. A review suspected that two replicas could open gaps over the same records, so that the
+loss of the third disk would leave the shard unavailable for good, with every part still on some disk. The random schedules
+could not find this, because they erase a disk only while all servers are ready. Scenarios found four causes, and the first two
+do not depend on the number of servers.
+
+| Cause | Found by | Fix |
+| --- | --- | --- |
+| More than 500,000 missing parts became a gap | That bound lowered to 2: the third seed with 3 servers | Only the records that all other replicas report as complete become a gap. Commits wait at 8 times the bound |
+| A part that a peer had merged became a gap | Two non-voters cut off for longer than the retention: the first seed | The replica copies that peer's snapshots, which need no complete source, and keeps its list |
+| After a rejection, raft-rs continued from the last acknowledgement. If that entry was trimmed, it sent a snapshot to a follower that needed none | The same scenario: seeds 33, 70, 159 and 274 | The leader probes at the rejection's hint |
+| The same while the leader was probing | Seed 4153 | The probe skips the trimmed entries that the follower has reported as applied |
+
+| Rejected option | Reason |
+| --- | --- |
+| Close a gap with the union of all replicas' blocks | Nothing proves that the union is complete, so a second lost disk would give wrong rows |
+| Open a gap if the other replicas have none | Two replicas can decide that at the same time. A complete replica, in contrast, never opens one later |
+| Count missing parts in the index that limits trimming, which needs no new message | After two lost disks, one lost part would stop all commits |
+| For merged parts, copy the whole range without opening a gap | Built. In seed 78, two interrupted copies left both replicas missing parts, and neither could be the source |
