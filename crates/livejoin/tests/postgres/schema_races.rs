@@ -85,6 +85,14 @@ fn check_invisible_commit(publication_sql: &str, sql: &'static str) -> Script {
     script
 }
 
+/// Matches the id of the script's open transaction, since the source may have waited for an earlier one too.
+fn wait_until_transaction_is_awaited(script: &mut Script) {
+    let xids = format!("{{{}}}", query_integer(&mut script.client, "SELECT txid_current()"));
+    script.cluster.wait_until("the source waits for the open transaction", || {
+        script.cluster.read_file("up.log").lines().any(|line| line.contains(WAIT_MESSAGE) && line.contains(&xids))
+    });
+}
+
 /// Returns the source once it is stopped and PostgreSQL has answered every catalog query that it had sent.
 fn pause_source(Script { cluster, client, .. }: &mut Script) -> Value {
     let source = cluster.wait_for_source("streaming");
@@ -284,7 +292,7 @@ fn reload_after_an_inheritance_child_that_an_awaited_transaction_drops() {
         script.commit_transaction(CREATE_CHILD_SQL);
         script.client.batch_execute("BEGIN; GRANT SELECT ON items TO PUBLIC").unwrap();
         send_signal(&source, Signal::CONT);
-        script.cluster.wait_for_log_message(WAIT_MESSAGE);
+        wait_until_transaction_is_awaited(script);
         script.commit_transaction("DROP TABLE child; ANALYZE items")
     });
     script.check_results();
@@ -322,7 +330,7 @@ fn do_not_reload_for_maintenance_in_a_database_with_inheritance() {
         script.check_followed(sql);
     }
     script.client.batch_execute("BEGIN; ALTER TABLE items ADD extra integer").unwrap();
-    script.cluster.wait_for_log_message(WAIT_MESSAGE);
+    wait_until_transaction_is_awaited(&mut script);
     script.check_followed("INSERT INTO items VALUES (1, 1, 'open'); ANALYZE items");
 
     let (database, mut cluster) = script.check_results();
