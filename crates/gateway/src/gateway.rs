@@ -246,6 +246,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if is_deploy {
             self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
         }
+        self.services.upstream.context_version = context.version;
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
             self.services.timelines = context.timelines.clone();

@@ -69,7 +69,9 @@ impl Connection {
     fn take_step(&mut self, services: &mut Services) -> Result<bool, Termination> {
         let upstream = &mut services.upstream;
         let active = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)?;
-        self.stall.set_waiting(active.is_none_or(|range| range.next_change > Some(range.upper)));
+        self.stall.set_waiting(
+            active.is_none_or(|range| range.next_change.is_some_and(|version| version.max(range.lower) > range.upper)),
+        );
         let Some(active) = active else { return Ok(false) };
         let mut version_limit = VERSION_MAX;
         for group_index in 0..self.pending_groups.len() {
@@ -247,7 +249,9 @@ fn find_readable_range(
     subscriptions: &[Subscription],
     waits: &mut Vec<Wait>,
 ) -> Result<Option<ReadableRange>, Termination> {
-    let mut range = ReadableRange { lower: Version::INITIAL, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
+    // One context may stand for several deploys, so the queries and guards of the versions below it are unknown.
+    let mut range =
+        ReadableRange { lower: upstream.context_version, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
     let (mut is_fetching, mut suspended_since) = (false, None);
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
         match upstream.get_cursor_status(cursor) {

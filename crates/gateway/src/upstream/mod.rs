@@ -70,8 +70,8 @@ pub(crate) struct Upstream {
     /// The source of view ids and request ids.
     next_id: u64,
     buffered_bytes: usize,
-    /// The version of the gateway's application and timelines. No fetch is answered below it.
-    context_version: Version,
+    /// The version of the newest context. No fetch is answered, and no result sent, below it.
+    pub context_version: Version,
     timelines: TimelineHistory,
     /// The log's tag, and the highest version of any adopted context or closed link.
     highest_version: Option<(u32, Version)>,
@@ -104,7 +104,7 @@ impl Upstream {
     }
 
     pub fn set_context(&mut self, context: &LogContext) {
-        (self.context_version, self.timelines) = (context.version, context.timelines.clone());
+        self.timelines = context.timelines.clone();
         let highest_version = self.highest_version.filter(|(log_tag, _)| *log_tag == context.log_tag);
         self.highest_version = highest_version.max(Some((context.log_tag, context.version)));
     }

@@ -265,6 +265,23 @@ fn reset_changed_queries_and_end_removed_ones_after_a_deploy() {
 }
 
 #[test]
+fn send_nothing_between_two_deploys_that_arrive_in_one_context() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.take_transcript(client);
+    cluster.log.deploy_queries(&QUERIES.replace(r#""ti""tle""#, "name"));
+    cluster.commit_change(0);
+    let record_index = cluster.log.records.len() - 1;
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.stalled_lists.insert(0, record_index));
+    cluster.log.deploy_queries(QUERIES);
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_transcript(client), "");
+    cluster.clear_stalls();
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+}
+
+#[test]
 fn fetch_again_after_a_gap_or_a_duplicate() {
     let editors: [fn(&mut Batch); 3] = [
         |batch| drop(batch.events.remove(0)),
