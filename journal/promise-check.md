@@ -154,7 +154,8 @@ faults of 1 to 5 s with 2 s between them: power losses, partitions in one or bot
 | Random | `f75ea00` | 1.7M, 69M | 22 | Passed. Slowest healthy delivery 0.47 s, and 0.88 s in the benchmark; current 1.5 s after the last fault, and up to 45 s late during the faults |
 
 No run had a wrong result or a lost commit, and no node counted a frontier violation or a broken chain. Every failure of the
-service was one of time. The fixed schedule has not passed at this load. Two starts of the random schedule were abandoned before
+service was one of time. The fixed schedule passed in none of these runs; [later ones](#runs-with-the-reconstructed-schedules) follow.
+Two starts of the random schedule were abandoned before
 any fault or recording, because the faults could not be started in time.
 
 ### 5. Resumes that missed an engine's history starved
@@ -181,7 +182,8 @@ about 270 busy inputs and lost their history. That took up to 37 s, because the 
 fetches waited on one of them, although the other replica was loaded. After a gateway machine was isolated for 6 s, four engines
 gained views and read 5,000 resumes from the log; the guess is that its gateways routed by a partial member list.
 
-Since `c2f32a8` engines report their loaded partitions, and gateways route to one that has the partition. The reload remains.
+Since `c2f32a8` engines report their loaded partitions, and gateways route to one that has the partition. The reload was
+[removed later](recovery-under-load.md#a-rewind-while-an-input-lags).
 
 ### 8. The schedule restored a backup that it had not synced
 
@@ -218,7 +220,7 @@ Each row is one run, and two machines were replaced between them, so some of the
 A connection that loses three retransmissions in a row still misses 2 s. The limit costs a client with a round trip over 1 s duplicate
 packets, and a vanished client one packet per second for 120 s; neither was measured.
 
-Not built:
+Not built then; the last two [were built later](reset-pacing.md):
 
 - `TCP_THIN_LINEAR_TIMEOUTS` would retry every 0.2 s. Linux skips it during the initial slow start, which by reasoning a mostly idle
   connection never leaves under BBR, the congestion control of these machines.
@@ -227,14 +229,16 @@ Not built:
 
 Rejected: counting the loss as a fault, or larger load machines. Either might pass, and would change the test.
 
-### 11. Late seconds that are not explained
+### 11. Late seconds that were not explained at first
 
 - At 21 s in both runs, deliveries took 2.2 and 2.6 s. Two failovers in a row had stopped commits for 3 s, and the backlog was being committed.
   [failover.md](failover.md) has the causes and their fixes.
 - In both runs tabs disconnected up to 13 s after the isolation of a gateway machine had ended: 14 and 22 of them after the 10 s limit. The
   guess is connections opened during the isolation, whose `hello` the client's own backoff delayed beyond the gateway's timeout.
+  It was wrong: the gateway postponed a periodic update, which is [fixed](reset-pacing.md#found-on-the-way).
 - At `e111173` only, some of the benchmark's acknowledgements took 16 to 20 s until 67 s after the cold start, while the median was under
-  0.3 s. The generator lagged by up to 18 s in that run, so the guess is one worker's backlog.
+  0.3 s. The generator lagged by up to 18 s in that run, so the guess is one worker's backlog. The generator's lag was
+  [fixed later](reset-pacing.md#found-on-the-way).
 
 ## A review of the changed limits and schedule
 
@@ -307,3 +311,39 @@ checks for missing and forbidden resets.
 
 Of the simulation's seeds 20,000 to 21,999, seed 21756 reported a missing reset. It is a false report, [since fixed](simulation.md#false-alarms): after a restore, a lost and a
 new record both end at `[3, 16]`. The empty result matches both, and `Rules::check_result` took the lost one, whose query had changed.
+
+## A review of five more test changes
+
+By a reader who wrote neither the product nor these changes. None changes a limit, timeout, seed or offered load.
+
+- **`49e5e34`, the benchmark's index of rewinds: as strict.** It lists the same retained rewinds as the scan. The scan also saw the oldest retained
+  commit in place of each expired one, and skipped the check if that was the lowest fork, so the index can only find more. The binary search returns the same entry.
+- **`17890d4`, undoing only a view's issues: as strict.** It keeps every change of a user, and of each issue that is in the view in any state of the
+  range. A temporary test compared 4.0M digests with a recomputation after each transaction, with nested rewinds, and found no difference. Both commits
+  shorten the generator's lag, which the latencies include, so that part of any gain is not the service's.
+- **`9042471`, the simulation's choice of a record: as strict as the guarantee.** Without a restore a version names one record, and nothing changes. After
+  one it accepts one more case: the rows match two records, and only the first requires a reset. That answer is correct for the second record. Rows and reset must
+  fit the same record, and the reset is still required if all matching records require it.
+- **`3c3e8b8` and `41494b9`, the PostgreSQL tests: as strict.** The statements and assertions are the same. The tests now wait until the source is stopped,
+  or waits for their own transaction, so they always reach the interleaving that they describe.
+
+The same reader compared docs/guarantees.md with the rules, the README and the other pages at `8fbafc3`. Every test that it named existed. It lacked
+21 guarantees, all of which had tests, and now lists them.
+
+## Runs with the reconstructed schedules
+
+The author of the fixes made these runs, on the 16 machines described above.
+
+| Run | Commit | The benchmark's resets | Commits/s | Results verified: recorder, benchmark | Outcome |
+| --- | --- | --- | ---: | --- | --- |
+| Fixed | `0c5849b` | Whole, paced | 13,973 | 5.1M, 211M | **Failed** in 5 seconds: deliveries took up to 3.15 s after two failovers (11), 2.36 s after a rewind and 2.49 s after a failover. The recorder also started 2 s before the benchmark's window |
+| Fixed | `95c8e4d` | Differences | 13,989 | 5.1M, 213M | **Failed** in 20 seconds after the cold start (12). The recorder passed |
+| Random | `200ab3b` with `49e5e34` and `17890d4` | Differences | 13,826 | 1.0M, 120M | Passed. Slowest healthy delivery 0.13 s, and 0.21 s in the benchmark |
+
+None had a wrong result or a lost commit, or a fault that deviated from its schedule.
+
+### 12. The backlog of a cold start outlasted its 60 s
+
+The first commit came 44 s after the restart, and the generator then lagged by up to 37 s. After the deadline, acknowledgements still took up to 38 s, a delivery
+took 14.7 s, and 105 tabs disconnected. [row-store.md](row-store.md#loading-after-a-cold-start) has the faster load, and
+[reset-pacing.md](reset-pacing.md#found-on-the-way) the generator's fixes.
