@@ -65,12 +65,15 @@ reader has passed, since then nobody asks for a fork.
 
 Random seeds could not find bug 5, because they check liveness only after all faults have ended.
 
-## Open: a deploy that a gateway never sees
+## A deploy that a gateway never sees
 
 Seed 306555 at commit 3c791ec, one of 7,000, gives a wrong result. Deploys commit at `[2, 260]` and `[2, 268]` while an engine is
 paused. The gateway adopts only the second context, and then sends an update at `[2, 260]` without the column that the first
-deploy added. By reasoning, a guard that exists only between two such deploys can be skipped too. An untested fix: the context
-names the earlier deploys' versions, and connections skip the versions of an application that the gateway has not adopted.
+deploy added. By reasoning, a guard that exists only between two such deploys can be skipped too.
+
+Since `8fbafc3` a connection moves to no version below the newest context. Naming the earlier deploys in the context would let a lagging
+view deliver a little more, but changes the protocol. The first version of the fix raised that bound after a deploy had already
+requested its guards, which gave an unjustified `forbidden` in 1 of 12,000 seeds.
 
 ## What the planted bugs showed
 

@@ -100,6 +100,20 @@ fn apply_a_guard_from_the_deploy_that_adds_it() {
 }
 
 #[test]
+fn ignore_a_denial_before_the_deploy_that_adds_the_guard() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.stall_list(0);
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    cluster.log.deploy_queries(&QUERIES.replace("name: items\n", "name: items\n-- allow: is_member\n"));
+    cluster.run_for_ms(10);
+    cluster.clear_stalls();
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].errors, []);
+    cluster.assert_current(client);
+}
+
+#[test]
 fn hide_a_query_failure_from_a_client_that_has_lost_access() {
     let mut cluster = start_with_member();
     let client = cluster.add_client(&[("private_items", 0)]);
