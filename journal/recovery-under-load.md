@@ -54,7 +54,8 @@ decide its reset.
 | Step 2, with faster operators | 0.30 | 156 ms | 516 ms |
 
 Step 2 had a bug that 2,900 simulation seeds missed and a review found. A fetch that crossed a view's `Ended` opened the same
-subscriber again, and the delayed release of the old one dropped the view, so the engine panicked.
+subscriber again, and the delayed release of the old one dropped the view, so the engine panicked. Engines have since
+[stopped ending views at a fork](reset-pacing.md).
 
 ## A rewind while an input lags
 
