@@ -347,3 +347,16 @@ None had a wrong result or a lost commit, or a fault that deviated from its sche
 The first commit came 44 s after the restart, and the generator then lagged by up to 37 s. After the deadline, acknowledgements still took up to 38 s, a delivery
 took 14.7 s, and 105 tabs disconnected. [row-store.md](row-store.md#loading-after-a-cold-start) has the faster load, and
 [reset-pacing.md](reset-pacing.md#found-on-the-way) the generator's fixes.
+
+## The independent runs at `8fbafc3`
+
+A checker who did not write the product made each of these runs once, in this order, with one build and with the schedules, seeds and limits unchanged.
+
+| Run | The benchmark's resets | Commits/s | Results verified: recorder, benchmark | Outcome |
+| --- | --- | ---: | --- | --- |
+| Fixed | Whole, paced | 14,179 | 5.3M, 242M | Passed. Slowest healthy delivery 1.06 s, and 1.44 s in the benchmark |
+
+The first run has the workload of the runs that failed: no tab of the benchmark requests differences. Its first commit came 33 s after the cold start's
+restart, and deliveries took under 2 s again after 36 s. The generator lagged by at most 2.3 s. The smallest margins were 0.56 s of the 2 s, and
+about 2 s of the 10 s after the gateway's isolation and after the partition. The network still dropped packets: 7,000 to 9,000 per surviving gateway machine, and
+60,000 to 68,000 per load machine.
