@@ -71,3 +71,8 @@ stack overflow before authentication. The library refuses that nesting.
 
 WebSocket and HTTP framing, the link handshake, gossip, backup files, SQL text and PostgreSQL's replication stream.
 Mutated node messages are decoded, but not delivered to a state machine. Damaged log files keep their old checksums.
+
+## Runs after the record files
+
+Ten minutes each at `8fbafc3`, from seed 2,000,000, on a busy machine. No seed failed: `frames` had 218M inputs, `rows` 171M, `values` 193M,
+`clients` 1.2M, `log-files` 11,228, and `log-entries` 3.8M.

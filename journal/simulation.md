@@ -75,6 +75,9 @@ Since `8fbafc3` a connection moves to no version below the newest context. Namin
 view deliver a little more, but changes the protocol. The first version of the fix raised that bound after a deploy had already
 requested its guards, which gave an unjustified `forbidden` in 1 of 12,000 seeds.
 
+Of 76,000 seeds at `8fbafc3`, only 507932 failed, with a false report. After a restore, a lost and a new record both ended at `[2, 14]`, and
+the check of a one-shot query's minimum version took the lost one. One record must now justify both the rows and that version.
+
 ## What the planted bugs showed
 
 With faults that chose their servers independently, 300 seeds found seven of the ten planted bugs, but none of these three:

@@ -70,8 +70,7 @@ fn check_answer(rules: &Rules<'_>, query: &PendingQuery, mut answer: Value) {
     let version: Version = from_value(answer["version"].take()).expect("an answer has a version");
     let mut rows: Vec<ResultRow> = from_value(answer["rows"].take()).expect("an answer has rows");
     query.view.sort_unordered_rows(&mut rows);
-    let record = rules.check_result(query.view, version, &rows);
-    rules.check_minimum_version(query.minimum_version, record);
+    rules.check_answer(query.view, version, query.minimum_version, &rows);
 }
 
 fn check_error(rules: &Rules<'_>, view: View, minimum_version: Version, error: &ClientError) {

@@ -92,12 +92,17 @@ impl Rules<'_> {
         );
     }
 
-    /// Checks that record `id` is at or above `minimum_version` and contains it.
-    pub fn check_minimum_version(&self, minimum_version: Version, id: RecordId) {
-        let version = self.history.records[id].point.version;
-        let mut records = self.history.list_record_ancestors(id).take_while(|it| it.point.version > minimum_version);
-        let is_discarded = records.any(|it| it.is_fork && it.point.version.position < minimum_version.position);
-        assert!(version >= minimum_version && !is_discarded, "version order: {version} lacks {minimum_version}");
+    /// Checks that `rows` are the result at one record that ends at `version` and contains `minimum_version`.
+    pub fn check_answer(&self, view: View, version: Version, minimum_version: Version, rows: &[ResultRow]) {
+        self.check_result(view, version, rows);
+        let is_consistent = |&id: &RecordId| {
+            let mut records =
+                self.history.list_record_ancestors(id).take_while(|it| it.point.version > minimum_version);
+            self.find_result_error(view, id, rows).is_none()
+                && !records.any(|it| it.is_fork && it.point.version.position < minimum_version.position)
+        };
+        let is_contained = version >= minimum_version && self.history.find_records(version).iter().any(is_consistent);
+        assert!(is_contained, "version order: {version} lacks {minimum_version}");
     }
 
     pub fn check_rewound(&self, version: Version) {
