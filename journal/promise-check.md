@@ -355,6 +355,7 @@ A checker who did not write the product made each of these runs once, in this or
 | Run | The benchmark's resets | Commits/s | Results verified: recorder, benchmark | Outcome |
 | --- | --- | ---: | --- | --- |
 | Fixed | Whole, paced | 14,179 | 5.3M, 242M | Passed. Slowest healthy delivery 1.06 s, and 1.44 s in the benchmark |
+| Random | Whole, paced | 13,872 | 1.2M, 121M | Passed. Slowest healthy delivery 1.01 s, and 1.12 s in the benchmark. During the faults, a delivery took up to 27 s and an acknowledgement 40 s |
 
 The first run has the workload of the runs that failed: no tab of the benchmark requests differences. Its first commit came 33 s after the cold start's
 restart, and deliveries took under 2 s again after 36 s. The generator lagged by at most 2.3 s. The smallest margins were 0.56 s of the 2 s, and
