@@ -77,6 +77,8 @@ requested its guards, which gave an unjustified `forbidden` in 1 of 12,000 seeds
 
 Of 76,000 seeds at `8fbafc3`, only 507932 failed, with a false report. After a restore, a lost and a new record both ended at `[2, 14]`, and
 the check of a one-shot query's minimum version took the lost one. One record must now justify both the rows and that version.
+An independent review confirmed that the check is unchanged wherever one record ends at the version, and that the report was false: the new
+fork, at position 14, contains the minimum version `[1, 14]`, and only the lost fork, at position 13, lacks it.
 
 ## What the planted bugs showed
 
