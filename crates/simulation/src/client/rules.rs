@@ -217,14 +217,18 @@ mod tests {
     use super::*;
     use crate::model::{Query, Variant};
 
-    fn commit_record(history: &mut History, position: u64, variant: Variant) {
-        let (previous, version) = (history.get_head().point, Version::new(1, position));
+    fn commit_record(history: &mut History, version: (u32, u64), variant: Variant) {
+        let (previous, version) = (history.get_head().point, Version::from(version));
         let record = Record {
             writer_epoch: 1,
             previous,
             version,
             unix_time_us: history.records.len() as u64,
-            body: RecordBody::Commits(Vec::new()),
+            body: if version.timeline > previous.version.timeline {
+                RecordBody::Fork
+            } else {
+                RecordBody::Commits(Vec::new())
+            },
         };
         let head = record.compute_point();
         history.observe_message(&WriterRequest::Append(record).into(), Duration::ZERO);
@@ -232,21 +236,51 @@ mod tests {
         history.records.last_mut().unwrap().deployment.variant = variant;
     }
 
-    /// Moves an empty board, without a reset, to a version that names a lost record and a new one.
-    fn check_ambiguous_transition(lost_variant: Variant, new_variant: Variant) {
-        let mut history = History::default();
-        commit_record(&mut history, 1, Variant::default());
-        commit_record(&mut history, 2, lost_variant);
-        history.chain.pop();
-        history.has_lost_records = true;
-        commit_record(&mut history, 2, new_variant);
-        let rules = Rules {
-            history: &history,
+    fn create_rules(history: &History) -> Rules<'_> {
+        Rules {
+            history,
             now: Duration::ZERO,
             partition_count: 1,
             resume_window: Duration::ZERO,
             has_late_message: false,
-        };
+        }
+    }
+
+    /// Answers a query for at least [1, 2] at [2, 3], which names a lost record and a new one.
+    fn check_ambiguous_answer(fork_positions: [u64; 2]) {
+        let mut history = History::default();
+        commit_record(&mut history, (1, 2), Variant::default());
+        let record_count = history.chain.len();
+        history.has_lost_records = true;
+        for fork_position in fork_positions {
+            history.chain.truncate(record_count);
+            commit_record(&mut history, (2, fork_position), Variant::default());
+            commit_record(&mut history, (2, 3), Variant::default());
+        }
+        let view = View { query: Query::Board, team_id: 0, user_id: 0 };
+        create_rules(&history).check_answer(view, Version::new(2, 3), Version::new(1, 2), &[]);
+    }
+
+    #[test]
+    fn accept_an_answer_if_only_the_lost_record_lacks_the_minimum_version() {
+        check_ambiguous_answer([1, 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "lacks [1, 2]")]
+    fn refuse_an_answer_if_both_records_lack_the_minimum_version() {
+        check_ambiguous_answer([1, 1]);
+    }
+
+    /// Moves an empty board, without a reset, to a version that names a lost record and a new one.
+    fn check_ambiguous_transition(lost_variant: Variant, new_variant: Variant) {
+        let mut history = History::default();
+        commit_record(&mut history, (1, 1), Variant::default());
+        commit_record(&mut history, (1, 2), lost_variant);
+        history.chain.pop();
+        history.has_lost_records = true;
+        commit_record(&mut history, (1, 2), new_variant);
+        let rules = create_rules(&history);
         let view = View { query: Query::Board, team_id: 0, user_id: 0 };
         let (old_version, new_version) = (Version::new(1, 1), Version::new(1, 2));
         let transition = Transition { view, old_version, old_rows: &[], new_version, reset: None };
