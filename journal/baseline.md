@@ -79,7 +79,8 @@ delivery or a lost commit.
 
 - **No regression is measurable.** Each median of `8fbafc3` lies within the range of `3bb3ecb`. Four pairs cannot resolve a
   10% change in p99. For seed 7205, `8fbafc3` had one second with an acknowledgement p99 of 86 ms; the other 29 had 20 to 32.
-- **Latency follows contention on the host.** The four runs with at most 5 s of vCPU wait have an acknowledgement p50 of
-  11.6 to 12.4 ms, and the four with 13 s or more have 13.4 to 15.2, whichever the commit.
+- **Host contention may explain part of the variation.** The four runs with at most 5 s of vCPU wait have an acknowledgement p50 of
+  11.6 to 12.4 ms, and the four with 13 s or more have 13.4 to 15.2, whichever the commit. But seed 7203 had 17.7 ms with
+  5 s of wait on the second machine.
 - **The peak run remains unexplained by this test.** A regression that needs a real network, the full history, a primary
   with few cores or a window longer than 30 s would not appear here.
