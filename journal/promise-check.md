@@ -293,7 +293,7 @@ By a reader who wrote neither the product nor these changes.
   1. that the results under load are for clients that send `reset_differences`;
   2. that other clients, including earlier builds of the TypeScript client, get exact whole results, spread over up to 700 ms of the 2 s;
   3. that with 100,000 such clients the fixed schedule last **failed**, with deliveries of up to 4.5 s after a rewind at `f75ea00`, until a
-     run without the request passes.
+     run without the request passes. [One has since](#the-independent-runs-at-8fbafc3).
 - **Skipping unrelated transactions in the benchmark's model is as strict.** Each of the five queries reads only users, and the issues and
   comments that `View::iterate_for_issue` maps to it. The filter tests the issue before and after each change and keeps every change of a
   user, as the live path already did, so the digests are the same. No limit or offered rate changed. It does shorten measured latencies,
@@ -312,7 +312,7 @@ checks for missing and forbidden resets.
 Of the simulation's seeds 20,000 to 21,999, seed 21756 reported a missing reset. It is a false report, [since fixed](simulation.md#false-alarms): after a restore, a lost and a
 new record both end at `[3, 16]`. The empty result matches both, and `Rules::check_result` took the lost one, whose query had changed.
 
-## A review of five more test changes
+## A review of six more test changes
 
 By a reader who wrote neither the product nor these changes. None changes a limit, timeout, seed or offered load.
 
@@ -324,6 +324,7 @@ By a reader who wrote neither the product nor these changes. None changes a limi
 - **`9042471`, the simulation's choice of a record: as strict as the guarantee.** Without a restore a version names one record, and nothing changes. After
   one it accepts one more case: the rows match two records, and only the first requires a reset. That answer is correct for the second record. Rows and reset must
   fit the same record, and the reset is still required if all matching records require it.
+- **`20cb7d5`, the same choice for a one-shot answer: as strict as the guarantee,** for the same reason. One record must match the rows and contain `minimum_version`.
 - **`3c3e8b8` and `41494b9`, the PostgreSQL tests: as strict.** The statements and assertions are the same. The tests now wait until the source is stopped,
   or waits for their own transaction, so they always reach the interleaving that they describe.
 
@@ -356,8 +357,12 @@ A checker who did not write the product made each of these runs once, in this or
 | --- | --- | ---: | --- | --- |
 | Fixed | Whole, paced | 14,179 | 5.3M, 242M | Passed. Slowest healthy delivery 1.06 s, and 1.44 s in the benchmark |
 | Random | Whole, paced | 13,872 | 1.2M, 121M | Passed. Slowest healthy delivery 1.01 s, and 1.12 s in the benchmark. During the faults, a delivery took up to 27 s and an acknowledgement 40 s |
+| Fixed | Differences | 14,154 | 5.6M, 249M | Passed. Slowest healthy delivery 0.21 s, and 0.30 s in the benchmark. The first commit came 38 s after the cold start's restart |
 
 The first run has the workload of the runs that failed: no tab of the benchmark requests differences. Its first commit came 33 s after the cold start's
 restart, and deliveries took under 2 s again after 36 s. The generator lagged by at most 2.3 s. The smallest margins were 0.56 s of the 2 s, and
 about 2 s of the 10 s after the gateway's isolation and after the partition. The network still dropped packets: 7,000 to 9,000 per surviving gateway machine, and
 60,000 to 68,000 per load machine.
+
+No fault deviated from its schedule, and no surviving node panicked or counted a frontier violation or a broken chain. The passes do not show what each fix
+gains by itself: the generator also became faster, and some machines were replaced between runs. A cold start still takes more than half of its 60 s.
