@@ -72,3 +72,17 @@ It now drops them after 3 s without progress. Its first version dropped even a s
 recovery time; keeping up to four is also cheaper than fetching them again.
 
 One of the 60 s runs reported a 2.1 s delivery before its fault, while five benchmarks and compilers shared the machine.
+
+## The slow acknowledgements of seed 204
+
+The fourth peak run had twice the earlier median acknowledgement latency, on other machines and newer code. On one machine,
+[the two versions do not differ](baseline.md). To include a network, both ran alternately on the same 14 machines, with 6 log servers and
+`--scale 0.25 --commit-rate-factor 4 --tab-share 0.02 --history-scale 0 --duration 20`: 60,000 commits/s and few tabs.
+
+| Acknowledgement p50 / p99 (ms) | Seed 211 | Seed 212 | Seed 213 |
+| --- | --- | --- | --- |
+| `3bb3ecb` | Output lost | 14.8 / 28.0 | 14.0 / 27.5 |
+| `8fbafc3` | 14.8 / 25.0 | 18.2 / 43.8 | 13.7 / 41.0 |
+
+The median did not double, so the machines are its likely cause. But p99 was worse in both complete pairs. One stall of 0.2 s decides the p99 of
+so short a run, so this neither shows nor excludes a regression in the tail. The log's new record files are the first thing to measure.
