@@ -14,6 +14,7 @@ The other crates got only searches: for repeated runs of six lines, unused publi
 | After a restore, a rewind to a position of the backup emptied the database | In the process test, a client went from 70 rows to 0 | [backup.md](backup.md) |
 | Eleven kinds of SQL were accepted with a result, a type or a name other than PostgreSQL's | Comparison with PostgreSQL | [differential-testing.md](differential-testing.md) |
 | `/* allow: NAME */` was an ordinary comment, so the query had no guard | Reading. It is now refused, as a misspelled annotation is | |
+| A guard that one element of an array satisfies was accepted if its plan had any grouping, window or outer join, or if the array appeared outside `ANY` | All 27 such guards of a new test compiled. The check now derives whether one more element can remove the guard's row, and refuses what it cannot derive | |
 
 The first two had the same cause: a generator or a test covered each feature, and none covered what lay between them. No
 test rewound a restored log, and no generated query left its grouping to the parser.
@@ -103,3 +104,24 @@ All other edits of tests only follow a rename or a new field.
 Two patches had gone stale. One still applied, with fuzz and in the wrong function, so the script did not compile. Both
 were updated, and the simulation finds all 11 bugs within 300 seeds. Three bugs of the log fail in only 1 to 3
 of them, so a later change of the random stream can hide one at that seed count.
+
+## Changed fault tests since `76a3214`
+
+A reader who wrote none of the changes compared the existing tests of `gateway`, `log`, `simulation`, `livejoin` and the TypeScript
+client with that commit.
+
+| Test | Change | Finding |
+| --- | --- | --- |
+| `retry_a_periodic_update_that_was_due_while_no_engine_was_reachable` | Five outages of 1.2 s instead of one of 13 s | Needed, since a longer outage now closes the connection. It still fails if the gateway reschedules the update while it has no frontier |
+| `retry_a_periodic_update_that_was_due_during_a_short_stall` | Counted only updates | Weaker. It again requires the exact messages |
+| The gateway's random schedules | Accepted a close for isolation in every schedule | Weaker. They now accept it only after every engine was faulty at once |
+| The log's random schedules | Three more kinds of fault, and scrubbing | The same steps and checks. Each old fault is drawn 10 times in 13 as often |
+| `rewrite_inserted_rows_only_once_they_are_deleted` | Waits for a compaction job instead of compacted bytes | The same assertions |
+| `commit_with_delayed_visibility` | The stream may pass the commit, and the query may not | Follows the new behavior. It tests the query once instead of at each poll, and the recorder checks every result |
+| Tests of migrations | Expect a copy of one table or nothing, instead of a reload | As strict. The removed steps for large transactions are in `migrations.rs` |
+| `deliver_the_same_values_from_the_snapshot_and_the_stream` | Selects `ratio` instead of `ratio::text` | Needed: the cast is refused under its `extra_float_digits` |
+| `name_each_missing_setting_and_privilege` | Expects the refusal of row level security instead of `BYPASSRLS` | Follows the new behavior. `report_every_problem_in_one_run` expects `BYPASSRLS` |
+| Two tests of the gateway's JSON parser | Removed | Parameters are no longer parsed by it. `values.rs` has the reserved key and one double, where there were 999 |
+| The client's test of a silent connection | Probes after 5 s instead of 30 s | As strict, at the new times |
+
+All other edits follow a rename, a new field or a raised limit.

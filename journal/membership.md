@@ -6,7 +6,7 @@ Gateways and engines need roughly the same list of up to 1,000 engines, within a
 that does not grow with the cluster. A wrong list never gives a wrong answer, but it makes engines load and drop
 partitions, and a full copy of the data is 37 GB.
 
-The figures come from `crates/cluster/src/membership/tests.rs`, which runs the real state machines in virtual time with 1%
+The figures come from `crates/runtime/src/membership/tests.rs`, which runs the real state machines in virtual time with 1%
 datagram loss and a 10 ms step. Message delay is at most one step, so the times for spreading news are optimistic.
 
 ## Library
@@ -24,7 +24,7 @@ With a probe every 500 ms and a suspicion timeout of 1.5 s:
 | 1,000 | 4.5/s | 418 B/s | 3.1 s |
 
 ```sh
-MEMBERSHIP_ENGINE_COUNT=1000 cargo test -p livejoin-cluster --lib keep_idle_cost -- --nocapture
+MEMBERSHIP_ENGINE_COUNT=1000 cargo test -p livejoin-runtime --lib keep_idle_cost -- --nocapture
 ```
 
 With 300 real engine processes (`livejoin up --engines 300`, release build, one run on a 32-vCPU machine that other work

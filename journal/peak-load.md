@@ -86,3 +86,104 @@ The fourth peak run had twice the earlier median acknowledgement latency, on oth
 
 The median did not double, so the machines are its likely cause. But p99 was worse in both complete pairs. One stall of 0.2 s decides the p99 of
 so short a run, so this neither shows nor excludes a regression in the tail. The log's new record files are the first thing to measure.
+
+## Four runs with all rows in memory
+
+```sh
+livejoin bench --scale 1 --duration 600 --seed 201 --cluster cluster.json --worker-count 40
+```
+
+Four 10-minute runs on layout A, with default settings: all 161M rows, 400,000 sockets, 2M subscriptions,
+60,000 commits/s and about 490,000 deliveries/s. Seed 201 ran `fe1c285`, and 202 and 203 ran `e111173`. Seed 204 ran `17890d4`,
+on another set of machines.
+
+| Figure | Required | Goal | Seed 201 | Seed 202 | Seed 203 | Seed 204 | |
+| --- | --- | --- | ---: | ---: | ---: | ---: | --- |
+| Wrong results, missing deliveries and lost commits | 0 | 0 | 0 | 0 | 0 | 0 | Goal met |
+| Results verified | | | 784M | 794M | 800M | 753M | |
+| Slowest delivery (ms) | 2,000 | 250 | 606 | 1,761 | 293 | 485 | Met |
+| Delivery p99 (ms) | 50 | 20 | 45 | 71 | 45 | 52 | **Missed in 2 of 4** |
+| Delivery p99 on idle streams (ms) | 50 | 20 | 36 | 60 | 42 | 43 | **Missed in 1 of 4** |
+| Delivery p99 without the popular boards (ms) | | | 38 | 66 | 40 | 45 | |
+| Delivery p50 (ms) | | | 5.9 | 6.8 | 6.2 | 7.2 | |
+| Acknowledgement p99 (ms) | 25 | 10 | 78 | 61 | 55 | 115 | **Missed** |
+| Acknowledgement p50 (ms) | | | 24 | 25 | 22 | 47 | |
+| Arrival to delivery p99 (ms) | | | 96 | 121 | 83 | 139 | |
+| First result p99 (ms) | 300 | 50 | 71 | 132 | 78 | 74 | Met |
+| Service cores | 40 | 20 | 15.9 | 16.3 | 16.0 | 15.8 | Goal met |
+| Engine and gateway memory (GiB) | 160 | 96 | 87.6 | 87.4 | 88.0 | 88.4 | Goal met |
+| Cores of the two primaries | | | 2.4 | 2.4 | 2.4 | 2.4 | |
+| Cores of the generator | | | 11.7 | 12.0 | 11.7 | 11.8 | |
+
+![Latency, cores, memory and disk use in each second of seed 203](../docs/benchmarks/peak.svg)
+
+**The acknowledgement misses its target on this network.** It takes seven network hops in sequence, and one round trip
+alone has a p99 near the target. In a sample of seed 201, the quorum of parts took 7 ms and the commit record 10 ms on average, of which
+the two disk writes are 2 to 3 ms. The primary's serial thread was 49% busy and its machine's tunnel 100%, at 155 MB/s.
+On loopback [the write path alone](../docs/log.md#the-write-path) meets the goal.
+
+Seed 204 missed the delivery target by 2 ms, and its acknowledgements took twice as long throughout, with the same CPU use.
+[Direct comparisons](#the-slow-acknowledgements-of-seed-204) attribute the median to the machines, but do not exclude a worse tail.
+
+Seed 202 missed the delivery targets. Its per-second p99 was near 50 ms, and 100 to 200 ms for much of the last three minutes,
+with unchanged CPU use and no warning in any log. Other tenants are the likely cause, but that is not proven.
+
+Delivery latency counts from the acknowledgement, so a slow acknowledgement shortens it; the row from arrival to delivery
+does not have that bias. All 2,000 tabs of a popular board are on one load machine, and queue in its tunnel.
+
+## On one machine, with rows on disk
+
+`--scale 0.1 --history-scale 0 --duration 40`, seeds 1 to 3, alternating on one 8-core machine, with one generator:
+
+| Build | Service cores | Engine cores | Delivery p99, ms | Acknowledgement p99, ms | Engines, GiB |
+| --- | --- | --- | --- | --- | --- |
+| `76a3214` | 2.30, 2.25, 2.09 | 0.57, 0.56, 0.52 | 9.0, 13.5, 9.1 | 11.7, 14.3, 10.0 | 2.8 |
+| `66ae703` | 2.66, 2.62, 2.62 | 0.99, 0.99, 1.00 | 12.4, 11.1, 12.7 | 13.4, 11.2, 14.3 | 3.6 |
+
+With no cold rows to leave on disk, the store only costs. The other roles use what they did. At scale 0.02, ten times the history took the
+engines from 2.9 to 4.4 GiB, with a first result p99 of 20 and 9 ms (one run each).
+
+## With rows on disk
+
+The first build with rows on disk, in one run each on the same machines of layout A, with default settings: all 161M rows, 400,000 sockets, 2M subscriptions,
+60,000 commits/s and about 490,000 deliveries/s. The two engines of each machine ran `0fc532f` in a cgroup of 7 GiB, which includes
+their page cache. Each kept about 6 GB on disk.
+
+| Figure | Required | Goal | `76a3214` | `0fc532f` | |
+| --- | ---: | ---: | ---: | ---: | --- |
+| Wrong results, missing deliveries and lost commits | 0 | 0 | 0 | 0 | Goal met |
+| Results verified | | | 220M | 209M | |
+| Slowest delivery (ms) | 1,000 | 250 | 295 | 573 | Met |
+| Delivery p99 (ms) | 40 | 20 | 49 | 111 | **Missed** |
+| Delivery p50 (ms) | | | 8.8 | 11.6 | |
+| Acknowledgement p99 (ms) | | | 145 | 508 | |
+| First result p99 (ms) | 100 | 50 | 61 | 79 | Met |
+| Service cores | 14 | 9 | 16.5 | 21.1 | **Missed** |
+| Of those, engines | | | 5.6 | 9.9 | |
+| Engines and gateways, resident (GiB) | | | 87.1 | 37.5 | |
+| The same, with the engines' cgroup limits (GiB) | 48 | 24 | | 46.0 | Met |
+
+**Keeping rows on disk saves over half of the memory, and costs the engines 77% more CPU time**
+([profile](disk-cost.md)). `--in-memory` reverses that trade.
+The cause of the worse tails is not established: `ba910bc`, which also uses the disk, had a delivery p99 of 60 ms and an acknowledgement p99
+of 73 ms on these machines without a cgroup.
+
+### Faults found what healthy runs did not
+
+The first run with faults, at `57e1d14`, collapsed. It had four causes, two of them in the test's layout.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| After an engine machine was cut off, the median delivery took 0.6 to 1.5 s, and the slowest 19 s | All 17,000 views of each takeover opened at once, and competed with live views | Fetches in progress are bounded. The median is now 0.06 to 0.15 s, but the slowest is still 18 s |
+| Engines were killed for memory | Two shared a cgroup, and each took its limit for its own | One cgroup each |
+| After the log's leader was cut off, acknowledgements fell behind by 5 s and more | Under a backlog the writer sent each record three times | [A backlog stays inline](commit-rounds.md#what-failed). Commits then waited 0.8 s. The bulk load went from 546 to 300 s |
+| Commits stopped for good | Three log servers each store everything, and their 24 GB were full after 4 minutes | Shorter runs |
+
+With 3.6 GiB per engine, a healthy engine is at 2.6 GiB and its budget starts at 80%. A takeover passed that, and from then on resumes waited as
+long as memory grew, which was until commits paused two minutes later. Nothing exited, but the budget turns a takeover into an outage of some views.
+
+With 7 GiB, one surviving engine answered 36,000 resumes for 21,000 views in 16 s, with 380,000 reads of keys and 120,000 of blocks. Its thread had
+59% of the samples, and reads 31%, in a flat profile. On one 8-core machine with a warm page cache, a takeover of 17,000 views took 3.4 s, and
+others' deliveries 73 ms. So the cold disk and the slower machines are most of the time. Why deliveries through other engines took 13 s is not known.
+
+Not tried: keeping the views of busy partitions warm on the second replica, and counts that keep no rows.

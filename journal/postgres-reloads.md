@@ -1,5 +1,8 @@
 # Snapshots, schema changes and large transactions
 
+[Changing one table at a time](postgres-migrations.md) has since replaced the reload as the remedy for schema changes and large
+transactions. The ways of detecting a change still hold.
+
 ## Problem
 
 A snapshot is larger than any commit record can be, yet no client may see half of it, also when it replaces rows that
@@ -76,6 +79,27 @@ With unthrottled writers livejoin consumed 37,900 to 52,500 commits/s and `pg_re
 51,000 to 85,500 and 35,500 to 49,200. No row was wrong. That shows no loss against the ceiling, but is too noisy to replace
 the figures of the idle machine.
 
+### A table that shadows another
+
+`copy_when_a_name_refers_to_another_table` failed in 3 of 485 runs under load, with the old table's rows at exactly the LSN of
+`CREATE SCHEMA postgres; CREATE TABLE postgres.items`. That transaction only inserts catalog rows, so no `xmax` named it, and a
+keepalive passed its commit before it was visible. We had assumed that an insert never needs a wait.
+
+| Option | Outcome |
+| --- | --- |
+| Define the name as bound until the next check | Rejected: a guarantee would have become a note |
+| Read `pg_locks` before each batch | Not built (reasoning). It takes every lock partition 330 times per second, and the default search path always has a schema before `public` |
+| The event trigger | It needs a superuser, so unpartitioned tables do not have it |
+| Count the index entries of the shadowing names | Chosen |
+
+`pg_stat_get_xact_tuples_returned` counts the entries that an index scan returns, whether or not their rows are visible. So the
+check's statement reads that counter, looks up the schemas that precede a table's and the table's name in them, and reads it again.
+Only if there were more entries than rows does it read `pg_locks`. A dead entry causes that too, until a scan retires it.
+
+Reading the code showed a second race. `pg_table_is_visible` uses the backend's caches, which a commit invalidates only after it has
+become visible, and which can also be newer than the snapshot that reads the catalog. The first could bind a name to the old table,
+and the second refuse a valid query for a second. The catalog query now resolves the search path from catalog rows.
+
 ## Changes that leave no trace
 
 Most changes that are undone leave a new `xmin` or object id. These did not, and each now has a test that failed before:
@@ -129,6 +153,11 @@ What remains is a table that shadows a replicated one and is dropped before the 
 writes only its own catalog rows, which no later snapshot sees, and `pgoutput` skips both transactions. The visible state
 equals that after the same statements with another name, so only an event trigger could tell. The results in between are
 those of a view, which a test checks.
+
+The counter of index entries that finds [an invisible table](#a-table-that-shadows-another) also sees dead rows. That closed another gap: two
+columns that swap their names and swap back, with no write in between. Copying whenever two columns change together would have made
+ordinary migrations copy. A swap leaves three index entries for the name and one for a name that no column has, and an `ALTER` that keeps
+the name leaves at most the former. The same count could reveal a short-lived shadowing table, but not whether its transaction committed.
 
 ## Other silent differences
 

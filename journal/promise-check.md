@@ -255,7 +255,7 @@ A reader who wrote neither the product nor these four changes compared them with
 - **`--removed-gateways`: justified.** The time guarantee requires the client's gateway to be healthy, and the manual takes a removed gateway
   out of the clients' list. The option changes only the choice of new connections and queries. Clients that keep the dead address are not checked.
 
-[docs/guarantees.md](../docs/guarantees.md#time-limits) now states the limits, including the client's 50 s.
+[docs/history-check.md](../docs/history-check.md#time-limits) now states the limits, including the client's 50 s.
 
 ## The schedules were reconstructed
 

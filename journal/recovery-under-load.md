@@ -115,6 +115,19 @@ simulation, a view whose stream is withheld from one replica is current within 2
 
 A reader with over 1,024 late parts now asks one replica first, not three. Not measured.
 
+## Warm-ups before gradual moves
+
+With rows on disk, a returning engine is cold, and a moved view's tabs waited for its reads. A view now opens on the new engine under a second
+id, and leaves the old one only once that is answered. Each move costs a second fetch. With `--scale 0.06 --history-scale 0 --engines 4 --fault
+3s:rolling-restart:engine` on an 8-core virtual machine, alternately, seeds 1 and 2:
+
+| | Subscriptions that the report counts as affected | Incidents | Slowest delivery, ms |
+| --- | --- | --- | --- |
+| Close, then fetch | 89, 52 | 4, 4 | 655, 795 |
+| Warm-up first | 7, 0 | 1, 0 | 733, 200 |
+
+The two builds also differ by five minutes of other commits. The remaining incident was not explained.
+
 ## Rolling restarts: not solved
 
 Gradual moves were limited to 16 unanswered fetches per link, to protect a restarted engine from 27 gateways. With 4 engines

@@ -74,7 +74,7 @@ Not tried: parsing each message once instead of twice (5% of the serial thread),
 - A slab returns its memory only when all of its blocks are free, and a free block serves only its own size class.
 - The symbol table is never retrained. If a table's text changes character, compression gets worse; a row that would grow
   is stored as it is.
-- Cold pages on a scratch disk were not built: a read would block the state machine, or need asynchronous transactions.
+- The simulated primary keeps every page in memory. A PostgreSQL source keeps them [on disk](source-store.md).
 
 ## Idempotency keys
 

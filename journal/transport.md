@@ -18,7 +18,7 @@ share links with heartbeats. The state machines must also run unchanged in a sim
 calls per round, which is the minimum for readiness-based I/O, and no `eventfd` write or read that ends in `EAGAIN`
 worth counting.
 
-`cargo run --release -p livejoin-cluster --example link_benchmark`, two runs on a shared 32-vCPU virtual machine with a load
+`cargo run --release -p livejoin-runtime --example link_benchmark`, two runs on a shared 32-vCPU virtual machine with a load
 average of about 15. The CPU time is that of one side, for receiving and sending one message:
 
 | Links x messages in flight | Payload | Plain: round trips/s | Plain: CPU | TLS: round trips/s | TLS: CPU |

@@ -140,6 +140,8 @@ another was up to 1.3 s behind at 216,000/s. The separate machines held 120,000/
 
 ## Open
 
+[commit-rounds.md](commit-rounds.md) continues from here.
+
 - The p99 of 25 ms is missed on the separate machines (56 ms with six log servers), and with all tabs on one machine (27 to
   39 ms in three runs). The direct reports to the leader have not been compared with their absence on a real network.
 - That run on separate machines had a p99 of 35 to 43 ms in most seconds, and 60 to 106 about every 5.2 s. The cause is

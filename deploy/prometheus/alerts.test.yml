@@ -194,3 +194,18 @@ tests:
           - exp_labels: { instance: a, job: livejoin, severity: warning }
             exp_annotations:
               summary: "a refuses peers with another cluster secret or protocol version."
+
+  - interval: 1m
+    input_series:
+      - series: livejoin_gateway_is_stale{instance="a",job="livejoin",cause="upstream_behind"}
+        values: 0x10 1x10
+      - series: livejoin_gateway_is_stale{instance="a",job="livejoin",cause="table"}
+        values: 0x21
+    alert_rule_test:
+      - { alertname: LivejoinResultsStale, eval_time: 9m, exp_alerts: [] }
+      - alertname: LivejoinResultsStale
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { cause: upstream_behind, job: livejoin, severity: critical }
+            exp_annotations:
+              summary: "Results are more than 2 s behind the upstream (upstream_behind)."

@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} received a message below a frontier. Its log names the stream."
 
+      - alert: LivejoinResultsStale
+        expr: max by (job, cause) (livejoin_gateway_is_stale) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Results are more than 2 s behind the upstream ({{ $labels.cause }})."
+
       - alert: LivejoinViewsDelayed
         expr: livejoin_engine_frontier_lag_seconds > 2
         for: 1m

@@ -131,6 +131,80 @@ CROSS JOIN LATERAL (
 ) i
 ORDER BY s.status, i.rank, i.id;
 
+-- name: board_with_totals
+-- allow: is_project_member
+-- The first cards of each column, and how many cards that column has.
+SELECT status, position, id, title, column_total
+FROM (
+    SELECT status, id, title,
+           row_number() OVER (board_column ORDER BY rank, id) AS position,
+           count(*) OVER board_column AS column_total
+    FROM issues
+    WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id
+    WINDOW board_column AS (PARTITION BY status)
+) cards
+WHERE position <= :column_size
+ORDER BY status, position;
+
+-- name: issue_page_with_total
+-- allow: is_project_member
+SELECT id, title, count(*) OVER () AS total_count
+FROM issues
+WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id
+ORDER BY id DESC
+LIMIT :page_size OFFSET :page_start;
+
+-- name: largest_issues_per_assignee
+-- allow: is_project_member
+-- All issues that tie for the most points are listed. The unassigned issues form a group too.
+WITH ranked AS (
+    SELECT assignee_id, id, points, rank() OVER (PARTITION BY assignee_id ORDER BY points DESC) AS size_rank
+    FROM issues
+    WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id AND points IS NOT NULL
+)
+SELECT assignee_id, id, points FROM ranked WHERE size_rank = 1 ORDER BY assignee_id, id;
+
+-- name: latest_comment_per_issue
+-- allow: is_project_member
+SELECT DISTINCT ON (c.issue_id) c.issue_id, i.title, c.body
+FROM issues i
+JOIN comments c ON c.workspace_id = i.workspace_id AND c.issue_id = i.id
+WHERE i.workspace_id = :jwt_workspace_id AND i.project_id = :project_id
+ORDER BY c.issue_id, c.created_at DESC, c.id DESC;
+
+-- name: burn_up
+-- allow: is_project_member
+SELECT modified_at::date AS day, sum(sum(points)) OVER (ORDER BY modified_at::date) AS done_points
+FROM issues
+WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id AND status = 'done'
+GROUP BY modified_at::date
+ORDER BY day;
+
+-- name: sub_issue_tree
+-- allow: can_read_issue
+-- The test of the path ends a cycle of parents, which would otherwise fail the subscription.
+WITH RECURSIVE tree AS (
+    SELECT id, project_id, title, status, 0 AS depth, ARRAY[id] AS path
+    FROM issues WHERE workspace_id = :jwt_workspace_id AND id = :issue_id
+    UNION ALL
+    SELECT i.id, i.project_id, i.title, i.status, tree.depth + 1, tree.path || i.id
+    FROM tree JOIN issues i ON i.parent_id = tree.id AND i.project_id = tree.project_id
+    WHERE i.workspace_id = :jwt_workspace_id AND i.id <> ALL(tree.path)
+)
+SELECT id, title, status, depth FROM tree ORDER BY path;
+
+-- name: issue_ancestors
+-- allow: can_read_issue
+-- UNION ends a cycle by itself.
+WITH RECURSIVE chain AS (
+    SELECT id, project_id, parent_id, title FROM issues WHERE workspace_id = :jwt_workspace_id AND id = :issue_id
+    UNION
+    SELECT i.id, i.project_id, i.parent_id, i.title
+    FROM chain JOIN issues i ON i.id = chain.parent_id AND i.project_id = chain.project_id
+    WHERE i.workspace_id = :jwt_workspace_id
+)
+SELECT id, title FROM chain;
+
 -- name: project_participants
 -- allow: is_project_member
 SELECT u.id, u.name, u.avatar_url
@@ -156,3 +230,32 @@ SELECT count(*) FILTER (WHERE status IN ('todo', 'in_progress')) AS open_count,
        coalesce(sum(points) FILTER (WHERE status NOT IN ('done', 'canceled')), 0) AS remaining_points
 FROM issues
 WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id;
+
+-- name: recently_modified_issues
+-- allow: is_project_member
+-- :age is an interval such as "7 days". An issue leaves the result by itself.
+SELECT id, title, modified_at
+FROM issues
+WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id AND modified_at > now() - :age::interval
+ORDER BY modified_at DESC, id DESC
+LIMIT 50;
+
+-- name: project_activity
+-- allow: is_project_member
+SELECT count(*) FILTER (WHERE modified_at >= current_date) AS modified_today_count,
+       count(*) FILTER (WHERE status = 'in_progress' AND modified_at < now() - interval '1 month') AS stalled_count
+FROM issues
+WHERE workspace_id = :jwt_workspace_id AND project_id = :project_id;
+
+-- name: issue_with_comments
+-- allow: can_read_issue
+-- Whole rows as JSON. The assignee is null if there is none.
+SELECT i.title, row_to_json(u) AS assignee,
+       (SELECT json_agg(c) FROM (
+            SELECT id, body FROM comments
+            WHERE workspace_id = i.workspace_id AND issue_id = i.id
+            ORDER BY created_at DESC, id DESC LIMIT 20
+        ) c) AS comments
+FROM issues i
+LEFT JOIN users u ON u.workspace_id = i.workspace_id AND u.id = i.assignee_id
+WHERE i.workspace_id = :jwt_workspace_id AND i.id = :issue_id;

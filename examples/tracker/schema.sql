@@ -1,4 +1,4 @@
--- An issue tracker with project membership, labels, comments and reactions.
+-- An issue tracker with project membership, sub-issues, labels, comments and reactions.
 
 CREATE TYPE issue_status AS ENUM ('backlog', 'todo', 'in_progress', 'done', 'canceled');
 
@@ -33,7 +33,8 @@ CREATE TABLE issues (
     status issue_status NOT NULL DEFAULT 'backlog',
     points integer,
     rank text NOT NULL,
-    modified_at timestamptz NOT NULL
+    modified_at timestamptz NOT NULL,
+    parent_id bigint REFERENCES issues
 );
 
 CREATE TABLE labels (

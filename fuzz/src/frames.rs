@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FRAME_HEADER_BYTES, FrameDecoder, FrameEncoder};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::record::Part;
 use livejoin_protocol::writer::WriterRequest;
 use livejoin_simulation::{Fault, Injector, heal_faults};
 use rand::prelude::*;
@@ -61,18 +63,20 @@ fn encode_frame(message: &Message) -> Vec<u8> {
     frame
 }
 
-/// Returns a compressed frame with many of the parts in `messages`, since no simulated message is large enough.
+/// Returns a frame with a compressed batch of many of the parts in `messages`, since no simulated batch is large enough.
 fn encode_compressed_frame(messages: &[Message]) -> Vec<u8> {
-    let parts = messages.iter().flat_map(|message| match message {
-        Message::WriterRequest(WriterRequest::StoreParts { parts, .. }) => parts.as_slice(),
+    let batches = messages.iter().flat_map(|message| match message {
+        Message::WriterRequest(WriterRequest::StoreParts { batches, .. }) => batches.as_slice(),
+        Message::WriterRequest(WriterRequest::AppendWithParts { parts, .. }) => std::slice::from_ref(parts),
         _ => &[],
     });
-    let parts = parts.cycle().take(COMPRESSED_PART_COUNT).cloned().collect();
-    let message = WriterRequest::StoreParts { epoch: 1, batch_id: 1, parts }.into();
-    let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
-    encoder.enable_compression();
-    encoder.append_frame(&message, &mut frame).expect("the message is below the size limit");
-    assert!(frame.len() < encode_frame(&message).len(), "the frame is not compressed");
+    let parts = batches.cycle().flat_map(PartBatch::iterate_parts).take(COMPRESSED_PART_COUNT);
+    let parts: Vec<Part> = parts.map(|part| Part { record_index: 1, ..part }).collect();
+    let mut batch = PartBatch::from_parts(1, &parts);
+    let byte_count = batch.get_byte_count();
+    batch.enable_compression();
+    let frame = encode_frame(&WriterRequest::StoreParts { epoch: 1, batch_id: 1, batches: vec![batch] }.into());
+    assert!(frame.len() < byte_count, "the frame is not compressed");
     frame
 }
 
@@ -83,10 +87,10 @@ fn decode_frame(mut frame: &[u8]) -> Option<Message> {
     }
 }
 
-/// Writes the payload's length and the sequence number 0. Keeps the length's top four bits, which mark compression.
+/// Writes the payload's length and the sequence number 0.
 fn repair_header(frame: &mut [u8]) {
     if let Some((header, payload)) = frame.split_first_chunk_mut::<FRAME_HEADER_BYTES>() {
-        *header = (u64::from_le_bytes(*header) & 0xf000_0000 | payload.len() as u64).to_le_bytes();
+        *header = (payload.len() as u64).to_le_bytes();
     }
 }
 

@@ -25,7 +25,7 @@ pub fn fuzz_log_files(random: &mut StdRng) -> usize {
     RESTART_COUNT
 }
 
-fn damage_files(random: &mut StdRng, disk: &MemoryDisk) -> std::io::Result<()> {
+pub fn damage_files(random: &mut StdRng, disk: &MemoryDisk) -> std::io::Result<()> {
     let names = disk.list_files()?;
     let contents = names.iter().map(|name| disk.read_file(name, 0, u64::MAX)).collect::<Result<Vec<_>, _>>()?;
     let file_count = random.random_range(1..=3);

@@ -7,6 +7,7 @@ mod frames;
 mod log_entries;
 mod log_files;
 mod mutation;
+mod store_files;
 mod values;
 
 use std::process::ExitCode;
@@ -30,6 +31,8 @@ enum Target {
     LogFiles,
     /// The entries in a log server's record files and journal, with valid checksums
     LogEntries,
+    /// The files of one engine of a simulated cluster, and its manifest with valid checksums
+    StoreFiles,
 }
 
 #[derive(Parser)]
@@ -51,6 +54,7 @@ fn run_seed(target: Target, seed: u64) -> usize {
         Target::Values => values::fuzz_values(random),
         Target::Clients => clients::fuzz_clients(random),
         Target::LogFiles => log_files::fuzz_log_files(random),
+        Target::StoreFiles => store_files::fuzz_store_files(random),
         Target::LogEntries => log_entries::fuzz_log_entries(random),
     }
 }

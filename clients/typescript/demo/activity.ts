@@ -2,7 +2,7 @@
 
 import type { Version } from "livejoin";
 import { useLiveClient } from "livejoin/react";
-import { useState, useSyncExternalStore } from "react";
+import { useSyncExternalStore } from "react";
 
 import { callApi, formatVersion } from "./api.js";
 
@@ -16,6 +16,7 @@ export interface ActivityEvent {
 }
 
 let events: readonly ActivityEvent[] = [];
+let pendingWriteCount = 0;
 const listeners = new Set<() => void>();
 
 export function logEvent(severity: ActivityEvent["severity"], text: string): void {
@@ -38,20 +39,31 @@ export function useEvents(): readonly ActivityEvent[] {
   return useSyncExternalStore(addListener, () => events);
 }
 
-/** `isSaving` lasts until the results show the write, not only until it is committed. */
-export function useWrite() {
+/** Returns whether the page has a write that the results do not show yet. */
+export function useIsSaving(): boolean {
+  return useSyncExternalStore(addListener, () => pendingWriteCount > 0);
+}
+
+function addPendingWrites(count: number): void {
+  pendingWriteCount += count;
+  listeners.forEach((listener) => listener());
+}
+
+/** Returns a function that resolves to true once the results show its write, or to false if the write has failed. */
+export function useWrite(): (method: string, path: string, body: object) => Promise<boolean> {
   const client = useLiveClient();
-  const [pendingCount, setPendingCount] = useState(0);
-  async function sendWrite(method: string, path: string, body: object): Promise<void> {
-    setPendingCount((count) => count + 1);
+  return async (method, path, body) => {
+    addPendingWrites(1);
     try {
       const { version } = await callApi<{ version: Version }>(method, path, body);
       await client.waitForVersion(version);
       logEvent("info", `Your edit is visible at ${formatVersion(version)}`);
+      return true;
     } catch (error) {
       logError(error);
+      return false;
+    } finally {
+      addPendingWrites(-1);
     }
-    setPendingCount((count) => count - 1);
-  }
-  return { sendWrite, isSaving: pendingCount > 0 };
+  };
 }

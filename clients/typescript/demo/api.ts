@@ -19,7 +19,7 @@ export interface Frontier {
 export interface ClusterStatus {
   version: Version;
   /** `frontiers` is null while an engine is down. */
-  engines: { name: string; frontiers: Record<Table, Frontier> | null }[];
+  engines: { name: string; pid: number; frontiers: Record<Table, Frontier> | null }[];
   withheld_tables: Table[];
   is_traffic_paused: boolean;
 }

@@ -2,7 +2,7 @@ import type { Int64 } from "livejoin";
 import { useConnectionState, useLiveClient, useLiveQuery, useVersion } from "livejoin/react";
 import { useEffect, useState } from "react";
 
-import { logEvent } from "./activity.js";
+import { logEvent, useIsSaving } from "./activity.js";
 import { formatVersion } from "./api.js";
 import { Board } from "./board.js";
 import { ClusterPanel } from "./cluster.js";
@@ -13,6 +13,7 @@ import { Avatar } from "./widgets.js";
 export function App({ projectId }: { projectId: number }) {
   const [openIssueId, setOpenIssueId] = useState<Int64>();
   const members = useLiveQuery(queries.team_members, {}).rows ?? [];
+  const isSaving = useIsSaving();
   useClientEventLog();
   return (
     <>
@@ -20,6 +21,7 @@ export function App({ projectId }: { projectId: number }) {
         <span className="logo" aria-hidden />
         <h1>Wuxi Boards</h1>
         <span className="project-name">Web app</span>
+        {isSaving && <span className="saving">Saving…</span>}
         <span className="members">
           {members.map((member) => (
             <Avatar key={member.id} name={member.display_name} />
@@ -44,11 +46,12 @@ export function App({ projectId }: { projectId: number }) {
 }
 
 function ConnectionBadge() {
-  const { status } = useConnectionState();
+  const { status, staleness } = useConnectionState();
   const version = useVersion();
+  const label = status === "connected" ? "Live" : status === "reconnecting" ? "Reconnecting" : "Connecting";
   return (
-    <span className="connection" data-status={status}>
-      {status === "connected" ? "Live" : status === "reconnecting" ? "Reconnecting" : "Connecting"}
+    <span className="connection" data-status={staleness ? "stale" : status} title={staleness?.message}>
+      {staleness ? "Stale" : label}
       {version && <code>{formatVersion(version)}</code>}
     </span>
   );

@@ -4,7 +4,7 @@ import { type DragEvent, memo, useEffect, useRef } from "react";
 
 import { useWrite } from "./activity.js";
 import { type BoardRow, queries } from "./queries.js";
-import { Avatar, LineForm, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
+import { Avatar, LineForm, LoadingNotice, PRIORITY_LABELS, STATUS_LABELS } from "./widgets.js";
 
 const OPEN_STATUSES = ["backlog", "todo", "in_progress", "in_review"] as const;
 const DRAG_TYPE = "application/x-issue-id";
@@ -15,8 +15,8 @@ interface OpenHandler {
 
 export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler) {
   const board = useLiveQuery(queries.board, { project_id: projectId });
-  const { sendWrite } = useWrite();
-  if (board.status === "loading") return <p className="placeholder">Loading the board…</p>;
+  const sendWrite = useWrite();
+  if (board.status === "loading") return <LoadingNotice />;
   if (board.status === "error") return <p className="placeholder">{board.error.message}</p>;
 
   function handleDrop(event: DragEvent, status: string) {
@@ -43,7 +43,7 @@ export function Board({ projectId, onOpen }: { projectId: number } & OpenHandler
         <LineForm
           placeholder="+ New issue"
           maxLength={200}
-          onSubmit={(title) => void sendWrite("POST", "issues", { title, status })}
+          onSubmit={(title) => sendWrite("POST", "issues", { title, status })}
         />
       </div>
     </section>

@@ -48,9 +48,14 @@ function useSamples(client: LiveClient): Sample[] {
   const [samples, setSamples] = useState<Sample[]>([]);
   useEffect(() => {
     let isPolling = true;
+    const enginePids = new Map<string, number>();
     async function pollStatus() {
       while (isPolling) {
         const status = await callApi<ClusterStatus>("GET", "status").catch(() => undefined);
+        for (const { name, pid } of status?.engines.filter(({ frontiers }) => frontiers) ?? []) {
+          if ((enginePids.get(name) ?? pid) !== pid) logEvent("info", `${name} has restarted`);
+          enginePids.set(name, pid);
+        }
         const sample = status && { ...status, tabVersion: client.getVersion() };
         setSamples((previous) => (sample ? [...previous, sample].slice(-SAMPLE_COUNT_MAX) : []));
         await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
@@ -114,15 +119,12 @@ function explainStatus(status: ClusterStatus): string {
 function StreamRow({ table, status }: { table: Table; status: ClusterStatus }) {
   const { version, is_stalled } = findFrontier(status, table);
   const isWithheld = status.withheld_tables.includes(table);
-  const tables = isWithheld
-    ? status.withheld_tables.filter((other) => other !== table)
-    : [...status.withheld_tables, table];
   const action = isWithheld ? "Release" : "Hold";
   const toggleStream = () =>
     runControl(
       "PUT",
       "withheld-streams",
-      { tables },
+      { table, is_withheld: !isWithheld },
       () => `${isWithheld ? "Released" : "Holding"} the ${table} stream`,
     );
   return (

@@ -7,7 +7,12 @@ import { App } from "./app.js";
 
 const createSession = () => callApi<Session>("POST", "session");
 const session = await createSession();
-const client = new LiveClient({ url: session.gateway_urls, token: async () => (await createSession()).token });
+// The counts stand above the cards that they count, so they wait with them.
+const client = new LiveClient({
+  url: session.gateway_urls,
+  suspension: false,
+  token: async () => (await createSession()).token,
+});
 
 createRoot(document.getElementById("root") as HTMLElement).render(
   <LiveProvider client={client}>

@@ -10,3 +10,11 @@ SELECT id, display_name, id = :jwt_sub AS is_viewer
 FROM users
 WHERE team_id = :jwt_team_id
 ORDER BY display_name, id;
+
+-- name: issue_comments
+SELECT c.id, c.body, u.display_name AS author_name
+FROM comments c
+LEFT JOIN users u ON u.team_id = c.team_id AND u.id = c.author_id
+WHERE c.team_id = :jwt_team_id AND c.issue_id = :issue_id
+ORDER BY c.id DESC
+LIMIT :limit;

@@ -76,6 +76,17 @@ export interface TeamMembersRow {
   readonly is_viewer: boolean | null;
 }
 
+export interface IssueCommentsParams {
+  readonly issue_id: livejoin.Int64 | bigint;
+  readonly limit: livejoin.Int64 | bigint;
+}
+
+export interface IssueCommentsRow {
+  readonly id: livejoin.Int64;
+  readonly body: string;
+  readonly author_name: string | null;
+}
+
 export const queries = {
   board: "board" as livejoin.Query<BoardParams, BoardRow>,
   status_counts: "status_counts" as livejoin.Query<StatusCountsParams, StatusCountsRow>,
@@ -84,4 +95,5 @@ export const queries = {
   inbox: "inbox" as livejoin.Query<InboxParams, InboxRow>,
   issue: "issue" as livejoin.Query<IssueParams, IssueRow>,
   team_members: "team_members" as livejoin.Query<TeamMembersParams, TeamMembersRow>,
+  issue_comments: "issue_comments" as livejoin.Query<IssueCommentsParams, IssueCommentsRow>,
 } as const;

@@ -1,4 +1,5 @@
-import type { SyntheticEvent } from "react";
+import { useConnectionState } from "livejoin/react";
+import { type SyntheticEvent, useState } from "react";
 
 export const STATUS_LABELS = {
   backlog: "Backlog",
@@ -21,23 +22,47 @@ export function Avatar({ name }: { name: string | null }) {
   );
 }
 
-/** A one-line form that clears itself when Enter submits it. */
-export function LineForm(props: { placeholder: string; maxLength: number; onSubmit: (text: string) => void }) {
-  function handleSubmit(event: SyntheticEvent<HTMLFormElement>) {
+export function LoadingNotice() {
+  const { staleness } = useConnectionState();
+  return <p className="placeholder">{staleness ? `Waiting, because ${staleness.message}.` : "Loading…"}</p>;
+}
+
+export function FailureNotice() {
+  return (
+    <p className="failure" role="alert">
+      Not saved. Press Enter in the field to try again.
+    </p>
+  );
+}
+
+/** A one-line form that clears itself when Enter submits it, and gets its text back if `onSubmit` resolves to false. */
+export function LineForm(props: {
+  placeholder: string;
+  maxLength: number;
+  onSubmit: (text: string) => Promise<boolean>;
+}) {
+  const [text, setText] = useState("");
+  const [hasFailed, setHasFailed] = useState(false);
+  async function handleSubmit(event: SyntheticEvent) {
     event.preventDefault();
-    const text = (new FormData(event.currentTarget).get("text") as string).trim();
-    if (text !== "") props.onSubmit(text);
-    event.currentTarget.reset();
+    const submittedText = text.trim();
+    setText("");
+    setHasFailed(false);
+    if (submittedText === "" || (await props.onSubmit(submittedText))) return;
+    setText((newerText) => `${submittedText} ${newerText}`.trim());
+    setHasFailed(true);
   }
   return (
-    <form className="line-form" onSubmit={handleSubmit}>
+    <form className="line-form" onSubmit={(event) => void handleSubmit(event)}>
       <input
-        name="text"
         placeholder={props.placeholder}
         aria-label={props.placeholder}
         maxLength={props.maxLength}
         autoComplete="off"
+        value={text}
+        onChange={(event) => setText(event.currentTarget.value)}
       />
+      {hasFailed && <FailureNotice />}
     </form>
   );
 }

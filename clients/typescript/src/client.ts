@@ -1,5 +1,6 @@
 import { Connection, type WebSocketConstructor } from "./connection.js";
 import { LiveError, wrapError } from "./error.js";
+import { parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
 import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
 import { buildRowFactory } from "./rows.js";
@@ -11,6 +12,7 @@ import type {
   Query,
   QueryResult,
   ResetEvent,
+  Staleness,
   Unsubscribe,
   UntypedRow,
   Version,
@@ -24,6 +26,13 @@ export interface ClientOptions {
   readonly token: TokenSource;
   /** Needed where there is no global `WebSocket`: on Node.js 20, pass that of the `ws` package. */
   readonly WebSocket?: WebSocketConstructor;
+  /**
+   * Whether a query that waits for long becomes `stale` alone, while the others advance. With `false`, all results
+   * always show one commit, and wait together. The default is `true`.
+   */
+  readonly suspension?: boolean;
+  /** The longest silence of a working gateway while the tab is visible: 1,000 to 30,000. The default is 5,000. */
+  readonly heartbeatIntervalMs?: number;
 }
 
 export interface FetchOptions {
@@ -33,13 +42,16 @@ export interface FetchOptions {
 }
 
 type QueryResponse =
-  { version: Version; columns: Column[]; rows: Json[][] } | { error: { code: string; message: string } };
+  | { version: Version; columns: Column[]; rows: Json[][]; stale?: Staleness }
+  | { error: { code: string; message: string } };
 
 /** One connection, and any number of live queries that are all at the same version. It connects on first use. */
 export class LiveClient {
   readonly #urls: readonly URL[];
   readonly #tokens: TokenCache;
   readonly #socketClass: WebSocketConstructor | undefined;
+  readonly #suspension: boolean;
+  readonly #heartbeatIntervalMs: number;
   readonly #store = new ResultStore(() => this.#scheduleRequests());
   readonly #waiters = new VersionWaiters();
   readonly #listeners = new Listeners<undefined>();
@@ -47,16 +59,20 @@ export class LiveClient {
   #state: ConnectionState = { status: "idle" };
   #areRequestsScheduled = false;
 
-  constructor({ url, token, WebSocket }: ClientOptions) {
+  constructor({ url, token, WebSocket, suspension = true, heartbeatIntervalMs = 5_000 }: ClientOptions) {
     this.#urls = [url].flat().map(parseGatewayUrl);
     if (this.#urls.length === 0) throw new TypeError("url is an empty list");
+    if (!Number.isInteger(heartbeatIntervalMs) || heartbeatIntervalMs < 1_000 || heartbeatIntervalMs > 30_000)
+      throw new RangeError(`heartbeatIntervalMs must be an integer from 1000 to 30000, got ${heartbeatIntervalMs}`);
+    this.#suspension = suspension;
+    this.#heartbeatIntervalMs = heartbeatIntervalMs;
     this.#tokens = new TokenCache(token);
     this.#socketClass = WebSocket;
   }
 
   /**
    * Calls `listener` with the current result, and again after each change. Equal queries share one subscription.
-   * When a listener runs, `getResult` already returns every other query at the same version.
+   * When a listener runs, `getResult` already returns every other `live` query at the same version.
    */
   subscribe<Params extends object, Row = UntypedRow>(
     query: Query<Params, Row>,
@@ -84,16 +100,12 @@ export class LiveClient {
     query: Query<Params, Row>,
     params: NoInfer<Params>,
     { minimumVersion, signal }: FetchOptions = {},
-  ): Promise<{ version: Version; rows: Row[] }> {
-    const body = JSON.stringify({
-      query,
-      params: JSON.parse(serializeParams(params)) as object,
-      minimum_version: minimumVersion,
-    });
-    const headers = { authorization: `Bearer ${await this.#tokens.getToken()}` };
+  ): Promise<{ version: Version; rows: Row[]; staleness?: Staleness }> {
+    const body = stringifyJson({ query, params, minimum_version: minimumVersion });
+    const headers = { authorization: `Bearer ${await this.#tokens.getUsableToken()}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
     const answer = await fetch(url, { method: "POST", headers, body, signal })
-      .then((response) => response.json() as Promise<QueryResponse>)
+      .then(async (response) => parseJson(await response.text()) as QueryResponse)
       .catch((cause: unknown) => {
         signal?.throwIfAborted();
         throw wrapError(cause, "disconnected", `POST ${url.href} failed`);
@@ -102,11 +114,12 @@ export class LiveClient {
       if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
       throw new LiveError(answer.error.code, answer.error.message);
     }
-    return { version: answer.version, rows: answer.rows.map(buildRowFactory(answer.columns)) as Row[] };
+    const rows = answer.rows.map(buildRowFactory(answer.columns)) as Row[];
+    return { version: answer.version, rows, ...(answer.stale && { staleness: answer.stale }) };
   }
 
   /**
-   * Resolves once all results include the commit of `version`, and keeps waiting across reconnects.
+   * Resolves once all results, suspended ones too, include the commit of `version`, and keeps waiting across reconnects.
    * Rejects with the code `rewound` if a rewind discarded that commit.
    */
   async waitForVersion(version: Version, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
@@ -123,7 +136,7 @@ export class LiveClient {
     await this.#connection?.refreshToken();
   }
 
-  /** Returns the version of all results that have rows. */
+  /** Returns the version of all results that have rows, except suspended ones. */
   getVersion(): Version | undefined {
     return this.#store.version;
   }
@@ -156,7 +169,14 @@ export class LiveClient {
     const socketClass = this.#socketClass ?? (globalThis as { WebSocket?: WebSocketConstructor }).WebSocket;
     if (!socketClass)
       throw new TypeError('there is no global WebSocket; pass the WebSocket option from the "ws" package');
-    this.#connection = new Connection(this.#urls, this.#tokens, socketClass, {
+    const options = {
+      urls: this.#urls,
+      tokens: this.#tokens,
+      socketClass,
+      suspension: this.#suspension,
+      heartbeatIntervalMs: this.#heartbeatIntervalMs,
+    };
+    this.#connection = new Connection(options, {
       handleOpen: () => {
         this.#state = { status: "connected" };
         this.#store.handleConnect();
@@ -172,6 +192,15 @@ export class LiveClient {
   #handleMessage(message: ServerMessage): void {
     if (message.type === "subscribed" || message.type === "update") {
       this.#store.applyResults(message);
+    } else if (message.type === "stale") {
+      const staleness = { cause: message.cause, message: message.message };
+      this.#state = { status: "connected", staleness };
+      this.#store.setConnectionStaleness(staleness);
+    } else if (message.type === "current") {
+      this.#state = { status: "connected" };
+      this.#store.setConnectionStaleness(undefined);
+    } else if (message.type === "suspended") {
+      this.#store.suspendSubscription(message.id, { cause: message.cause, message: message.message });
     } else if (message.type === "rewound") {
       this.#waiters.handleRewound(message.version);
     } else if (message.type === "error" && message.id !== undefined) {
@@ -207,7 +236,7 @@ export class LiveClient {
   #sendRequests(): void {
     if (!this.#connection?.isOpen) return;
     const requests = this.#store.takeRequests();
-    if (!this.#store.isResuming) requests.push(...this.#waiters.advanceWaiters(this.#store.version));
+    if (!this.#store.isResuming) requests.push(...this.#waiters.advanceWaiters(this.#store.lowestVersion));
     for (const request of requests) this.#connection.sendMessage(request);
   }
 }

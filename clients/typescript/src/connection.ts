@@ -1,11 +1,10 @@
 /**
  * Keeps one authenticated WebSocket open: reconnects with jittered backoff, refreshes the token, and detects a dead peer.
- *
- * The server expects no heartbeat, so throttled timers never cost the connection. A late timer only delays a check,
- * since each deadline starts when its request is sent.
  */
 
 import { LiveError, wrapError } from "./error.js";
+import { parseJson, stringifyJson } from "./json.js";
+import { HIDDEN_HEARTBEAT_INTERVAL_MS, Liveness } from "./liveness.js";
 import type { ClientMessage, ServerMessage } from "./protocol.js";
 import type { TokenCache } from "./tokens.js";
 
@@ -13,11 +12,7 @@ const BACKOFF_INITIAL_MS = 1_000;
 const BACKOFF_MAX_MS = 15_000;
 /** A connection that was answered and lasted this long resets the backoff. */
 const STABLE_DURATION_MS = 2_000;
-const CHECK_INTERVAL_MS = 1_000;
-/** Browsers hide WebSocket pongs. After this much silence, a `refresh` serves as a probe. */
-const SILENCE_MAX_MS = 30_000;
-/** For the WebSocket handshake, and for the answer to a probe. */
-const RESPONSE_TIMEOUT_MS = 20_000;
+const CHECK_INTERVAL_MS = 500;
 const TOKEN_RETRY_INTERVAL_MS = 5_000;
 
 /** The part of the standard `WebSocket` that the client uses. The `ws` package has it too. */
@@ -31,6 +26,14 @@ interface Socket {
 
 export type WebSocketConstructor = new (url: string) => Socket;
 
+export interface ConnectionOptions {
+  readonly urls: readonly URL[];
+  readonly tokens: TokenCache;
+  readonly socketClass: WebSocketConstructor;
+  readonly suspension: boolean;
+  readonly heartbeatIntervalMs: number;
+}
+
 export interface ConnectionHandlers {
   handleOpen(): void;
   /** An exception ends the connection with `protocol_violation`. */
@@ -42,35 +45,36 @@ export interface ConnectionHandlers {
 /** One WebSocket, from the request for its token to its close. Times are from `Date.now()`. */
 interface Attempt {
   socket?: Socket;
+  /** Set with `socket`. */
+  liveness?: Liveness;
   /** Set once the socket is open. */
   token?: string;
   hasCachedToken: boolean;
   firstMessageTime?: number;
-  lastMessageTime: number;
-  responseDeadline: number;
   nextRefreshTime: number;
+  /** The `interval_ms` of the newest `heartbeat` request. */
+  requestedIntervalMs?: number;
 }
 
 export class Connection {
   readonly #urls: readonly URL[];
   readonly #tokens: TokenCache;
-  readonly #socketClass: WebSocketConstructor;
+  readonly #options: ConnectionOptions;
   readonly #handlers: ConnectionHandlers;
   readonly #checkTimer = setInterval(() => this.#checkAttempt(), CHECK_INTERVAL_MS);
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #attempt: Attempt | undefined;
   #failureCount = 0;
   #urlIndex = 0;
+  #lastCheckTime = Date.now();
+  #wasCheckLate = false;
 
-  constructor(
-    urls: readonly URL[],
-    tokens: TokenCache,
-    socketClass: WebSocketConstructor,
-    handlers: ConnectionHandlers,
-  ) {
-    [this.#tokens, this.#socketClass, this.#handlers] = [tokens, socketClass, handlers];
+  constructor(options: ConnectionOptions, handlers: ConnectionHandlers) {
+    this.#options = options;
+    this.#tokens = options.tokens;
+    this.#handlers = handlers;
     // With one order for all clients, those of a failed gateway would all move to the same successor.
-    this.#urls = urls
+    this.#urls = options.urls
       .map((url) => ({ url, rank: Math.random() }))
       .sort((left, right) => left.rank - right.rank)
       .map(({ url }) => url);
@@ -91,7 +95,7 @@ export class Connection {
   }
 
   sendMessage(message: ClientMessage): void {
-    this.#attempt?.socket?.send(JSON.stringify(message));
+    this.#attempt?.socket?.send(stringifyJson(message));
   }
 
   /** Sends the cache's token if it differs from the one in force. */
@@ -101,6 +105,7 @@ export class Connection {
     if (attempt?.token === undefined || attempt.token === token) return;
     attempt.token = token;
     this.sendMessage({ type: "refresh", token });
+    this.#updateHeartbeats(attempt);
   }
 
   close(): void {
@@ -116,7 +121,7 @@ export class Connection {
   #startAttempt(): void {
     clearTimeout(this.#reconnectTimer);
     const hasCachedToken = this.#tokens.getCachedToken() !== undefined;
-    const attempt = { hasCachedToken, lastMessageTime: Date.now(), responseDeadline: Infinity, nextRefreshTime: 0 };
+    const attempt = { hasCachedToken, nextRefreshTime: 0 };
     this.#attempt = attempt;
     this.#openSocket(attempt).catch((cause: unknown) => {
       this.#failAttempt(attempt, wrapError(cause, "disconnected", `cannot connect to ${this.url.origin}`));
@@ -124,15 +129,20 @@ export class Connection {
   }
 
   async #openSocket(attempt: Attempt): Promise<void> {
-    const token = await this.#tokens.getToken();
+    const token = await this.#tokens.getUsableToken();
     if (attempt !== this.#attempt) return;
-    const socket = new this.#socketClass(new URL("v1/live", this.url).href.replace(/^http/, "ws"));
+    // The token function has failed, and the token is the previous one.
+    if (this.#tokens.getCachedToken() === undefined) attempt.hasCachedToken = true;
+    const socket = new this.#options.socketClass(new URL("v1/live", this.url).href.replace(/^http/, "ws"));
     attempt.socket = socket;
-    attempt.responseDeadline = Date.now() + RESPONSE_TIMEOUT_MS;
+    const liveness = new Liveness(this.#getHeartbeatIntervalMs(), this.#getRoundCount());
+    attempt.liveness = liveness;
     socket.addEventListener("open", () => {
       if (attempt !== this.#attempt) return;
-      Object.assign(attempt, { token, lastMessageTime: Date.now(), responseDeadline: Infinity });
-      this.sendMessage({ type: "hello", token, reset_differences: true });
+      attempt.token = token;
+      liveness.handleResponse();
+      this.sendMessage({ type: "hello", token, reset_differences: true, suspension: this.#options.suspension });
+      this.#updateHeartbeats(attempt);
       this.#handlers.handleOpen();
     });
     socket.addEventListener("message", ({ data }) => this.#receiveMessage(attempt, String(data)));
@@ -146,15 +156,15 @@ export class Connection {
   #receiveMessage(attempt: Attempt, text: string): void {
     if (attempt !== this.#attempt) return;
     try {
-      const message = JSON.parse(text) as ServerMessage;
+      const message = parseJson(text) as ServerMessage;
       if (message.type === "error" && message.id === undefined) {
         this.#failAttempt(attempt, new LiveError(message.code, message.message));
         return;
       }
-      attempt.lastMessageTime = Date.now();
-      attempt.firstMessageTime ??= attempt.lastMessageTime;
-      attempt.responseDeadline = Infinity;
-      this.#handlers.handleMessage(message);
+      attempt.firstMessageTime ??= Date.now();
+      attempt.liveness?.handleResponse(text, message.type === "heartbeat" ? message.next_bytes : undefined);
+      if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
+      this.#refreshDueToken(attempt);
     } catch (cause) {
       this.#failAttempt(attempt, wrapError(cause, "protocol_violation", "cannot apply a message"));
     }
@@ -164,19 +174,48 @@ export class Connection {
     if (attempt !== this.#attempt) return;
     this.#dropAttempt();
     if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    // A full gateway says nothing about the others, so the delay doubles only after all have been tried.
-    const roundCount = Math.floor(this.#failureCount++ / this.#urls.length);
-    const delayMaxMs = Math.min(BACKOFF_INITIAL_MS * 2 ** roundCount, BACKOFF_MAX_MS);
+    const delayMaxMs = Math.min(BACKOFF_INITIAL_MS * 2 ** this.#getRoundCount(), BACKOFF_MAX_MS);
+    this.#failureCount++;
     this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
     this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
 
     let isRefusal = error.code === "invalid_message" || error.code === "message_too_large";
     if (error.code === "unauthorized") {
+      const wasAccepted = attempt.firstMessageTime !== undefined;
+      if (attempt.token && wasAccepted && error.message.includes("expired")) this.#tokens.handleExpiry(attempt.token);
       this.#tokens.invalidateToken();
       // A token that was accepted before, or that is not new, has probably just expired.
-      isRefusal = attempt.firstMessageTime === undefined && !attempt.hasCachedToken;
+      isRefusal = !wasAccepted && !attempt.hasCachedToken;
     }
     this.#handlers.handleClose(error, isRefusal);
+  }
+
+  /** A full gateway says nothing about the others, so delays and timeouts double only after all have been tried. */
+  #getRoundCount(): number {
+    return Math.floor(this.#failureCount / this.#urls.length);
+  }
+
+  #getHeartbeatIntervalMs(): number {
+    const isHidden = typeof document !== "undefined" && document.visibilityState === "hidden";
+    return isHidden ? 0 : this.#options.heartbeatIntervalMs;
+  }
+
+  /** Browsers throttle the timers of a hidden tab, but not its messages. So heartbeats wake it for a short token. */
+  #updateHeartbeats(attempt: Attempt): void {
+    if (attempt.token === undefined || !attempt.liveness) return;
+    attempt.liveness.heartbeatIntervalMs = this.#getHeartbeatIntervalMs();
+    const hiddenIntervalMs = this.#tokens.getWakeIntervalMs() || HIDDEN_HEARTBEAT_INTERVAL_MS;
+    const intervalMs = attempt.liveness.heartbeatIntervalMs || hiddenIntervalMs;
+    if (intervalMs === attempt.requestedIntervalMs) return;
+    attempt.requestedIntervalMs = intervalMs;
+    this.sendMessage({ type: "heartbeat", interval_ms: intervalMs });
+  }
+
+  #refreshDueToken(attempt: Attempt): void {
+    if (attempt !== this.#attempt || attempt.token === this.#tokens.getCachedToken()) return;
+    if (Date.now() < attempt.nextRefreshTime) return;
+    // If the token function keeps failing, the token expires, and the next attempt reports the failure.
+    this.refreshToken().catch(() => (attempt.nextRefreshTime = Date.now() + TOKEN_RETRY_INTERVAL_MS));
   }
 
   #dropAttempt(): void {
@@ -185,28 +224,29 @@ export class Connection {
     socket?.close();
   }
 
-  #checkAttempt(silenceMaxMs = SILENCE_MAX_MS): void {
+  #checkAttempt(isProbeForced = false): void {
     const [attempt, now] = [this.#attempt, Date.now()];
-    if (attempt && now >= attempt.responseDeadline) {
-      const message = `${this.url.origin} did not answer within ${RESPONSE_TIMEOUT_MS} ms`;
+    // After the thread was blocked, a response may be queued behind this timer. So one late check gives up nothing.
+    const isLate = now - this.#lastCheckTime > 2 * CHECK_INTERVAL_MS;
+    const timeoutMs = isLate && !this.#wasCheckLate ? undefined : attempt?.liveness?.findExpiredTimeoutMs();
+    this.#lastCheckTime = now;
+    this.#wasCheckLate = isLate;
+    if (attempt && timeoutMs !== undefined) {
+      const message = `${this.url.origin} did not answer within ${timeoutMs} ms`;
       this.#failAttempt(attempt, new LiveError("disconnected", message));
       return;
     }
     if (attempt?.token === undefined) return;
-    if (attempt.token !== this.#tokens.getCachedToken() && now >= attempt.nextRefreshTime) {
-      // If the token function keeps failing, the token expires, and the next attempt reports the failure.
-      this.refreshToken().catch(() => (attempt.nextRefreshTime = Date.now() + TOKEN_RETRY_INTERVAL_MS));
-    }
-    if (now - attempt.lastMessageTime >= silenceMaxMs && attempt.responseDeadline === Infinity) {
-      attempt.responseDeadline = now + RESPONSE_TIMEOUT_MS;
-      this.sendMessage({ type: "refresh", token: attempt.token });
-    }
+    this.#refreshDueToken(attempt);
+    // Browsers hide WebSocket pongs, so a `refresh` serves as the probe.
+    if (attempt.liveness?.startProbe(isProbeForced)) this.sendMessage({ type: "refresh", token: attempt.token });
   }
 
-  /** The network is back or the tab is shown: skips the remaining backoff, or verifies the open socket. */
+  /** Adapts the heartbeats. If the network is back or the tab is shown, skips the backoff or probes the open socket. */
   readonly #handleWake = (): void => {
+    if (this.#attempt) this.#updateHeartbeats(this.#attempt);
     if (document.visibilityState === "hidden") return;
-    if (this.#attempt) this.#checkAttempt(0);
+    if (this.#attempt) this.#checkAttempt(true);
     else this.#startAttempt();
   };
 }

@@ -1,6 +1,7 @@
 /** The messages of the client protocol. */
 
-import type { Json, ResetReason, Version } from "./types.js";
+import { RawJson, stringifyJson } from "./json.js";
+import type { Json, ResetReason, Staleness, Version } from "./types.js";
 
 export interface Column {
   name: string;
@@ -29,6 +30,10 @@ export interface ResultsMessage {
 export type ServerMessage =
   | ResultsMessage
   | { type: "rewound"; version: Version }
+  | ({ type: "stale" } & Staleness)
+  | { type: "current" }
+  | ({ type: "suspended"; id: number } & Staleness)
+  | { type: "heartbeat"; next_bytes?: number }
   | { type: "refreshed"; expires_at: number }
   | { type: "error"; id?: number; code: string; message: string };
 
@@ -40,7 +45,8 @@ export interface SubscribeEntry {
 }
 
 export type ClientMessage =
-  | { type: "hello"; token: string; reset_differences: boolean }
+  | { type: "hello"; token: string; reset_differences: boolean; suspension: boolean }
+  | { type: "heartbeat"; interval_ms: number }
   | { type: "refresh"; token: string }
   | { type: "subscribe"; subscriptions: SubscribeEntry[] }
   | { type: "unsubscribe"; ids: number[] }
@@ -56,15 +62,7 @@ export function compareVersions(left: Version, right: Version): number {
  * @throws RangeError for an integer beyond ±(2^53 − 1) that is a `number`, since it may have lost digits already.
  */
 export function serializeParams(params: object): string {
+  if (params instanceof RawJson) return params.text;
   const entries = Object.entries(params).sort(([left], [right]) => (left < right ? -1 : 1));
-  return JSON.stringify(Object.fromEntries(entries), (name, value: unknown) => {
-    if (typeof value === "bigint") return Number.isSafeInteger(Number(value)) ? Number(value) : String(value);
-    if (typeof value !== "number") return value;
-    // JSON would turn NaN into null, which switches an optional filter off.
-    if (!Number.isFinite(value)) return String(value);
-    if (Number.isInteger(value) && !Number.isSafeInteger(value)) {
-      throw new RangeError(`parameter "${name}" is ${value}, which is not a safe integer; pass a bigint or a string`);
-    }
-    return value;
-  });
+  return stringifyJson(Object.fromEntries(entries));
 }

@@ -8,13 +8,15 @@ import {
   useCallback,
   useContext,
   useMemo,
+  useState,
   useSyncExternalStore,
 } from "react";
 
 import type { LiveClient } from "./client.js";
+import { RawJson } from "./json.js";
 import { serializeParams } from "./protocol.js";
 import { LOADING_RESULT } from "./store.js";
-import type { ConnectionState, Query, QueryResult, UntypedRow, Version } from "./types.js";
+import type { ConnectionState, ListResult, Query, QueryResult, UntypedRow, Version } from "./types.js";
 
 const ClientContext = createContext<LiveClient | undefined>(undefined);
 const SERVER_CONNECTION_STATE: ConnectionState = { status: "idle" };
@@ -43,13 +45,57 @@ export function useLiveQuery<Params extends object, Row = UntypedRow>(
   const paramsJson = params && serializeParams(params);
   const store = useMemo(() => {
     if (paramsJson === null) return { subscribe: () => () => undefined, getResult: () => LOADING_RESULT };
-    const stableParams = JSON.parse(paramsJson) as Params;
+    const stableParams = new RawJson(paramsJson) as Params;
     return {
       subscribe: (listener: () => void) => client.subscribe(query, stableParams, listener),
       getResult: () => client.getResult(query, stableParams),
     };
   }, [client, query, paramsJson]);
   return useSyncExternalStore<QueryResult<Row>>(store.subscribe, store.getResult, () => LOADING_RESULT);
+}
+
+/**
+ * Returns the first `pageSize` rows of a query that ends with `LIMIT :limit`, and one more page after each `loadMore`.
+ *
+ * The rows are always the result of one subscription, so a row that moves is never missing or repeated. The shorter
+ * subscription stays in use until the longer one has a result. Other arguments start again with one page.
+ */
+export function useLiveList<Params extends object, Row = UntypedRow>(
+  query: Query<Params, Row>,
+  params: NoInfer<Omit<Params, "limit">> | null,
+  pageSize: number,
+): ListResult<Row> {
+  if (!Number.isInteger(pageSize) || pageSize < 1)
+    throw new RangeError(`pageSize must be a positive integer, got ${pageSize}`);
+  const listKey = `${query} ${pageSize} ${params && serializeParams(params)}`;
+  const firstPage = { listKey, loadedCount: pageSize, requestedCount: pageSize };
+  const [storedCounts, setCounts] = useState(firstPage);
+  let counts = storedCounts.listKey === listKey ? storedCounts : firstPage;
+  // One additional row shows whether the list continues.
+  const addLimit = (rowCount: number) => params && ({ ...params, limit: rowCount + 1 } as Params);
+  const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount));
+  const requestedResult = useLiveQuery(query, addLimit(counts.requestedCount));
+  const isExtended = counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined;
+  if (isExtended) counts = { ...counts, loadedCount: counts.requestedCount };
+  if (counts !== storedCounts) setCounts(counts);
+  const result = isExtended ? requestedResult : loadedResult;
+  const { loadedCount } = counts;
+
+  return useMemo(() => {
+    const hasMore = result.rows !== undefined && result.rows.length > loadedCount;
+    const paging = {
+      hasMore,
+      isLoadingMore: hasMore && requestedResult.status === "loading",
+      loadMoreError: hasMore ? requestedResult.error : undefined,
+      loadMore: () => {
+        if (!hasMore) return;
+        if (requestedResult.status === "error") requestedResult.retry();
+        else setCounts({ listKey, loadedCount, requestedCount: loadedCount + pageSize });
+      },
+    };
+    if (!result.rows) return { ...result, ...paging };
+    return { ...result, rows: result.rows.slice(0, loadedCount), keys: result.keys.slice(0, loadedCount), ...paging };
+  }, [result, requestedResult, listKey, loadedCount, pageSize]);
 }
 
 export function useConnectionState(): ConnectionState {

@@ -1,35 +1,46 @@
 /**
  * The subscriptions of a client and their results.
  *
- * Invariant: all results that have rows are at one version, `version`, whenever a listener runs. So a message is applied
- * to every subscription before the first listener is called, and after a reconnect nothing new is requested until the
- * stale results have resumed, which they do together.
+ * Invariant: whenever a listener runs, all results that have rows and are not suspended are at one version, `version`. So
+ * a message is applied to every subscription before the first listener is called, and after a reconnect nothing new is
+ * requested until the results have resumed, which they do together. A suspended result is `stale`, at its own version.
  */
 
 import type { LiveError } from "./error.js";
+import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
-import type { ClientMessage, ResultsMessage, SubscribeEntry } from "./protocol.js";
+import { type ClientMessage, type ResultsMessage, type SubscribeEntry, compareVersions } from "./protocol.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";
-import type { LoadingResult, QueryResult, ResetEvent, Unsubscribe, Version } from "./types.js";
+import type { LoadingResult, QueryResult, ResetEvent, Staleness, Unsubscribe, Version } from "./types.js";
 
 export const LOADING_RESULT: LoadingResult = Object.freeze({ status: "loading" });
+
+const DISCONNECTED: Staleness = Object.freeze({ cause: "disconnected", message: "the client is not connected" });
 
 /** A subscription outlives its last listener by this long, so that a component that remounts finds its rows. */
 const RETENTION_MS = 1_000;
 
+/** The bound on the random delay before a `forbidden` query is requested again. It doubles with each denial. */
+const ACCESS_RETRY_INITIAL_MS = 1_000;
+const ACCESS_RETRY_MAX_MS = 15_000;
+
 interface Subscription {
   readonly key: string;
   readonly query: string;
-  readonly params: object;
+  readonly params: RawJson;
   readonly listeners: Listeners<undefined>;
   result: QueryResult;
   rowSet?: RowSet;
   handle?: string;
+  /** Set while updates do not move its rows: from a disconnect or a suspension until `subscribed`. */
+  hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
   /** Whether the next `subscribe` message should include it. */
   isRequestDue: boolean;
   /** Its id on the current connection. Ids are never reused, since late messages may name an ended subscription. */
   id?: number;
   removalTimer?: ReturnType<typeof setTimeout>;
+  /** Set from a `forbidden` error until the next result. */
+  accessRetry?: { readonly delayMaxMs: number; readonly timer: ReturnType<typeof setTimeout> };
 }
 
 export class ResultStore {
@@ -42,16 +53,26 @@ export class ResultStore {
   readonly #endedIds: number[] = [];
   readonly #scheduleRequests: () => void;
   #nextId = 1;
+  #connectionStaleness: Staleness | undefined;
 
   /** `scheduleRequests` is called when `takeRequests` has something new to return. */
   constructor(scheduleRequests: () => void) {
     this.#scheduleRequests = scheduleRequests;
   }
 
-  /** Whether stale results await the answer to their resume. */
+  /** Whether results from before a disconnect await the answer to their resume. */
   get isResuming(): boolean {
-    for (const { result } of this.#subscriptionsById.values()) if (result.status === "stale") return true;
+    for (const { hold } of this.#subscriptionsById.values()) if (hold?.staleness.cause === "disconnected") return true;
     return false;
+  }
+
+  /** The version that all results with rows have reached, suspended ones included. */
+  get lowestVersion(): Version | undefined {
+    let lowest = this.version;
+    for (const { hold } of this.#subscriptionsByKey.values()) {
+      if (lowest && hold?.version && compareVersions(hold.version, lowest) < 0) lowest = hold.version;
+    }
+    return lowest;
   }
 
   getResult(query: string, paramsJson: string): QueryResult {
@@ -80,11 +101,12 @@ export class ResultStore {
     const subscriptions: SubscribeEntry[] = [];
     for (const subscription of this.#subscriptionsByKey.values()) {
       if (!subscription.isRequestDue) continue;
-      const { query, params, handle } = subscription;
+      const { query, params, handle, hold } = subscription;
       const id = (subscription.id = this.#nextId++);
       subscription.isRequestDue = false;
+      clearTimeout(subscription.accessRetry?.timer);
       this.#subscriptionsById.set(id, subscription);
-      const resume = handle !== undefined && this.version ? { handle, version: this.version } : undefined;
+      const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
       subscriptions.push({ id, query, params, resume });
     }
     if (subscriptions.length > 0) requests.push({ type: "subscribe", subscriptions });
@@ -106,14 +128,25 @@ export class ResultStore {
     });
     this.version = version;
     for (const { subscription, delta, rowSet } of changes) {
-      if (rowSet !== subscription.rowSet || subscription.result.status !== "live") {
-        this.#setResult(subscription, { status: "live", rows: rowSet.rows, keys: rowSet.keys });
-      }
       subscription.rowSet = rowSet;
+      subscription.hold = subscription.accessRetry = undefined;
+      this.#publishRows(subscription);
       subscription.handle = delta.handle ?? subscription.handle;
       const { query, params } = subscription;
-      if (delta.reset) this.#resets.push({ query, params, reason: delta.reset, version });
+      if (delta.reset)
+        this.#resets.push({ query, params: parseJson(params.text) as object, reason: delta.reset, version });
     }
+  }
+
+  /** Applies `stale`, or with `undefined`, `current`. */
+  setConnectionStaleness(staleness: Staleness | undefined): void {
+    this.#connectionStaleness = staleness;
+    for (const subscription of this.#subscriptionsById.values()) this.#publishRows(subscription);
+  }
+
+  suspendSubscription(id: number, staleness: Staleness): void {
+    const subscription = this.#subscriptionsById.get(id);
+    if (subscription) this.#holdRows(subscription, staleness);
   }
 
   applyError(id: number, error: LiveError): void {
@@ -121,6 +154,10 @@ export class ResultStore {
     if (!subscription) return;
     this.#subscriptionsById.delete(id);
     subscription.id = undefined;
+    if (error.code === "forbidden") {
+      this.#scheduleAccessRetry(subscription);
+      if (subscription.result.error?.code === "forbidden") return;
+    }
     this.#failSubscription(subscription, error);
   }
 
@@ -128,13 +165,14 @@ export class ResultStore {
   handleDisconnect(error: LiveError, isRefusal: boolean): void {
     this.#subscriptionsById.clear();
     this.#endedIds.length = 0;
+    this.#connectionStaleness = undefined;
     for (const subscription of this.#subscriptionsByKey.values()) {
       Object.assign(subscription, { id: undefined, isRequestDue: true });
+      clearTimeout(subscription.accessRetry?.timer);
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
-      const { result } = subscription;
       if (isRefusal) this.#failSubscription(subscription, error);
-      else if (result.status === "live") this.#setResult(subscription, { ...result, status: "stale" });
+      else this.#holdRows(subscription, DISCONNECTED);
     }
   }
 
@@ -153,14 +191,26 @@ export class ResultStore {
   }
 
   #createSubscription(key: string, query: string, paramsJson: string): Subscription {
-    const [params, listeners] = [JSON.parse(paramsJson) as object, new Listeners<undefined>()];
+    const [params, listeners] = [new RawJson(paramsJson), new Listeners<undefined>()];
     const subscription = { key, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
     this.#subscriptionsByKey.set(key, subscription);
     this.#scheduleRequests();
     return subscription;
   }
 
-  #removeSubscription({ key, id }: Subscription): void {
+  /** The gateway does not report that access is granted again. The result stays an error until a request succeeds. */
+  #scheduleAccessRetry(subscription: Subscription): void {
+    const previousMs = subscription.accessRetry?.delayMaxMs;
+    const delayMaxMs = previousMs ? Math.min(2 * previousMs, ACCESS_RETRY_MAX_MS) : ACCESS_RETRY_INITIAL_MS;
+    const requestResult = () => {
+      subscription.isRequestDue = true;
+      this.#scheduleRequests();
+    };
+    subscription.accessRetry = { delayMaxMs, timer: setTimeout(requestResult, (delayMaxMs * (1 + Math.random())) / 2) };
+  }
+
+  #removeSubscription({ key, id, accessRetry }: Subscription): void {
+    clearTimeout(accessRetry?.timer);
     this.#subscriptionsByKey.delete(key);
     if (id === undefined) return;
     this.#subscriptionsById.delete(id);
@@ -176,8 +226,27 @@ export class ResultStore {
       this.#scheduleRequests();
       this.notifyListeners();
     };
-    subscription.rowSet = subscription.handle = undefined;
+    subscription.rowSet = subscription.handle = subscription.hold = undefined;
     this.#setResult(subscription, { status: "error", error, retry });
+  }
+
+  #holdRows(subscription: Subscription, staleness: Staleness): void {
+    if (!subscription.rowSet) return;
+    subscription.hold = { version: (subscription.hold ?? this).version, staleness };
+    this.#publishRows(subscription);
+  }
+
+  /** Replaces the result if its rows or its staleness have changed. */
+  #publishRows(subscription: Subscription): void {
+    const { rowSet, result } = subscription;
+    if (!rowSet) return;
+    const { rows, keys } = rowSet;
+    const staleness = subscription.hold?.staleness ?? this.#connectionStaleness;
+    if (result.rows === rows && result.keys === keys && result.staleness === staleness) return;
+    this.#setResult(
+      subscription,
+      staleness ? { status: "stale", rows, keys, staleness } : { status: "live", rows, keys },
+    );
   }
 
   #setResult(subscription: Subscription, result: QueryResult): void {

@@ -6,14 +6,30 @@ export type TokenSource = string | (() => string | Promise<string>);
 /** Timers of a background tab may run only once per minute, so a refresh starts this long before the expiry. */
 const REFRESH_MARGIN_MS = 120_000;
 /** For a token that is expired by the local clock, which may be wrong, or whose expiry is unreadable. */
-const DEFAULT_REFRESH_DELAY_MS = 60_000;
+const DEFAULT_VALIDITY_MS = 60_000;
+/** A token that expires sooner after its arrival was already old, and is no evidence about later ones. */
+const OBSERVED_VALIDITY_MIN_MS = 10_000;
+/** The longest interval that a gateway accepts, and the shortest. */
+const WAKE_INTERVAL_MAX_MS = 30_000;
+const WAKE_INTERVAL_MIN_MS = 1_000;
+const JWT_PATTERN = /^[\w-]+\.[\w-]+\.[\w-]*$/;
 const TOKEN_TIMEOUT_MS = 15_000;
+
+/** Times are from `Date.now()`. */
+interface CachedToken {
+  readonly token: string;
+  readonly arrivalTime: number;
+  readonly refreshTime: number;
+  readonly expiryTime: number;
+}
 
 /** Keeps a token until its refresh is due, so that a wave of reconnects does not reach the application's backend. */
 export class TokenCache {
   readonly #source: TokenSource;
-  #cached: { token: string; refreshTime: number } | undefined;
+  #cached: CachedToken | undefined;
   #request: Promise<string> | undefined;
+  /** How long a token lasted that expired earlier than estimated, because the local clock is behind. */
+  #observedValidityMs = Infinity;
 
   constructor(source: TokenSource) {
     this.#source = source;
@@ -28,6 +44,31 @@ export class TokenCache {
     return this.getCachedToken() ?? (this.#request ??= this.#startRequest());
   }
 
+  /** As `getToken`, but returns the previous token until it expires if the token function fails. */
+  async getUsableToken(): Promise<string> {
+    try {
+      return await this.getToken();
+    } catch (error) {
+      if (this.#cached && Date.now() < this.#cached.expiryTime) return this.#cached.token;
+      throw error;
+    }
+  }
+
+  /** Returns how often a tab with throttled timers has to run to refresh in time, or 0 if its timers suffice. */
+  getWakeIntervalMs(): number {
+    if (!this.#cached || typeof this.#source === "string") return 0;
+    const marginMs = this.#cached.expiryTime - this.#cached.refreshTime;
+    if (marginMs >= REFRESH_MARGIN_MS) return 0;
+    return Math.min(Math.max(Math.floor(marginMs / 2_000) * 1_000, WAKE_INTERVAL_MIN_MS), WAKE_INTERVAL_MAX_MS);
+  }
+
+  /** Records that a gateway, which had accepted `token`, has just ended the connection for its expiry. */
+  handleExpiry(token: string): void {
+    if (this.#cached?.token !== token || Date.now() >= this.#cached.expiryTime) return;
+    const validityMs = Date.now() - this.#cached.arrivalTime;
+    if (validityMs >= OBSERVED_VALIDITY_MIN_MS) this.#observedValidityMs = validityMs;
+  }
+
   /** Also disregards a request in progress, whose token may predate the reason for this call. */
   invalidateToken(): void {
     this.#cached = this.#request = undefined;
@@ -38,7 +79,13 @@ export class TokenCache {
       (token) => {
         if (this.#request !== request) return this.getToken();
         this.#request = undefined;
-        this.#cached = { token, refreshTime: Date.now() + computeRefreshDelayMs(token) };
+        const arrivalTime = Date.now();
+        const estimateMs = Math.round(Math.min(estimateValidityMs(token), this.#observedValidityMs));
+        // A fixed token has no replacement.
+        const validityMs = typeof this.#source === "string" ? Infinity : estimateMs;
+        const expiryTime = arrivalTime + validityMs;
+        const refreshTime = expiryTime - Math.min(REFRESH_MARGIN_MS, validityMs / 2);
+        this.#cached = { token, arrivalTime, refreshTime, expiryTime };
         return token;
       },
       (cause: unknown) => {
@@ -59,23 +106,31 @@ async function fetchToken(source: TokenSource): Promise<string> {
   try {
     const token: unknown = await Promise.race([typeof source === "function" ? source() : source, timeout]);
     if (typeof token !== "string") throw new TypeError(`expected a string, got ${typeof token}`);
-    return token;
+    // Such as the error page of a proxy. A gateway would refuse it, which would end every subscription.
+    if (typeof source === "function" && !JWT_PATTERN.test(token.trim()))
+      throw new TypeError(`expected a JWT, got ${token.length} characters of other text`);
+    return token.trim();
   } finally {
     clearTimeout(timer);
   }
 }
 
-function computeRefreshDelayMs(token: string): number {
-  const remainingMs = readExpiryTime(token) - Date.now();
-  return remainingMs > 0 ? Math.max(remainingMs - REFRESH_MARGIN_MS, remainingMs / 2) : DEFAULT_REFRESH_DELAY_MS;
+/**
+ * Returns for how much longer `token` is valid. The local clock may be wrong, so the token's whole lifetime, which is
+ * independent of it, is an upper bound.
+ */
+function estimateValidityMs(token: string): number {
+  const { exp = NaN, iat = NaN } = readClaims(token);
+  const estimatesMs = [exp * 1000 - Date.now(), (exp - iat) * 1000].filter((estimateMs) => estimateMs > 0);
+  return estimatesMs.length > 0 ? Math.min(...estimatesMs) : DEFAULT_VALIDITY_MS;
 }
 
-/** Returns NaN for a malformed token, which the gateway refuses with the precise cause. */
-function readExpiryTime(token: string): number {
+/** Returns no claims for a malformed token, which the gateway refuses with the precise cause. */
+function readClaims(token: string): { exp?: number; iat?: number } {
   try {
     const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    return (JSON.parse(payload) as { exp: number }).exp * 1000;
+    return { ...(JSON.parse(payload) as object) };
   } catch {
-    return NaN;
+    return {};
   }
 }

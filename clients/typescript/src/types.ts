@@ -9,7 +9,16 @@ export type Int64 = number | string;
 /** A `real` or `double precision` column. */
 export type Float = number | "NaN" | "Infinity" | "-Infinity";
 
-export type Json = null | boolean | number | string | readonly Json[] | { readonly [key: string]: Json };
+/**
+ * A number inside a `json` or `jsonb` value. It is a string with every digit if it is an integer beyond ±(2^53 − 1), or
+ * if a `number` would round it.
+ */
+export type JsonNumber = number | `${number}`;
+
+export type Json = null | boolean | JsonNumber | string | readonly Json[] | { readonly [key: string]: Json };
+
+/** A `json` or `jsonb` parameter. A `bigint` in it is sent as a JSON number. */
+export type JsonParam = Json | bigint | readonly JsonParam[] | { readonly [key: string]: JsonParam };
 
 export type UntypedRow = Readonly<Record<string, Json>>;
 
@@ -27,9 +36,32 @@ export interface LoadingResult {
   readonly error?: undefined;
 }
 
+/** `disconnected` is the client's own. The others are those of the protocol, which may gain more. */
+export type StaleCause =
+  | "disconnected"
+  | "upstream_disconnected"
+  | "upstream_loading"
+  | "upstream_behind"
+  | "no_writer"
+  | "log"
+  | "no_engine"
+  | "table"
+  | "query";
+
+/** Why rows may lack commits. */
+export interface Staleness {
+  readonly cause: StaleCause;
+  readonly message: string;
+}
+
 export interface RowsResult<Row> {
-  /** `stale` rows are those from before a disconnect. They still agree with all other results of the client. */
+  /**
+   * All `live` results show one commit, at most about 2 s old. `stale` rows are exact for an older commit, which is
+   * that of the other results unless the query is suspended.
+   */
   readonly status: "live" | "stale";
+  /** Present while `stale`. */
+  readonly staleness?: Staleness;
   /** In the query's order. A row is the same object for as long as its values stay the same. */
   readonly rows: readonly Row[];
   /** The stable identity of each row, for use as a React key. */
@@ -37,7 +69,7 @@ export interface RowsResult<Row> {
   readonly error?: undefined;
 }
 
-/** The subscription has ended. It is tried again by `retry`, and after each reconnect. */
+/** The subscription has ended. It is tried again by `retry`, after each reconnect, and periodically while `forbidden`. */
 export interface ErrorResult {
   readonly status: "error";
   readonly rows?: undefined;
@@ -49,11 +81,24 @@ export interface ErrorResult {
 /** An immutable snapshot of a query. It is the same object until something in it changes. */
 export type QueryResult<Row = UntypedRow> = LoadingResult | RowsResult<Row> | ErrorResult;
 
+/** The loaded pages of a query. */
+export type ListResult<Row = UntypedRow> = QueryResult<Row> & {
+  /** Whether the query has rows after `rows`. */
+  readonly hasMore: boolean;
+  readonly isLoadingMore: boolean;
+  /** Why the next page failed. The loaded pages stay live, and `loadMore` tries again. */
+  readonly loadMoreError: LiveError | undefined;
+  /** Adds one page. It does nothing while `isLoadingMore`, or without `hasMore`. */
+  readonly loadMore: () => void;
+};
+
 export interface ConnectionState {
   /** A client is `idle` until it is first used. */
   readonly status: "idle" | "connecting" | "connected" | "reconnecting" | "closed";
   /** Why the last connection or attempt ended, while `reconnecting`. */
   readonly error?: LiveError;
+  /** Present while the connection is `connected`, and more than 2 s behind the database. */
+  readonly staleness?: Staleness;
 }
 
 export type ResetReason = "rewind" | "frontier_violation" | "expired" | "query_changed" | "unknown_history";

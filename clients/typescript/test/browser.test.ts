@@ -17,14 +17,18 @@ interface FrameRecord {
   disagreements: string[];
 }
 
+const READY_PATTERN = /Open (\S+) in a browser.\nThe dashboard is at (\S+) with the token (\S+)\n/;
+
+let dashboard: { url: string; token: string };
 let browser: Browser;
 let pageUrl: string;
 let tabs: [Page, Page];
 const pageErrors: Error[] = [];
 
 beforeAll(async () => {
-  const { match, stopProcess } = await startLivejoin(["demo"], /Open (\S+) in a browser/);
+  const { match, stopProcess } = await startLivejoin(["demo"], READY_PATTERN);
   pageUrl = match[1] as string;
+  dashboard = { url: match[2] as string, token: match[3] as string };
   return stopProcess;
 });
 
@@ -104,6 +108,15 @@ test("the committed bundle is current", () => {
   expect(readFileSync(BUNDLE_PATH, "utf8") === bundlePage("preact"), 'run "npm run build:demo"').toBe(true);
 });
 
+test("the printed token opens the printed dashboard", async () => {
+  const headers = { authorization: `Bearer ${dashboard.token}` };
+  const responses = await Promise.all([
+    fetch(dashboard.url),
+    fetch(new URL("../v1/cluster", dashboard.url), { headers }),
+  ]);
+  expect(responses.map(({ status }) => status)).toEqual([200, 200]);
+});
+
 describe("two tabs", () => {
   afterEach(async () => {
     for (const page of tabs) {
@@ -156,9 +169,89 @@ describe("two tabs", () => {
     await tabs[1].keyboard.press("Escape");
   });
 
+  test("say why a card waits during a hold, and do not send its pending title twice", async () => {
+    await createIssue("Rename a swimlane");
+    await createIssue("Duplicate a swimlane");
+    await findCard(tabs[1], "Rename a swimlane").click();
+    await tabs[1].getByLabel("Title").waitFor();
+    // Both clicks precede the next status.
+    await tabs[0].evaluate(() => {
+      for (const table of ["comments", "users"])
+        document.querySelector<HTMLElement>(`[data-table=${table}] button`)?.click();
+    });
+    await expect.poll(async () => (await fetchStatus()).withheld_tables.sort()).toEqual(["comments", "users"]);
+    await tabs[0].locator("[data-table=comments][data-stalled=true]").waitFor();
+    await findCard(tabs[0], "Duplicate a swimlane").click();
+    await tabs[0].getByText(/^Waiting, because .* is behind/).waitFor();
+    await submitText(tabs[0], "Write a comment", "Written during the hold.");
+    await tabs[0].locator(".saving").waitFor();
+
+    const response = tabs[1].waitForResponse((response) => response.request().method() === "PATCH");
+    await submitText(tabs[1], "Title", "An older title");
+    const path = new URL((await response).url()).pathname.replace("/api/", "");
+    await callApi("PATCH", path, { title: "A newer title" });
+    await tabs[1].getByLabel("Title").focus();
+    await tabs[1].getByLabel("Title").blur();
+    await clickButton("Release comments");
+    await clickButton("Release users");
+    await tabs[0].getByText("Written during the hold.").waitFor();
+    await tabs[1].locator(".saving").waitFor({ state: "detached" });
+    await findCard(tabs[1], "A newer title").waitFor();
+    await waitInBothTabs((page) => page.keyboard.press("Escape"));
+  });
+
+  test.each([0, 1])(
+    "keep typed text after a failed save, and move the focus with the panel in tab %i",
+    async (index) => {
+      const page = tabs[index] as Page;
+      await createIssue(`Work offline ${index}`);
+      await findCard(page, `Work offline ${index}`).press("Enter");
+      await page.locator(".issue-detail:focus").waitFor();
+      await page.route("**/api/issues/**", (route) => route.abort());
+      await submitText(page, "Title", `Typed offline ${index}`);
+      await submitText(page, "Write a comment", "A comment typed offline");
+      await expect.poll(() => page.getByRole("alert").count()).toBe(2);
+      await page.unroute("**/api/issues/**");
+      for (const placeholder of ["Title", "Write a comment"]) await page.getByPlaceholder(placeholder).press("Enter");
+      await page.locator(".comment", { hasText: "A comment typed offline" }).waitFor();
+      await page.keyboard.press("Escape");
+      await page.locator(".card:focus", { hasText: `Typed offline ${index}` }).waitFor();
+    },
+  );
+
+  test.each([0, 1])("page through comments while new ones move them across pages in tab %i", async (index) => {
+    const page = tabs[index] as Page;
+    await createIssue(`Discuss paging ${index}`);
+    const card = findCard(page, `Discuss paging ${index}`);
+    const path = `issues/${await card.getAttribute("data-id")}/comments`;
+    let commentCount = 0;
+    const addComments = async (count: number) => {
+      for (let added = 0; added < count; added++) await callApi("POST", path, { body: String(++commentCount) });
+    };
+    await addComments(61);
+    await card.click();
+    await page.locator(".comment").first().waitFor();
+    const lists = await page.evaluateHandle(() => {
+      const lists: number[][] = [];
+      const readList = () => [...document.querySelectorAll(".comment p")].map((body) => Number(body.textContent));
+      const panel = document.querySelector(".issue-detail") as Element;
+      new MutationObserver(() => lists.push(readList())).observe(panel, { subtree: true, childList: true });
+      return lists;
+    });
+    for (const rowCount of [40, 60, 80, 93]) {
+      await Promise.all([addComments(8), page.getByText("Show older comments").dispatchEvent("click")]);
+      await expect.poll(() => page.locator(".comment").count()).toBe(rowCount);
+    }
+    const isBroken = (list: number[]) => list.length < 20 || list.some((number, index) => number + index !== list[0]);
+    expect((await lists.jsonValue()).filter(isBroken)).toEqual([]);
+    expect(await page.getByText("Show older comments").count()).toBe(0);
+    await page.keyboard.press("Escape");
+  });
+
   test("continue through an engine kill and a gateway kill, without a reset", async () => {
     await clickButton("Kill an engine");
     await waitForEvent(tabs[0], "Killed engine-");
+    await waitInBothTabs((page) => waitForEvent(page, "has restarted"));
     await createIssue("Created after the engine kill");
     await clickButton("Kill the gateway");
     await waitInBothTabs((page) => waitForEvent(page, "Disconnected"));

@@ -25,7 +25,12 @@ describe("results", () => {
     expect(results).toEqual([
       { status: "loading" },
       { status: "live", rows: [], keys: [] },
-      { status: "stale", rows: [], keys: [] },
+      {
+        status: "stale",
+        rows: [],
+        keys: [],
+        staleness: { cause: "disconnected", message: "the client is not connected" },
+      },
     ]);
   });
 
@@ -75,6 +80,35 @@ describe("results", () => {
     ]);
   });
 
+  test("a forbidden query stays one error, and is requested with backoff until access is granted again", async () => {
+    const { socket, first } = await createLiveClient();
+    socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "no access" });
+    const resultCount = first.results.length;
+    const requestSeconds = [];
+    for (let second = 1; second <= 140; second++) {
+      await vi.advanceTimersByTimeAsync(1_000);
+      socket.emitMessage({ type: "heartbeat" });
+      const messages = await socket.takeMessages();
+      for (const { id } of messages.flatMap((message) => (message.type === "subscribe" ? message.subscriptions : []))) {
+        requestSeconds.push(second);
+        if (second > 120) socket.emitSubscribed([1, 20], buildResult(id, 5));
+        else socket.emitMessage({ type: "error", id, code: "forbidden", message: "no access" });
+      }
+    }
+    expect(first.results.slice(resultCount)).toMatchObject([{ status: "live", rows: [{ value: 5 }] }]);
+    expect(requestSeconds[0]).toBe(1);
+    expect(requestSeconds.length).toBeLessThan(20);
+  });
+
+  test("a forbidden query without a listener is no longer requested", async () => {
+    const { socket, first } = await createLiveClient();
+    first.unsubscribe();
+    await vi.advanceTimersByTimeAsync(900);
+    socket.emitMessage({ type: "error", id: 1, code: "forbidden", message: "no access" });
+    await vi.advanceTimersByTimeAsync(3_000);
+    expect(await socket.takeMessages()).toEqual([]);
+  });
+
   test("a retry from one listener leaves the next one with the current result", async () => {
     const { client, socket, recordResults } = await createLiveClient();
     client.subscribe("first", {}, (result) => result.status === "error" && result.retry());
@@ -119,15 +153,16 @@ describe("subscriptions", () => {
     const [left, right] = [recordResults("first", { a: 1, b: 2n }), recordResults("first", { b: 2, a: 1 })];
     const socket = await acceptSocket();
     expect(await socket.takeMessages()).toEqual([
-      { type: "hello", token: "token", reset_differences: true },
+      { type: "hello", token: "token", reset_differences: true, suspension: true },
+      { type: "heartbeat", interval_ms: 5_000 },
       { type: "subscribe", subscriptions: [{ id: 1, query: "first", params: { a: 1, b: 2 } }] },
     ]);
     left.unsubscribe();
     left.unsubscribe();
-    await vi.advanceTimersByTimeAsync(5_000);
+    await vi.advanceTimersByTimeAsync(2_000);
     expect(await socket.takeMessages()).toEqual([]);
     right.unsubscribe();
-    await vi.advanceTimersByTimeAsync(5_000);
+    await vi.advanceTimersByTimeAsync(1_000);
     expect(await socket.takeMessages()).toEqual([{ type: "unsubscribe", ids: [1] }]);
     socket.emitSubscribed([1, 1], buildResult(1, 0));
     expect([right.results.length, socket.isClosed]).toEqual([1, false]);
@@ -155,7 +190,7 @@ describe("subscriptions", () => {
     socket.emitUpdate([1, 12]);
     socket.emitEvent("close");
     const nextSocket = await acceptSocket();
-    expect((await nextSocket.takeMessages())[1]).toMatchObject({
+    expect((await nextSocket.takeMessages())[2]).toMatchObject({
       subscriptions: [
         { id: 3, resume: { handle: "handle-1-7", version: [1, 12] } },
         { id: 4, resume: { handle: "handle-2", version: [1, 12] } },

@@ -1,61 +1,25 @@
 /** The client on Node.js against `livejoin up`. */
 
-import { createHmac } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { LiveClient, type ResetEvent, type TokenSource, type Version } from "livejoin";
 import { beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 
-import { startLivejoin } from "./support/processes.js";
+import { postToPrimary, readManifest, signToken, startCluster } from "./support/cluster.js";
 
-const SECRETS = {
-  LIVEJOIN_JWT_SECRET: "a JWT secret for tests, with 32 bytes or more",
-  LIVEJOIN_ADMIN_TOKEN: "an-admin-token-for-tests-with-32-bytes",
-};
 const SCHEMA = `CREATE TABLE notes (id bigint PRIMARY KEY, owner text NOT NULL, body text NOT NULL DEFAULT '', cost numeric, edited_at timestamptz);`;
 const QUERIES = `
 -- name: notes
 SELECT id, body FROM notes WHERE owner = :jwt_sub ORDER BY body, id;
+-- name: shared_notes
+-- allow: has_note
+SELECT id, body FROM notes WHERE owner = 'shared';
+-- name: has_note
+SELECT 1 AS found FROM notes WHERE owner = :jwt_sub;
 -- name: note
 SELECT id, cost, edited_at FROM notes WHERE id = :id;
 `;
 
-interface Manifest {
-  primary_urls: [string];
-  gateway_urls: string[];
-  nodes: { role: string; pid: number }[];
-}
-
-let directory: string;
-const readManifest = () => JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")) as Manifest;
-
-beforeAll(async () => {
-  directory = mkdtempSync(join(tmpdir(), "livejoin-client-"));
-  writeFileSync(join(directory, "schema.sql"), SCHEMA);
-  writeFileSync(join(directory, "queries.sql"), QUERIES);
-  const args = [
-    "up",
-    `--app=${directory}`,
-    `--data-dir=${directory}`,
-    "--port=0",
-    "--log-servers=1",
-    "--primaries=1",
-    "--engines=1",
-  ];
-  const { stopProcess } = await startLivejoin(args, /livejoin is ready/, SECRETS);
-  return async () => {
-    await stopProcess();
-    rmSync(directory, { recursive: true });
-  };
-});
-
-function signToken(sub: string, lifetimeSeconds = 3_600): string {
-  const parts = [{ alg: "HS256" }, { sub, exp: Math.ceil(Date.now() / 1000) + lifetimeSeconds }];
-  const content = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
-  return `${content}.${createHmac("sha256", SECRETS.LIVEJOIN_JWT_SECRET).update(content).digest("base64url")}`;
-}
+beforeAll(() => startCluster(SCHEMA, QUERIES));
 
 /** Returns a client that is subscribed to `notes`, once it has a result. */
 async function connectClient(token: TokenSource) {
@@ -66,21 +30,6 @@ async function connectClient(token: TokenSource) {
   client.subscribe("notes", {}, ({ status }) => statuses.push(status));
   await expect.poll(() => statuses.length).toBeGreaterThan(1);
   return { client, statuses, resets, listBodies: () => client.getResult("notes", {}).rows?.map((row) => row.body) };
-}
-
-async function postToPrimary(path: string, body: object): Promise<Version> {
-  const headers = { authorization: `Bearer ${SECRETS.LIVEJOIN_ADMIN_TOKEN}`, "idempotency-key": crypto.randomUUID() };
-  const sendRequest = async () => {
-    const response = await fetch(`${readManifest().primary_urls[0]}/v1/${path}`, {
-      method: "POST",
-      headers,
-      body: JSON.stringify(body),
-    });
-    return response.status !== 503 && ((await response.json()) as { version: Version });
-  };
-  const answer = await vi.waitUntil(sendRequest, { timeout: 60_000 });
-  expect(answer).toHaveProperty("version");
-  return answer.version;
 }
 
 let nextNoteId = 1;
@@ -112,6 +61,14 @@ test("large numbers keep every digit, and a live row equals a fetched one", asyn
   expect((await client.fetchRows("note", params, { minimumVersion: version })).rows).toEqual([row]);
   await client.waitForVersion(version);
   expect(client.getResult("note", params).rows).toEqual([row]);
+});
+
+test("a forbidden query returns by itself when access is granted", async () => {
+  const { client } = await connectClient(signToken("guest"));
+  client.subscribe("shared_notes", {}, () => undefined);
+  await expect.poll(() => client.getResult("shared_notes", {}).error?.code).toBe("forbidden");
+  await insertNote({ owner: "guest" });
+  await expect.poll(() => client.getResult("shared_notes", {}).rows).toEqual([]);
 });
 
 test("a killed gateway leaves stale rows, and the resume brings what was missed", async () => {

@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
 
-import { beforeEach, describe, expect, test, vi } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 
 import { buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
 
@@ -78,12 +78,12 @@ describe("reconnecting", () => {
 
   test("a silent connection is probed, and replaced if the probe gets no answer", async () => {
     const { socket, results } = await createLiveClient();
-    await vi.advanceTimersByTimeAsync(31_000);
+    await vi.advanceTimersByTimeAsync(6_000);
     expect(await socket.takeMessages()).toMatchObject([{ type: "refresh" }]);
     socket.emitMessage({ type: "refreshed", expires_at: 0 });
-    await vi.advanceTimersByTimeAsync(45_000);
+    await vi.advanceTimersByTimeAsync(7_000);
     expect(socket.isClosed).toBe(false);
-    await vi.advanceTimersByTimeAsync(10_000);
+    await vi.advanceTimersByTimeAsync(1_000);
     expect([socket.isClosed, results.at(-1)?.status]).toEqual([true, "stale"]);
   });
 
@@ -124,6 +124,7 @@ describe("tokens", () => {
     const nextSocket = await acceptSocket();
     expect(await nextSocket.takeMessages()).toMatchObject([
       { type: "hello", token: createToken(10 * MINUTE_MS), reset_differences: true },
+      { type: "heartbeat" },
       { subscriptions: [{ resume: { version: [1, 10] } }] },
     ]);
     nextSocket.emitSubscribed([1, 10], { id: 2, resumed: true });
@@ -140,7 +141,7 @@ describe("tokens", () => {
   });
 
   test("a token function that fails or hangs is reported and called again", async () => {
-    const getToken = vi.fn(() => Promise.resolve("token"));
+    const getToken = vi.fn(() => Promise.resolve(createToken(MINUTE_MS)));
     getToken.mockRejectedValueOnce(new Error("offline")).mockReturnValueOnce(new Promise(() => undefined));
     const { client, recordResults, acceptSocket } = createFakeClient(getToken);
     const messages: unknown[] = [];
@@ -151,6 +152,77 @@ describe("tokens", () => {
       "the token function failed: offline",
       "the token function did not return within 15000 ms",
     ]);
+  });
+
+  test("an error page instead of a token keeps the rows, first live and after the expiry stale", async () => {
+    const { client, socket, results, getToken, acceptSocket } = await createLiveClient(MINUTE_MS);
+    const firstToken = createToken(MINUTE_MS);
+    getToken.mockResolvedValue("<html><h1>502 Bad Gateway</h1></html>");
+    vi.setSystemTime(Date.now() + 40_000);
+    socket.emitEvent("close");
+    const secondSocket = await acceptSocket();
+    secondSocket.emitSubscribed([1, 10], { id: 2, resumed: true });
+    await vi.advanceTimersByTimeAsync(1_000);
+    const messages = await secondSocket.takeMessages();
+    expect(messages.flatMap((message) => ("token" in message ? message.token : []))).toEqual([firstToken]);
+
+    vi.setSystemTime(Date.now() + 20_000);
+    secondSocket.emitMessage({ type: "error", code: "unauthorized", message: "the token expired" });
+    await vi.advanceTimersByTimeAsync(MINUTE_MS);
+    expect(client.getConnectionState().error?.message).toBe(
+      "the token function failed: expected a JWT, got 37 characters of other text",
+    );
+    getToken.mockImplementation(() => Promise.resolve(`${createToken(MINUTE_MS)}\n`));
+    (await acceptSocket()).emitSubscribed([1, 10], { id: 3, resumed: true });
+    expect(results.map(({ status }) => status)).toEqual(["loading", "live", "stale", "live", "stale", "live"]);
+  });
+
+  /** Runs a gateway for 10 minutes that issues tokens of 60 s, and returns how often one expired on a connection. */
+  async function countExpiries(options: { clockErrorMs: number; hasIssueTime: boolean; isThrottled: boolean }) {
+    const getServerTime = () => Date.now() - options.clockErrorMs;
+    const expiryTimes = new Map<string, number>();
+    const { recordResults, acceptSocket } = createFakeClient(() => {
+      const issueTime = getServerTime() / 1000;
+      const token = createToken(0, { exp: issueTime + 60, iat: options.hasIssueTime ? issueTime : undefined });
+      expiryTimes.set(token, getServerTime() + MINUTE_MS);
+      return token;
+    });
+    if (options.isThrottled) {
+      const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
+      onTestFinished(() => visibility.mockRestore());
+    }
+    recordResults("first");
+    let socket = await acceptSocket();
+    let expiryTime = Infinity;
+    let heartbeatIntervalMs = 0;
+    let expiryCount = 0;
+    for (let second = 1; second <= 600; second++) {
+      for (const message of await socket.takeMessages()) {
+        if ("token" in message) expiryTime = expiryTimes.get(message.token) ?? 0;
+        if (message.type === "refresh") socket.emitMessage({ type: "refreshed", expires_at: expiryTime / 1000 });
+        if (message.type === "heartbeat") heartbeatIntervalMs = message.interval_ms;
+      }
+      if (options.isThrottled && second % 60 !== 0) vi.setSystemTime(Date.now() + 1_000);
+      else await vi.advanceTimersByTimeAsync(1_000);
+      if (getServerTime() >= expiryTime) {
+        expiryCount++;
+        socket.emitMessage({ type: "error", code: "unauthorized", message: "the token expired at Unix time 1" });
+        socket = await acceptSocket();
+      } else if ((second * 1_000) % heartbeatIntervalMs === 0) {
+        socket.emitMessage({ type: "heartbeat" });
+      }
+    }
+    return expiryCount;
+  }
+
+  test.each([
+    { clockErrorMs: 0, hasIssueTime: false, isThrottled: true, expiryCount: 0 },
+    { clockErrorMs: -90_000, hasIssueTime: true, isThrottled: false, expiryCount: 0 },
+    { clockErrorMs: -90_000, hasIssueTime: true, isThrottled: true, expiryCount: 0 },
+    { clockErrorMs: -90_000, hasIssueTime: false, isThrottled: false, expiryCount: 1 },
+    { clockErrorMs: 90_000, hasIssueTime: false, isThrottled: true, expiryCount: 0 },
+  ])("short tokens are refreshed in time: %j", async ({ expiryCount, ...options }) => {
+    expect(await countExpiries(options)).toBe(expiryCount);
   });
 
   test("a local clock that is ahead does not cause a refresh loop", async () => {

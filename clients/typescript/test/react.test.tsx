@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
 
-import { LiveProvider, useConnectionState, useLiveQuery } from "livejoin/react";
+import { LiveProvider, useConnectionState, useLiveList, useLiveQuery } from "livejoin/react";
 import { Profiler, type ReactNode, StrictMode, act, memo } from "react";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
@@ -36,7 +36,7 @@ async function renderClient(children: ReactNode) {
       ),
     );
   renderChildren(children);
-  return { commits, renderChildren, socket: await act(fixture.acceptSocket) };
+  return { container, commits, renderChildren, socket: await act(fixture.acceptSocket) };
 }
 
 test("the hook says loading before the first result, and then that there are no rows", async () => {
@@ -49,7 +49,11 @@ test("sibling components subscribe in one message and change in one commit", asy
   const { commits, socket } = await renderClient(
     ["first", "second", "first"].map((query, index) => <Values key={index} query={query} />),
   );
-  expect(await socket.takeMessages()).toMatchObject([{ type: "hello" }, { subscriptions: [{ id: 1 }, { id: 2 }] }]);
+  expect(await socket.takeMessages()).toMatchObject([
+    { type: "hello" },
+    { type: "heartbeat" },
+    { subscriptions: [{ id: 1 }, { id: 2 }] },
+  ]);
   act(() => socket.emitSubscribed([1, 1], buildResult(1, 0), buildResult(2, 0)));
   act(() => socket.emitUpdate([1, 2], buildChange(1, 7), buildChange(2, 8)));
   act(() => socket.emitUpdate([1, 3]));
@@ -83,6 +87,54 @@ test("a memoized row renders only when it changes", async () => {
   renderRow.mockClear();
   act(() => socket.emitUpdate([1, 2], buildChange(1, 7)));
   expect(new Set(renderRow.mock.results.map(({ value }) => String(value)))).toEqual(new Set(['{"value":7}']));
+});
+
+function Pages({ listId }: { listId: number }) {
+  const { status, rows, hasMore, isLoadingMore, loadMoreError, loadMore } = useLiveList("first", { id: listId }, 2);
+  const values = rows ? JSON.stringify(rows.map((row) => row.value)) : status;
+  const suffix = loadMoreError?.code ?? (isLoadingMore ? "loading" : hasMore ? "more" : "end");
+  return <button onClick={loadMore}>{`${values} ${suffix}`}</button>;
+}
+
+async function renderPages() {
+  const fixture = await renderClient(<Pages listId={1} />);
+  await fixture.socket.takeMessages();
+  act(() => fixture.socket.emitSubscribed([1, 1], buildResult(1, 0, 1, 2)));
+  const loadMore = () => act(() => fixture.container.querySelector("button")?.click());
+  return { ...fixture, loadMore };
+}
+
+test("a list stays live while its next page loads, and then ends the shorter subscription", async () => {
+  const { commits, socket, loadMore } = await renderPages();
+  loadMore();
+  loadMore();
+  expect(await socket.takeMessages()).toMatchObject([{ subscriptions: [{ id: 2, params: { id: 1, limit: 5 } }] }]);
+  act(() => socket.emitUpdate([1, 2], buildChange(1, 7)));
+  act(() => socket.emitSubscribed([1, 2], buildResult(2, 7, 1, 2, 3)));
+  const changes = commits.filter((text, index) => text !== commits[index - 1]);
+  expect(changes).toEqual(["loading end", "[0,1] more", "[0,1] loading", "[7,1] loading", "[7,1,2,3] end"]);
+  loadMore();
+  await vi.advanceTimersByTimeAsync(1_000);
+  expect(await socket.takeMessages()).toEqual([{ type: "unsubscribe", ids: [1] }]);
+});
+
+test("a failed page keeps the list, and is requested again", async () => {
+  const { commits, socket, loadMore } = await renderPages();
+  loadMore();
+  await socket.takeMessages();
+  act(() => socket.emitMessage({ type: "error", id: 2, code: "query_failed", message: "too many rows" }));
+  expect(commits.at(-1)).toBe("[0,1] query_failed");
+  loadMore();
+  expect(await socket.takeMessages()).toMatchObject([{ subscriptions: [{ id: 3, params: { limit: 5 } }] }]);
+});
+
+test("a list with other parameters starts with one page", async () => {
+  const { commits, socket, loadMore, renderChildren } = await renderPages();
+  loadMore();
+  await socket.takeMessages();
+  renderChildren(<Pages listId={2} />);
+  expect(commits.at(-1)).toBe("loading end");
+  expect(await socket.takeMessages()).toMatchObject([{ subscriptions: [{ params: { id: 2, limit: 3 } }] }]);
 });
 
 test("server rendering shows loading, and does not connect", async () => {

@@ -13,6 +13,9 @@ const NATURAL_ALIGNMENT_MAX: usize = 16;
 
 /// `mi_option_purge_delay`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: ffi::mi_option_t = 15;
+/// `mi_option_minimal_purge_size`, in KiB.
+const MINIMAL_PURGE_SIZE_OPTION: ffi::mi_option_t = 44;
+const HUGE_PAGE_KIB: std::ffi::c_long = 2048;
 
 pub struct Allocator;
 
@@ -72,6 +75,23 @@ pub fn retain_freed_memory() {
     unsafe { ffi::mi_option_set_default(PURGE_DELAY_OPTION, -1) };
 }
 
+/// Returns freed memory to the kernel only in whole huge pages, unless `MIMALLOC_MINIMAL_PURGE_SIZE` is set.
+///
+/// A smaller piece splits its huge page, and a process whose work is mostly cache misses then pays for longer address
+/// translations (journal/disk-cost.md). Call this before any thread starts.
+pub fn retain_huge_pages() {
+    // SAFETY: the function only writes an entry of a table of options, which no other thread is reading yet.
+    unsafe { ffi::mi_option_set_default(MINIMAL_PURGE_SIZE_OPTION, HUGE_PAGE_KIB) };
+}
+
+/// Makes the calling thread's empty pages available to the other threads, and then to the kernel.
+///
+/// A thread otherwise keeps a page of up to 4 MiB for each size that it has used, even while it is idle.
+pub fn release_empty_pages() {
+    // SAFETY: the function has no preconditions.
+    unsafe { ffi::mi_collect(false) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -105,6 +125,14 @@ mod tests {
                 Allocator.dealloc(block, layout);
             }
         }
+    }
+
+    /// Its neighbors are `mi_option_allow_thp` and `mi_option_arena_max_object_size`, of 2 GiB.
+    #[test]
+    fn find_the_default_minimal_purge_size_at_the_option_index() {
+        // SAFETY: the function only reads an option.
+        let values = [-1, 0, 1].map(|offset| unsafe { ffi::mi_option_get(MINIMAL_PURGE_SIZE_OPTION + offset) });
+        assert_eq!(values, [1, 0, 2 << 20]);
     }
 
     #[test]

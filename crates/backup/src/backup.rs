@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use livejoin_cluster::{ClientOptions, Environment, LinkId};
+use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_reader::{InputSource, LogReader, ReaderEvent};
+use livejoin_reader::{InputSource, LogReader, ReaderEvent, SnapshotOutcome};
+use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
 use livejoin_writer::list_streams;
 
@@ -69,6 +70,7 @@ impl BackupJob {
         let application = state.application.context("the log has no application, so there is nothing to back up")?;
         let decoded = Application::decode(&application).context("cannot decode the log's application")?;
         self.unrequested_streams = list_streams(Some(&decoded)).into_iter().collect();
+        self.unrequested_streams.extend(decoded.get_schema().list_routing_streams());
         self.version = Some(state.head.version);
         self.get_file().write_header(&Header { version: state.head.version, timelines: state.timelines, application })
     }
@@ -87,7 +89,8 @@ impl BackupJob {
                 self.event_count += 1;
                 self.get_file().write_chunk(Chunk { stream, rows }).context("cannot write the backup")?;
             }
-            ReaderEvent::SnapshotEnded { is_expired, .. } => {
+            ReaderEvent::SnapshotEnded { outcome, .. } => {
+                let is_expired = outcome == SnapshotOutcome::Expired;
                 ensure!(!is_expired, "version {version} expired during the backup; raise the log's --retention");
                 self.event_count += 1;
                 self.requested_count -= 1;

@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
-use livejoin_cluster::{ClientOptions, Environment, LinkId, Node, run_client, wait_for_termination};
+use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_protocol::Message;
 use livejoin_protocol::record::LogState;
 use livejoin_reader::{LogReader, ReaderConfig};
+use livejoin_runtime::{ClientOptions, run_client, wait_for_termination};
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -13,11 +13,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use livejoin_cluster::{ClientOptions, Environment, LinkId};
+use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, ChangeReader};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::RecordPoint;
+use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, WriterConfig, WriterEvent};
 

@@ -4,6 +4,8 @@
 //! one on another machine, or the second one if there is only one machine. The replicas are a pure function of the member
 //! list, and a change of one engine moves only that engine's share. Nodes whose lists disagree only waste work.
 
+use std::cmp::Reverse;
+
 use livejoin_data::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,6 +48,15 @@ impl Placement {
             replicas.reverse();
         }
         replicas.into_iter().flatten().map(|candidate| &self.members[candidate.member_index])
+    }
+
+    /// Returns up to `count` engines for the views of a hot `partition`: its replicas, and then the next best ones.
+    pub fn list_spread_engines(&self, partition: PartitionId, count: usize) -> Vec<&Member> {
+        let mut candidates = Vec::from_iter(&self.routing.candidates);
+        candidates.sort_by_key(|candidate| {
+            (!self.routing.is_replica(candidate, partition), Reverse(candidate.compute_score(partition)))
+        });
+        candidates.into_iter().take(count).map(|candidate| &self.members[candidate.member_index]).collect()
     }
 
     /// An engine that has just become `Ready` does not count: it loaded its partitions while `Joining`.

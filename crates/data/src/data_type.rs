@@ -108,6 +108,16 @@ impl DataType {
         matches!(self, Self::Text | Self::Varchar(_))
     }
 
+    /// Returns whether values are strings or arrays of strings, which have a collation.
+    pub fn is_collatable(&self) -> bool {
+        self.get_element_type().unwrap_or(self).is_string()
+    }
+
+    /// Returns whether the order of values depends on a collation. For `jsonb`, that is the database's default.
+    pub fn has_collated_order(&self) -> bool {
+        self.is_collatable() || self.get_element_type().unwrap_or(self) == &Self::Jsonb
+    }
+
     /// Returns whether values can be compared, grouped and sorted. Only `json` and `json[]` cannot.
     pub fn is_comparable(&self) -> bool {
         self.get_element_type().unwrap_or(self) != &Self::Json
@@ -120,6 +130,16 @@ impl DataType {
     pub fn is_key_lossless(&self) -> bool {
         let scalar_type = self.get_element_type().unwrap_or(self);
         !matches!(scalar_type, Self::Numeric(_) | Self::Real | Self::Double | Self::Interval | Self::Jsonb)
+    }
+
+    /// Removes what limits the values of a type without affecting how they are stored or printed.
+    pub fn remove_constraints(&self) -> Self {
+        match self {
+            Self::Varchar(_) => Self::Text,
+            Self::Enum(_) => Self::Enum(Arc::new(EnumType { name: String::new(), labels: Vec::new() })),
+            Self::Array(element_type) => element_type.remove_constraints().into_array(),
+            other => other.strip_modifiers(),
+        }
     }
 
     /// Removes length, precision and scale.

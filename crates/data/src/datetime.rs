@@ -1,4 +1,4 @@
-//! Dates and timestamps: the proleptic Gregorian calendar in UTC, and ISO 8601 input and output.
+//! Dates and timestamps: the proleptic Gregorian calendar, and ISO 8601 input and output.
 
 use std::ops::RangeInclusive;
 
@@ -6,7 +6,7 @@ use chrono::{Datelike, NaiveDate};
 
 use crate::datum::MICROSECONDS_PER_DAY;
 use crate::error::{Result, abbreviate_input};
-use crate::{Datum, EvaluationError};
+use crate::{Datum, EvaluationError, ZoneRules};
 
 pub(crate) const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 pub(crate) const MICROSECONDS_PER_MINUTE: i64 = 60 * MICROSECONDS_PER_SECOND;
@@ -22,14 +22,16 @@ pub(crate) fn is_infinite(timestamp: i64) -> bool {
     matches!(timestamp, i64::MIN | i64::MAX)
 }
 
+/// Accepts a week beyond each end of `DAY_RANGE`, so that converting a local time to UTC for a comparison cannot fail.
 pub(crate) fn is_valid_timestamp(timestamp: i64) -> bool {
-    is_infinite(timestamp) || DAY_RANGE.contains(&timestamp.div_euclid(MICROSECONDS_PER_DAY))
+    let day = timestamp.div_euclid(MICROSECONDS_PER_DAY);
+    is_infinite(timestamp) || (DAY_RANGE.start() - 7..=DAY_RANGE.end() + 7).contains(&day)
 }
 
 /// Checks the result of a computation that must be a finite timestamp. `None` is an overflow.
 pub(crate) fn check_timestamp(timestamp: Option<i64>) -> Result<i64> {
     timestamp
-        .filter(|&timestamp| !is_infinite(timestamp) && is_valid_timestamp(timestamp))
+        .filter(|&timestamp| DAY_RANGE.contains(&timestamp.div_euclid(MICROSECONDS_PER_DAY)))
         .ok_or_else(|| EvaluationError::from_overflow("timestamp"))
 }
 
@@ -76,16 +78,16 @@ struct Fields {
     month: u32,
     day: u32,
     time: i64,
-    offset: i64,
+    offset: Option<i64>,
 }
 
 /// Parses a literal of the date or timestamp type named by `type_name`, as (midnight, time of day, UTC offset).
-fn parse_components(input: &str, type_name: &str) -> Result<(i64, i64, i64)> {
+fn parse_components(input: &str, type_name: &str) -> Result<(i64, i64, Option<i64>)> {
     let text = input.trim_ascii().to_ascii_lowercase();
     match text.as_str() {
-        "infinity" => return Ok((i64::MAX, 0, 0)),
-        "-infinity" => return Ok((i64::MIN, 0, 0)),
-        "epoch" => return Ok((0, 0, 0)),
+        "infinity" => return Ok((i64::MAX, 0, None)),
+        "-infinity" => return Ok((i64::MIN, 0, None)),
+        "epoch" => return Ok((0, 0, Some(0))),
         "now" | "today" | "tomorrow" | "yesterday" => {
             let message = format!("\"{text}\" is not supported as a {type_name}: it depends on the current time");
             return Err(EvaluationError::InvalidInput(message.into()));
@@ -106,11 +108,19 @@ pub(crate) fn parse_date(input: &str) -> Result<Datum<'static>> {
 }
 
 /// A timestamp without time zone ignores an offset in the input.
-pub(crate) fn parse_timestamp(input: &str, has_time_zone: bool) -> Result<i64> {
-    let type_name = if has_time_zone { "timestamp with time zone" } else { "timestamp" };
-    match parse_components(input, type_name)? {
+pub(crate) fn parse_timestamp(input: &str) -> Result<i64> {
+    match parse_components(input, "timestamp")? {
         (midnight, ..) if is_infinite(midnight) => Ok(midnight),
-        (midnight, time, offset) => check_timestamp(Some(midnight + time - if has_time_zone { offset } else { 0 })),
+        (midnight, time, _) => check_timestamp(Some(midnight + time)),
+    }
+}
+
+/// Parses a `timestamp with time zone`. Input without an offset is a local time of `zone`.
+pub(crate) fn parse_instant(input: &str, zone: &ZoneRules) -> Result<i64> {
+    match parse_components(input, "timestamp with time zone")? {
+        (midnight, ..) if is_infinite(midnight) => Ok(midnight),
+        (midnight, time, Some(offset)) => check_timestamp(Some(midnight + time - offset)),
+        (midnight, time, None) => check_timestamp(Some(zone.convert_to_utc(midnight + time))),
     }
 }
 
@@ -130,7 +140,9 @@ fn parse_fields(text: &str) -> Option<Fields> {
     if has_time_marker || text.starts_with(|character: char| character.is_ascii_digit()) {
         fields.time = take_time(&mut text).filter(|&time| time <= MICROSECONDS_PER_DAY)?;
     }
-    fields.offset = parse_offset(text.trim_ascii())?;
+    if !text.trim_ascii().is_empty() {
+        fields.offset = Some(parse_offset(text.trim_ascii())?);
+    }
     Some(fields)
 }
 
@@ -157,9 +169,9 @@ pub(crate) fn take_time(text: &mut &str) -> Option<i64> {
     hours.checked_mul(MICROSECONDS_PER_HOUR)?.checked_add(time)
 }
 
-/// Parses nothing, a name of UTC, `±HH`, `±HHMM` or `±HH:MM[:SS]`, as microseconds east of UTC.
+/// Parses a name of UTC, `±HH`, `±HHMM` or `±HH:MM[:SS]`, as microseconds east of UTC.
 fn parse_offset(text: &str) -> Option<i64> {
-    if matches!(text, "" | "z" | "utc" | "gmt") {
+    if matches!(text, "z" | "utc" | "gmt") {
         return Some(0);
     }
     let mut rest = text.strip_prefix(['+', '-'])?;
@@ -173,6 +185,17 @@ fn parse_offset(text: &str) -> Option<i64> {
     };
     let sign = if text.starts_with('-') { -1 } else { 1 };
     (rest.is_empty() && offset < 16 * MICROSECONDS_PER_HOUR).then_some(sign * offset)
+}
+
+/// Formats `±HH[:MM[:SS]]` without trailing fields of zero, except that `always_has_minutes` keeps the minutes.
+pub(crate) fn format_offset(offset_seconds: i32, always_has_minutes: bool) -> String {
+    let sign = if offset_seconds < 0 { '-' } else { '+' };
+    let length = offset_seconds.unsigned_abs();
+    match [length / 3600, length / 60 % 60, length % 60] {
+        [hours, 0, 0] if !always_has_minutes => format!("{sign}{hours:02}"),
+        [hours, minutes, 0] => format!("{sign}{hours:02}:{minutes:02}"),
+        [hours, minutes, seconds] => format!("{sign}{hours:02}:{minutes:02}:{seconds:02}"),
+    }
 }
 
 /// Appends the date; then, if `separator` is given, it and the time; then `suffix`.

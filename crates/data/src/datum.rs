@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::row::{EncodedValue, MalformedRow, Row, append_datum};
-use crate::{DataType, EvaluationError, append_text, numeric, sort_key};
+use crate::{Collation, DataType, EvaluationError, append_text, numeric, sort_key};
 
 /// A borrowed SQL value.
 ///
@@ -62,7 +62,7 @@ impl Interval {
     }
 
     /// Returns the length in microseconds by which intervals compare: a month is 30 days.
-    pub(crate) fn get_span(self) -> i128 {
+    pub fn get_span(self) -> i128 {
         (i128::from(self.months) * 30 + i128::from(self.days)) * i128::from(MICROSECONDS_PER_DAY)
             + i128::from(self.microseconds)
     }
@@ -118,8 +118,17 @@ impl<'a> Datum<'a> {
     #[inline]
     pub fn compare_as(self, other: Datum<'_>, data_type: &DataType) -> Ordering {
         match data_type.get_element_type().unwrap_or(data_type) {
-            DataType::Enum(_) => sort_key::compare_sort_keys(self, other, data_type),
+            DataType::Enum(_) => sort_key::compare_sort_keys(self, other, data_type, Collation::C),
             _ => self.compare(other),
+        }
+    }
+
+    /// As [`Datum::compare_as`], with strings in the order of `collation`, also inside arrays and `jsonb`.
+    pub fn compare_collated(self, other: Datum<'_>, data_type: &DataType, collation: Collation) -> Ordering {
+        match (self, other) {
+            _ if collation.is_c() => self.compare_as(other, data_type),
+            (Self::Text(left), Datum::Text(right)) if data_type.is_string() => collation.compare_text(left, right),
+            _ => sort_key::compare_sort_keys(self, other, data_type, collation),
         }
     }
 
@@ -136,7 +145,7 @@ impl<'a> Datum<'a> {
             (Timestamp(left), Timestamp(right)) | (TimestampTz(left), TimestampTz(right)) => left.cmp(&right),
             (Interval(left), Interval(right)) => left.get_span().cmp(&right.get_span()),
             (Json(left), Json(right)) => left.cmp(right),
-            (Jsonb(_), Jsonb(_)) => sort_key::compare_sort_keys(self, other, &DataType::Jsonb),
+            (Jsonb(_), Jsonb(_)) => sort_key::compare_sort_keys(self, other, &DataType::Jsonb, Collation::C),
             (Array(left), Array(right)) => {
                 let orderings = left.iter().zip(right.iter()).map(|(left, right)| left.compare(right));
                 orderings.fold(Ordering::Equal, Ordering::then).then(left.count_values().cmp(&right.count_values()))

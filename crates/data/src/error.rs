@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use crate::DataType;
+
 /// A value could not be parsed, converted or computed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 pub enum EvaluationError {
@@ -65,4 +67,25 @@ pub enum TypeError {
     Mismatch(String),
     #[error(transparent)]
     InvalidLiteral(#[from] EvaluationError),
+}
+
+impl TypeError {
+    /// Adds the accepted form to the syntax error of a type of which PostgreSQL accepts more forms.
+    pub(crate) fn from_literal(error: EvaluationError, data_type: &DataType) -> Self {
+        let example = match data_type {
+            DataType::Date => "'2024-02-29'",
+            DataType::Timestamp(_) => "'2024-02-29 23:30'",
+            DataType::TimestampTz(_) => {
+                "'2024-02-29 23:30+01' or timestamp '2024-02-29 23:30' AT TIME ZONE 'Europe/Berlin'"
+            }
+            DataType::Interval => "'1 year 2 days 03:04:05' or 'P1Y2DT3H'",
+            _ => return error.into(),
+        };
+        match error {
+            EvaluationError::InvalidInput(message) if message.starts_with("invalid input syntax") => {
+                EvaluationError::InvalidInput(format!("{message}; write it like {example}").into()).into()
+            }
+            other => other.into(),
+        }
+    }
 }

@@ -20,11 +20,6 @@ pub fn parse_json<'a>(json: &'a RawValue, data_type: &DataType, arena: &'a Bump)
     parse_json_text(json.get(), data_type, arena)
 }
 
-/// As [`parse_json`], for a parsed value. Numbers beyond 64-bit integers have already been rounded to a double.
-pub fn parse_json_value<'a>(json: &serde_json::Value, data_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
-    parse_json_text(arena.alloc_str(&json.to_string()), data_type, arena)
-}
-
 fn parse_json_text<'a>(json: &'a str, data_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
     use DataType::*;
     if matches!(data_type, Json | Jsonb) && json != "null" {

@@ -1,10 +1,12 @@
 //! Values, rows, schemas, streams and scalar expressions. No I/O.
 //!
-//! Semantics are those of PostgreSQL 15 under collation C and time zone UTC.
+//! Semantics are those of PostgreSQL 15. Collations load glibc's locales and ICU on their first use.
 
 mod aggregate;
 mod array_text;
 mod change;
+mod clock;
+mod collation;
 mod data_type;
 mod datetime;
 mod datum;
@@ -16,33 +18,50 @@ mod interval;
 mod json;
 mod jsonb;
 mod key;
+mod names;
 mod numeric;
 mod prefetch;
+mod routing;
 mod row;
 mod schema;
+mod settings;
 mod sort_key;
 mod stream;
 mod text;
+mod time_zone;
 
 pub use aggregate::{Accumulator, AggregateCall, AggregateFunction, is_aggregate, resolve_aggregate};
 pub use bumpalo::Bump;
 pub use change::{Change, ChangeReader, MalformedChanges, append_change, merge_changes};
+pub use clock::{
+    CLOCK_INPUT, CLOCK_KEY, CLOCK_STREAM, CLOCK_TABLE, decode_clock_row, encode_clock_row, get_clock_table,
+};
+pub use collation::{
+    CaseConversion, Collation, CollationDefinition, CollationProvider, Collations, ForeignType, GlibcFallback, Probe,
+    ProbeResult, TextCast,
+};
 pub use data_type::{DataType, EnumType};
 pub use datum::{Datum, Interval, Value};
 pub use error::{EvaluationError, TypeError};
 pub use expr::{
-    Comparison, Expr, ExprKind, Function, coerce_implicitly, find_common_type, resolve_array, resolve_case,
-    resolve_cast, resolve_condition, resolve_default, resolve_function, resolve_in_list, resolve_operator,
-    resolve_quantified,
+    CollatedFunction, Comparison, Expr, ExprKind, Function, SettingsBinder, coerce_implicitly, find_common_type,
+    resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_default, resolve_function, resolve_in_list,
+    resolve_operator, resolve_quantified,
 };
 pub use functions::Builtin;
-pub use json::{append_json, append_json_row, append_json_string, parse_json, parse_json_value};
+pub use json::{append_json, append_json_row, append_json_string, parse_json};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
+pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};
-pub use row::{EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, encode_row};
+pub use routing::{FanOut, ReplicatedRoute, Route, RouteLink, Routing};
+pub use row::{
+    EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, build_unreadable, encode_row,
+};
 pub use schema::{Column, Schema, Table, UnsupportedObject, get_partition};
+pub use settings::{SessionSettings, Setting};
 pub use sort_key::{SortOrder, append_sort_key};
 pub use stream::{InputId, PartitionId, StreamId, TableId};
 pub use text::{VALUE_BYTES_MAX, append_text, parse_text};
+pub use time_zone::{NamedZones, Transition, ZoneRules, list_library_transitions, list_library_zone_names};

@@ -13,7 +13,7 @@ use crate::{Datum, Interval, datetime, jsonb, numeric};
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
-const TRUE: u8 = 2;
+pub(crate) const TRUE: u8 = 2;
 /// Followed by the shortest little-endian two's complement form, of 1 to 8 bytes.
 const INTEGER_FIRST: u8 = 3;
 const INTEGER_LAST: u8 = 10;
@@ -21,7 +21,7 @@ const UUID: u8 = 11;
 const DATE: u8 = 12;
 const TIMESTAMP: u8 = 13;
 const TIMESTAMP_TZ: u8 = 14;
-/// This tag and those from `NUMERIC` to `ARRAY` are followed by a varint length.
+/// This tag and those from `NUMERIC` to `UNREADABLE` are followed by a varint length.
 const LONG_TEXT: u8 = 15;
 const REAL: u8 = 16;
 const DOUBLE: u8 = 17;
@@ -30,6 +30,9 @@ const NUMERIC: u8 = 19;
 const JSON: u8 = 20;
 const JSONB: u8 = 21;
 const ARRAY: u8 = 22;
+/// Stands for an upstream value that could not be parsed or held. The payload is a hash of the value, then the cause.
+const UNREADABLE: u8 = 23;
+const UNREADABLE_HASH_BYTES: usize = size_of::<u128>();
 /// The tag holds an integer from 0 to 63.
 const SMALL_INTEGER_FIRST: u8 = 32;
 const SMALL_INTEGER_LAST: u8 = 95;
@@ -158,7 +161,7 @@ fn get_encoded_length(bytes: &[u8]) -> usize {
 
 fn read_variable_length(bytes: &[u8]) -> Option<usize> {
     let (payload_length, prefix_length) = u32::decode_var(&bytes[1..])?;
-    matches!(bytes[0], LONG_TEXT | NUMERIC..=ARRAY).then_some(1 + prefix_length + payload_length as usize)
+    matches!(bytes[0], LONG_TEXT | NUMERIC..=UNREADABLE).then_some(1 + prefix_length + payload_length as usize)
 }
 
 /// The bytes of exactly one value.
@@ -179,9 +182,22 @@ impl<'a> EncodedValue<'a> {
         self.0
     }
 
+    /// Also true for an unreadable value, which decodes as NULL.
     #[inline]
     pub fn is_null(self) -> bool {
-        self.0[0] == NULL
+        matches!(self.0[0], NULL | UNREADABLE)
+    }
+
+    /// Returns whether this is a result of [`build_unreadable`]. Whatever reads it has no correct result.
+    #[inline]
+    pub fn is_unreadable(self) -> bool {
+        self.0[0] == UNREADABLE
+    }
+
+    /// Returns `None` for a readable value.
+    pub fn get_unreadable_cause(self) -> Option<&'a str> {
+        let (_, prefix_length) = u32::decode_var(&self.0[1..]).filter(|_| self.is_unreadable())?;
+        str::from_utf8(self.0.get(1 + prefix_length + UNREADABLE_HASH_BYTES..)?).ok()
     }
 
     /// Appends the key encoding, which is a copy of the bytes for most types. See [`append_key`](crate::append_key).
@@ -243,6 +259,7 @@ fn decode_other_types(tag: u8, payload: &[u8]) -> Datum<'_> {
         JSON => Datum::Json(skip_length()),
         JSONB => Datum::Jsonb(skip_length()),
         ARRAY => Datum::Array(Row(skip_length())),
+        UNREADABLE => Datum::Null,
         _ => panic!("tag {tag} is not defined"),
     }
 }
@@ -311,6 +328,13 @@ pub fn build_array<'a, 'b>(elements: impl IntoIterator<Item = Datum<'b>>, arena:
     Datum::Array(Row(arena.alloc_slice_copy(&encode_row(elements))))
 }
 
+/// Builds the stand-in for an upstream value in `arena`. `hash` keeps different values apart in a primary key.
+pub fn build_unreadable<'a>(cause: &str, hash: u128, arena: &'a Bump) -> EncodedValue<'a> {
+    let mut bytes = Vec::new();
+    append_with_length(&mut bytes, UNREADABLE, &[&hash.to_le_bytes(), cause.as_bytes()].concat());
+    EncodedValue(arena.alloc_slice_copy(&bytes))
+}
+
 fn validate_values(mut bytes: &[u8], allows_arrays: bool) -> Result<(), MalformedRow> {
     let mut index = 0;
     while let Some(&tag) = bytes.first() {
@@ -327,6 +351,10 @@ fn validate_values(mut bytes: &[u8], allows_arrays: bool) -> Result<(), Malforme
 }
 
 fn is_valid_value(value: EncodedValue<'_>, allows_arrays: bool) -> bool {
+    // Only a source writes one, and only into a table's row.
+    if value.is_unreadable() {
+        return false;
+    }
     let datum = value.decode();
     let is_valid = match datum {
         Datum::Text(text) => str::from_utf8(text).is_ok() && !text.contains(&0),

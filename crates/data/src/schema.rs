@@ -1,21 +1,43 @@
 //! Tables, columns and partitioning.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DataType, Datum, PartitionId, Row, StreamId, TableId, Value, encode_key};
+use crate::{
+    Collations, DataType, Datum, ForeignType, Names, PartitionId, ReplicatedRoute, Route, Routing, Row,
+    SessionSettings, StreamId, TableId, Value, encode_key,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     /// In ascending order of id. Ids start at 1, and dropped tables leave gaps.
     pub tables: Vec<Table>,
-    /// The id of the next new table: above every id that was ever used.
+    /// The copies of `tables` that the writer derives for the queries. No two have the same route.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routings: Vec<Routing>,
+    /// The other routes that the queries could use.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replicated_routes: Vec<ReplicatedRoute>,
+    /// The id of the next new table or routing: above every id that was ever used.
     pub next_table_id: TableId,
-    /// The number of partitions of every partitioned table. At least 1.
+    /// The number of partitions of every partitioned table and every routing. At least 1.
     pub partition_count: u32,
     /// Declared in `schema.sql`, but not in `tables`.
     #[serde(default)]
     pub unsupported: Vec<UnsupportedObject>,
+    #[serde(default)]
+    pub settings: Arc<SessionSettings>,
+    #[serde(default)]
+    pub collations: Collations,
+    /// `None` in a schema that `76a3214` stored, where `public.issues` means the table whose name is `issues`.
+    #[serde(default)]
+    pub names: Option<Names>,
+    /// Below this position, the log may hold only a part of the rows of a table that was copied from PostgreSQL. It is 0
+    /// if every table started empty.
+    #[serde(default)]
+    pub complete_position: u64,
 }
 
 /// A table or column that is not stored. Only a query or write that names it is refused.
@@ -38,6 +60,19 @@ pub struct Table {
     pub primary_key: Vec<usize>,
     /// The index of the partition column, or `None` for an unpartitioned table.
     pub partition_column: Option<usize>,
+    /// Why the stored rows are not exact, as a sentence fragment for users, such as "it is being copied again".
+    ///
+    /// No query that reads the table has a result from the version of the `Deploy` record that sets this (inclusive) to
+    /// that of the one which clears it or replaces the table (exclusive).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_reason: Option<String>,
+    /// Set if the table replaced one that had the same values in the columns of both: the first id of that series.
+    /// Queries keep their fingerprints across such a replacement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_id: Option<TableId>,
+    /// Whether a row may hold the stand-in for a value that the source could not read. It is set before the first does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unreadable_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,17 +84,47 @@ pub struct Column {
     pub default: Option<Value>,
     /// A dropped column keeps its index. New rows hold NULL there, and old rows may still hold a value.
     pub is_dropped: bool,
+    /// A name for [`Collations::find_definition`], or `None` for the database's default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collation: Option<String>,
+    /// Set if the column has another type upstream, and is only declared as text.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub foreign_type: Option<ForeignType>,
 }
 
 impl Default for Schema {
     fn default() -> Self {
-        Self { tables: Vec::new(), next_table_id: TableId(1), partition_count: 1, unsupported: Vec::new() }
+        Self {
+            tables: Vec::new(),
+            routings: Vec::new(),
+            replicated_routes: Vec::new(),
+            next_table_id: TableId(1),
+            partition_count: 1,
+            unsupported: Vec::new(),
+            settings: Arc::default(),
+            collations: Collations::default(),
+            names: None,
+            complete_position: 0,
+        }
     }
 }
 
 impl Schema {
+    /// Returns the table that describes the rows under `id`. For a routing, that is the table of which it is a copy.
     pub fn get_table(&self, id: TableId) -> Option<&Table> {
-        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|index| &self.tables[index])
+        if id == crate::CLOCK_TABLE {
+            return Some(crate::get_clock_table());
+        }
+        let search = |id| self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|index| &self.tables[index]);
+        search(id).or_else(|| search(self.get_routing(id)?.route.table))
+    }
+
+    pub fn get_routing(&self, id: TableId) -> Option<&Routing> {
+        self.routings.iter().find(|routing| routing.id == id)
+    }
+
+    pub fn find_routing(&self, route: &Route) -> Option<&Routing> {
+        self.routings.iter().find(|routing| routing.route == *route)
     }
 
     pub fn find_table(&self, name: &str) -> Option<&Table> {
@@ -92,6 +157,13 @@ impl Schema {
         let stream_count = if table.partition_column.is_some() { self.partition_count } else { 1 };
         let table = table.id;
         (0..stream_count).map(move |partition| StreamId { table, partition: PartitionId(partition) })
+    }
+
+    /// Returns the streams of all routings.
+    pub fn list_routing_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.routings.iter().flat_map(|routing| {
+            (0..self.partition_count).map(|partition| StreamId { table: routing.id, partition: PartitionId(partition) })
+        })
     }
 }
 
@@ -132,6 +204,14 @@ impl Table {
 impl Column {
     /// Creates a nullable column without a default.
     pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
-        Self { name: name.into(), data_type, is_nullable: true, default: None, is_dropped: false }
+        Self {
+            name: name.into(),
+            data_type,
+            is_nullable: true,
+            default: None,
+            is_dropped: false,
+            collation: None,
+            foreign_type: None,
+        }
     }
 }

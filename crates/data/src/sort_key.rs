@@ -1,7 +1,7 @@
-//! The sort encoding: comparing the bytes gives PostgreSQL's `ORDER BY` order under collation C.
+//! The sort encoding: comparing the bytes gives PostgreSQL's `ORDER BY` order.
 //!
 //! Encodings are prefix-free, so the keys of several columns can be concatenated. Equal values have equal bytes.
-//! Sort keys cannot be decoded, and are never stored on disk.
+//! Sort keys cannot be decoded. A stored key is valid only under the same [`Collation::get_fingerprint`].
 
 use std::cmp::Ordering;
 
@@ -10,21 +10,23 @@ use crate::jsonb::JsonNode;
 use crate::key::normalize_float;
 use crate::numeric::{self, NumericParts};
 use crate::row::count_integer_bytes;
-use crate::{DataType, Datum};
+use crate::{Collation, DataType, Datum};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SortOrder {
     pub descending: bool,
     pub nulls_first: bool,
+    /// Orders strings, also inside arrays and `jsonb`.
+    pub collation: Collation,
 }
 
 impl SortOrder {
-    pub const ASCENDING: Self = Self { descending: false, nulls_first: false };
-    pub const DESCENDING: Self = Self { descending: true, nulls_first: true };
+    pub const ASCENDING: Self = Self { descending: false, nulls_first: false, collation: Collation::C };
+    pub const DESCENDING: Self = Self { descending: true, nulls_first: true, collation: Collation::C };
 
     /// Without an explicit `nulls_first`, NULL sorts as the greatest value.
     pub fn new(descending: bool, nulls_first: Option<bool>) -> Self {
-        Self { descending, nulls_first: nulls_first.unwrap_or(descending) }
+        Self { descending, nulls_first: nulls_first.unwrap_or(descending), collation: Collation::C }
     }
 }
 
@@ -35,14 +37,14 @@ pub fn append_sort_key(output: &mut Vec<u8>, datum: Datum<'_>, data_type: &DataT
         return output.push(if order.nulls_first { 0 } else { u8::MAX });
     }
     let start = output.len();
-    append_ascending(output, datum, data_type);
+    append_ascending(output, datum, data_type, order.collation);
     if order.descending {
         invert_bytes(&mut output[start..]);
     }
 }
 
 /// The first byte is never 0 or 255, which leaves those for NULL and for the end of an array.
-fn append_ascending(output: &mut Vec<u8>, datum: Datum<'_>, data_type: &DataType) {
+fn append_ascending(output: &mut Vec<u8>, datum: Datum<'_>, data_type: &DataType, collation: Collation) {
     match datum {
         Datum::Null => output.push(u8::MAX),
         Datum::Boolean(value) => output.push(1 + u8::from(value)),
@@ -55,7 +57,7 @@ fn append_ascending(output: &mut Vec<u8>, datum: Datum<'_>, data_type: &DataType
             DataType::Enum(enum_type) => {
                 append_integer(output, enum_type.find_label_index(text).map_or(-1, |index| index as i64));
             }
-            _ => append_string(output, text),
+            _ => append_string(output, text, collation),
         },
         Datum::Uuid(bytes) => {
             output.push(1);
@@ -65,11 +67,11 @@ fn append_ascending(output: &mut Vec<u8>, datum: Datum<'_>, data_type: &DataType
             output.push(1);
             output.extend_from_slice(&(interval.get_span() ^ i128::MIN).to_be_bytes());
         }
-        Datum::Jsonb(text) => append_jsonb(output, text),
+        Datum::Jsonb(text) => append_jsonb(output, text, collation),
         Datum::Array(elements) => {
             let element_type = data_type.get_element_type().unwrap_or(data_type);
             output.push(1);
-            elements.iter().for_each(|element| append_ascending(output, element, element_type));
+            elements.iter().for_each(|element| append_ascending(output, element, element_type, collation));
             output.push(0);
         }
     }
@@ -93,10 +95,10 @@ fn append_float(output: &mut Vec<u8>, value: f64) {
     append_integer(output, if bits < 0 { bits ^ i64::MAX } else { bits });
 }
 
-fn append_string(output: &mut Vec<u8>, text: &[u8]) {
+#[inline]
+fn append_string(output: &mut Vec<u8>, text: &[u8], collation: Collation) {
     output.push(1);
-    output.extend_from_slice(text);
-    output.push(0);
+    collation.append_text_key(output, text);
 }
 
 fn append_numeric(output: &mut Vec<u8>, text: &[u8]) {
@@ -104,23 +106,23 @@ fn append_numeric(output: &mut Vec<u8>, text: &[u8]) {
     output.push((128 + i16::from(rank)) as u8);
     let start = output.len();
     append_integer(output, integer_length as i64);
-    append_string(output, digits);
+    append_string(output, digits, Collation::C);
     if rank < 0 {
         invert_bytes(&mut output[start..]);
     }
 }
 
-fn append_jsonb(output: &mut Vec<u8>, text: &[u8]) {
+fn append_jsonb(output: &mut Vec<u8>, text: &[u8], collation: Collation) {
     // PostgreSQL sorts an empty top-level array before every scalar.
-    if text == b"[]" { output.push(1) } else { append_jsonb_node(output, decode_utf8(text)) }
+    if text == b"[]" { output.push(1) } else { append_jsonb_node(output, decode_utf8(text), collation) }
 }
 
-fn append_jsonb_node(output: &mut Vec<u8>, text: &str) {
+fn append_jsonb_node(output: &mut Vec<u8>, text: &str, collation: Collation) {
     match JsonNode::from_valid(text) {
         JsonNode::Null => output.push(2),
         JsonNode::String(string) => {
             output.push(3);
-            append_string(output, string.as_bytes());
+            append_string(output, string.as_bytes(), collation);
         }
         JsonNode::Number(number) => {
             output.push(4);
@@ -130,22 +132,27 @@ fn append_jsonb_node(output: &mut Vec<u8>, text: &str) {
         JsonNode::Array(elements) => {
             output.push(7);
             append_integer(output, elements.len() as i64);
-            elements.into_iter().for_each(|element| append_jsonb_node(output, element));
+            elements.into_iter().for_each(|element| append_jsonb_node(output, element, collation));
         }
         JsonNode::Object(members) => {
             output.push(8);
             append_integer(output, members.len() as i64);
             for (key, value) in members {
-                append_string(output, key.as_bytes());
-                append_jsonb_node(output, value);
+                append_string(output, key.as_bytes(), collation);
+                append_jsonb_node(output, value, collation);
             }
         }
     }
 }
 
-pub(crate) fn compare_sort_keys(left: Datum<'_>, right: Datum<'_>, data_type: &DataType) -> Ordering {
+pub(crate) fn compare_sort_keys(
+    left: Datum<'_>,
+    right: Datum<'_>,
+    data_type: &DataType,
+    collation: Collation,
+) -> Ordering {
     let (mut left_key, mut right_key) = (Vec::new(), Vec::new());
-    append_ascending(&mut left_key, left, data_type);
-    append_ascending(&mut right_key, right, data_type);
+    append_ascending(&mut left_key, left, data_type, collation);
+    append_ascending(&mut right_key, right, data_type, collation);
     left_key.cmp(&right_key)
 }

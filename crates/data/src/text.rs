@@ -8,7 +8,9 @@ use uuid::Uuid;
 use crate::datum::decode_utf8;
 use crate::error::{Result, abbreviate_input};
 use crate::float_text::{Float, format_float};
-use crate::{DataType, Datum, EvaluationError, Row, append_datum, array_text, datetime, interval, jsonb, numeric};
+use crate::{
+    DataType, Datum, EvaluationError, Row, ZoneRules, append_datum, array_text, datetime, interval, jsonb, numeric,
+};
 
 /// The maximum size of one value that is parsed or computed.
 pub const VALUE_BYTES_MAX: usize = 16 << 20;
@@ -70,8 +72,8 @@ pub fn parse_text<'a>(text: &'a str, data_type: &DataType, arena: &'a Bump) -> R
         DataType::Double => Datum::Double(parse_float(text, data_type)?),
         DataType::Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(|| EvaluationError::from_syntax("uuid", text))?),
         DataType::Date => datetime::parse_date(text)?,
-        DataType::Timestamp(_) => Datum::Timestamp(datetime::parse_timestamp(text, false)?),
-        DataType::TimestampTz(_) => Datum::TimestampTz(datetime::parse_timestamp(text, true)?),
+        DataType::Timestamp(_) => Datum::Timestamp(datetime::parse_timestamp(text)?),
+        DataType::TimestampTz(_) => Datum::TimestampTz(datetime::parse_instant(text, &ZoneRules::UTC)?),
         DataType::Interval => Datum::Interval(interval::parse_interval(text)?),
         DataType::Json => jsonb::validate_json(text).map(|()| Datum::Json(text.as_bytes()))?,
         DataType::Jsonb => Datum::Jsonb(allocate_bytes(jsonb::canonicalize_jsonb(text)?, arena)?),

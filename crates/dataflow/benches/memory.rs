@@ -75,7 +75,7 @@ fn create_views(dataflow: &mut Dataflow, application: &Application, name: &str, 
         let values = query.parameters.iter().map(|it| if it.name == "jwt_team_id" { id % TEAM_COUNT } else { id });
         let parameters = encode_row(values.map(Datum::from));
         let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&parameters) };
-        dataflow.create_view(plan, &parameters).unwrap();
+        dataflow.create_view(plan, &parameters, &"".into()).unwrap();
         while dataflow.step(&|_| Frontier::after(Version::INITIAL), usize::MAX, &mut |_, _| {}) {}
     }
 }

@@ -6,7 +6,9 @@
 //! Errors are counted like rows: a failing row adds its error, and deleting that row subtracts it. An error from a
 //! transient combination of old and new rows therefore cancels before the record is complete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
 
 use crate::ViewError;
 use crate::collections::{BATCH_LENGTH, HashIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front};
@@ -41,12 +43,25 @@ pub(crate) struct Bindings {
     unreferenced: Vec<(ScopeId, Slot)>,
     errors: BTreeMap<(ScopeId, Slot), BTreeMap<ViewError, i64>>,
     total_row_count: usize,
+    /// The (scan, binding) pairs whose page may hold too few or too many rows. May list a binding that has no page.
+    unsettled_pages: BTreeSet<(usize, Slot)>,
+    /// The work for each binding since `start_metering`. Otherwise `None`, so that ordinary records pay nothing for it.
+    metered_work: Option<Box<MeteredWork>>,
 }
+
+pub(crate) type MeteredWork = FxHashMap<(ScopeId, Slot), usize>;
 
 impl Bindings {
     pub fn new(scope_count: usize) -> Self {
         let scopes = (0..scope_count).map(|_| Scope::default()).collect();
-        Self { scopes, unreferenced: Vec::new(), errors: BTreeMap::new(), total_row_count: 0 }
+        Self {
+            scopes,
+            unreferenced: Vec::new(),
+            errors: BTreeMap::new(),
+            total_row_count: 0,
+            unsettled_pages: BTreeSet::new(),
+            metered_work: None,
+        }
     }
 
     #[inline]
@@ -109,9 +124,16 @@ impl Bindings {
                 scope.index.remove(hasher.hash_bytes(values.get_values().as_bytes()) as u32, slot);
                 scope.slots.free_slot(slot);
                 self.errors.remove(&(scope_id, slot));
+                self.metered_work.iter_mut().for_each(|work| _ = work.remove(&(scope_id, slot)));
                 return Some((scope_id, slot));
             }
         }
+    }
+
+    /// Resets the row count and the errors of a binding whose operator state is removed.
+    pub fn clear_binding(&mut self, scope: ScopeId, slot: Slot) {
+        self.total_row_count -= std::mem::take(&mut self.scopes[scope].bindings[slot as usize].row_count) as usize;
+        self.errors.remove(&(scope, slot));
     }
 
     /// Returns `None` if the binding was removed.
@@ -131,7 +153,23 @@ impl Bindings {
             let binding = &mut self.scopes[scope].bindings[slot as usize];
             binding.row_count = binding.row_count.wrapping_add_signed(difference);
             self.total_row_count = self.total_row_count.wrapping_add_signed(difference as isize);
+            self.add_work(scope, slot, || difference.unsigned_abs() as usize);
         }
+    }
+
+    #[inline]
+    pub fn add_work(&mut self, scope: ScopeId, slot: Slot, get_work: impl FnOnce() -> usize) {
+        if let Some(work) = &mut self.metered_work {
+            *work.entry((scope, slot)).or_default() += get_work();
+        }
+    }
+
+    pub fn start_metering(&mut self) {
+        self.metered_work.get_or_insert_default();
+    }
+
+    pub fn stop_metering(&mut self) -> Option<Box<MeteredWork>> {
+        self.metered_work.take()
     }
 
     pub fn list_row_counts(&self, scope: ScopeId) -> Vec<usize> {
@@ -144,6 +182,20 @@ impl Bindings {
 
     pub fn get_total_row_count(&self) -> usize {
         self.total_row_count
+    }
+
+    pub fn mark_page_unsettled(&mut self, scan: usize, binding: Slot) {
+        self.unsettled_pages.insert((scan, binding));
+    }
+
+    #[inline]
+    pub fn has_unsettled_pages(&self) -> bool {
+        !self.unsettled_pages.is_empty()
+    }
+
+    /// Removes the first unsettled page at or after `start`.
+    pub fn take_unsettled_page(&mut self, start: (usize, Slot)) -> Option<(usize, Slot)> {
+        self.unsettled_pages.extract_if(start.., |_| true).next()
     }
 
     #[cold]

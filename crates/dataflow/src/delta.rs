@@ -5,6 +5,8 @@ use std::ops::Range;
 use livejoin_data::{Datum, EncodedValue, Row, append_datum};
 use rustc_hash::FxHashMap;
 
+use crate::Limits;
+
 /// An opaque identifier of a result row. It is the same on every replica, and discloses no value.
 pub type RowKey = u64;
 
@@ -51,8 +53,20 @@ impl Delta {
         self.inserted.len().max(self.updated.len()).max(self.deleted_keys.len()).max(self.indexes.len())
     }
 
-    /// Returns the elements at `range` of each of those lists. The other fields have their defaults.
-    pub(crate) fn copy_slice(&self, range: Range<usize>) -> Self {
+    /// Returns the elements of each list that one slice has, if the delta is too long or too wide for one.
+    #[inline]
+    pub fn find_slice_length(&self, limits: &Limits) -> Option<usize> {
+        let length = self.get_longest_list_length();
+        let has_slices =
+            length > limits.slice_rows_max || (length > 1 && self.bytes.len() > limits.get_slice_bytes_max());
+        has_slices.then(|| {
+            let slice_count = self.bytes.len().div_ceil(limits.get_slice_bytes_max()).max(1);
+            length.div_ceil(slice_count).min(limits.slice_rows_max)
+        })
+    }
+
+    /// Returns the elements at `range` of each list. The other fields have their defaults.
+    pub fn copy_slice(&self, range: Range<usize>) -> Self {
         let clamp = |length: usize| range.start.min(length)..range.end.min(length);
         let mut bytes = Vec::new();
         let mut copy_rows = |rows: &[(RowKey, Range<usize>)]| {

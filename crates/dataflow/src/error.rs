@@ -8,12 +8,25 @@ use crate::operator::BYTES_PER_ROW;
 /// The reason why a view has no result at some version.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum ViewError {
+    /// It is first, since the lowest error is reported, and the value's NULL can cause others.
+    #[error("{0}")]
+    UnreadableValue(Box<str>),
     #[error(transparent)]
     Evaluation(#[from] EvaluationError),
     #[error("more than one row returned by a subquery used as an expression")]
     MultipleRows,
     #[error("{clause} must not be negative, but is {value}")]
     NegativeWindow { clause: &'static str, value: i64 },
+    #[error(
+        "recursive query \"{name}\" never ends, because its rows form a cycle; use UNION, or stop at a row that is \
+         already on the path"
+    )]
+    RecursionCycle { name: Box<str> },
+    #[error(
+        "recursive query \"{name}\" exceeds the limit of {limit} iterations; if its rows form a cycle, stop at a row \
+         that is already on the path"
+    )]
+    RecursionTooDeep { name: Box<str>, limit: i64 },
     #[error("the result has more than {limit} rows; add a LIMIT or a more selective condition")]
     TooManyResultRows { limit: usize },
     #[error("the result is larger than {limit} bytes; select fewer rows or columns")]
@@ -29,7 +42,12 @@ impl ViewError {
     /// Returns the error code of the client protocol.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::Evaluation(_) | Self::MultipleRows | Self::NegativeWindow { .. } => "query_failed",
+            Self::Evaluation(_)
+            | Self::UnreadableValue(_)
+            | Self::MultipleRows
+            | Self::RecursionCycle { .. }
+            | Self::RecursionTooDeep { .. }
+            | Self::NegativeWindow { .. } => "query_failed",
             Self::TooManyResultRows { .. } | Self::ResultTooLarge { .. } | Self::TooManyIntermediateRows { .. } => {
                 "result_too_large"
             }
@@ -50,6 +68,10 @@ pub enum DataflowError {
     UpdateBelowFrontier { input: InputId, version: Version, newest_version: Version },
     #[error("input {input:?} does not retain its state at position {position}")]
     NotRetained { input: InputId, position: u64 },
+    #[error("input {input:?} needs rows of its base; repeat the call once the read requests are answered")]
+    AwaitingRows { input: InputId },
+    #[error("an input or the query changed during the evaluation at position {position}")]
+    Interrupted { position: u64 },
     #[error(transparent)]
     Failed(#[from] ViewError),
 }

@@ -1,35 +1,28 @@
 //! The set of arrangements: loading, updates, layouts and compaction.
 
-use std::collections::VecDeque;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use livejoin_data::{Change, InputId, PartitionId};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
-use crate::DataflowError;
-use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId};
+use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId, Residency};
 use crate::circuit::Resources;
-use crate::collections::{BATCH_LENGTH, Slot, prefetch_value};
+use crate::collections::{Slot, prefetch_value};
+use crate::compaction::Compactor;
 use crate::program::{InputKind, Program};
-use crate::stored_row::StoredRow;
+use crate::storage::UnmergedChanges;
 use crate::tuple::Source;
-
-const RELEASED_ROWS_PER_BATCH: usize = 4 * BATCH_LENGTH;
-const RETAINED_RELEASED_ROWS_MAX: usize = 1 << 14;
+use crate::{DataflowError, Limits};
 
 #[derive(Default)]
 pub(crate) struct Inputs {
     /// Keys into [`Resources::arrangements`].
     arrangements: FxHashMap<InputId, usize>,
-    layouts: FxHashMap<InputKind, Rc<Layout>>,
+    layouts: FxHashMap<InputKind, Arc<Layout>>,
     /// The inputs whose indexes still follow an earlier application.
     unindexed_inputs: Vec<InputId>,
-    /// Every retained record of every input, in arrival order, with its arrangement. If that key was reused, the entry
-    /// compacts another input through the same version, which is always allowed.
-    compaction_queue: VecDeque<(Version, usize)>,
-    /// The old and new row of each discarded update. Empty between compactions.
-    released_rows: Vec<[Option<StoredRow>; 2]>,
+    compactor: Compactor,
     history_bytes: usize,
     /// The rows of removed inputs. Later steps free them, since an input can have millions.
     discarded_rows: Vec<Vec<Source>>,
@@ -43,7 +36,7 @@ impl Inputs {
         for input in programs.flat_map(|program| &program.inputs) {
             layouts.entry(input.kind).or_default().merge(&input.layout);
         }
-        self.layouts = layouts.into_iter().map(|(kind, layout)| (kind, Rc::new(layout))).collect();
+        self.layouts = layouts.into_iter().map(|(kind, layout)| (kind, Arc::new(layout))).collect();
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
     }
 
@@ -92,6 +85,48 @@ impl Inputs {
         resources.arrangements[arrangement].history = History::new(version, oldest_position);
     }
 
+    pub fn attach_base(&mut self, input: InputId, is_complete: bool, resources: &mut Resources) {
+        let (arrangement, _) = self.find_loaded(input, resources).expect("a base is attached to a loaded input");
+        let arrangement = &mut resources.arrangements[arrangement];
+        assert!(
+            arrangement.history.get_end() == 0 && arrangement.readers.is_empty(),
+            "input {input:?} is already in use"
+        );
+        arrangement.attach_base(Residency::new(input, is_complete, resources.shared_residency.clone()));
+    }
+
+    pub fn start_merge(&mut self, input: InputId, resources: &mut Resources) -> Option<UnmergedChanges> {
+        resources.arrangements[self.find_arrangement(input)?].start_merge()
+    }
+
+    /// Discards about `update_count` of the oldest updates of `input`. Returns whether its history is empty.
+    pub fn compact_input(&mut self, input: InputId, update_count: usize, resources: &mut Resources) -> bool {
+        self.apply_staged_changes(resources);
+        let arrangement = &mut resources.arrangements[self.arrangements[&input]];
+        if let Some(version) = arrangement.history.find_version_of_prefix(update_count) {
+            self.history_bytes -= self.compactor.compact_arrangement(arrangement, version);
+        }
+        arrangement.history.get_first_record_version().is_none()
+    }
+
+    pub fn skip_changes(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
+        let arrangement = &mut resources.arrangements[self.arrangements[&input]];
+        assert!(
+            arrangement.history.get_first_record_version().is_none() && arrangement.readers.is_empty(),
+            "input {input:?} is in use"
+        );
+        let empty_arrangement = arrangement.create_empty_copy();
+        self.discarded_rows.push(std::mem::replace(arrangement, empty_arrangement).into_rows());
+        self.finish_load(input, version, oldest_position, resources);
+        self.attach_base(input, false, resources);
+    }
+
+    pub fn finish_merge(&mut self, input: InputId, resources: &mut Resources) {
+        self.apply_staged_changes(resources);
+        let residency = self.find_arrangement(input).and_then(|it| resources.arrangements[it].residency.as_mut());
+        residency.expect("only a stored input is merged").finish_merge();
+    }
+
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
         if let Some(arrangement) = self.arrangements.remove(&input) {
@@ -106,10 +141,14 @@ impl Inputs {
         &mut self,
         input: InputId,
         position: u64,
+        limits: &Limits,
         resources: &mut Resources,
     ) -> Result<Vec<u8>, DataflowError> {
         self.apply_staged_changes(resources);
         let (arrangement, _) = self.find_loaded(input, resources)?;
+        if !resources.arrangements[arrangement].require_old_rows(position, limits, &resources.hasher) {
+            return Err(DataflowError::AwaitingRows { input });
+        }
         resources.arrangements[arrangement].start_rewind(position).ok_or(DataflowError::NotRetained { input, position })
     }
 
@@ -145,7 +184,7 @@ impl Inputs {
         }
         // Changes that are still staged lie above this cursor, but an arrangement with watchers has none.
         let start = resources.arrangements[arrangement].history.get_end();
-        self.compaction_queue.push_back((record.version, arrangement));
+        self.compactor.add_record(arrangement, &mut resources.arrangements[arrangement], record.version);
         changes.for_each(|change| self.stage_change(arrangement, Some(record), change, resources));
         resources.arrangements[arrangement].readers.iter().copied().for_each(&mut visit_instance);
         // Watchers are found by the keys of the old rows too.
@@ -176,43 +215,26 @@ impl Inputs {
 
     pub fn compact(&mut self, through: Version, history_bytes_max: usize, resources: &mut Resources) {
         self.apply_staged_changes(resources);
-        let is_due = |version: Version, history_bytes: usize| version <= through || history_bytes > history_bytes_max;
-        loop {
-            let records = self.compaction_queue.iter().take(2 * BATCH_LENGTH);
-            let records = records.take_while(|record| is_due(record.0, self.history_bytes));
-            let arrangements = records.clone().filter_map(|record| resources.arrangements.get(record.1));
-            let record_count = records.count();
-            if record_count == 0 {
-                return;
-            }
-            arrangements.clone().for_each(prefetch_value);
-            arrangements.for_each(|arrangement| {
-                arrangement.history.prefetch_start();
-                arrangement.prefetch_indexes();
-            });
-            for _ in 0..record_count {
-                if let Some((version, key)) = self.compaction_queue.pop_front_if(|it| is_due(it.0, self.history_bytes))
-                    && let Some(arrangement) = resources.arrangements.get_mut(key)
-                {
-                    self.history_bytes -= arrangement.compact(version, &mut self.released_rows);
-                }
-            }
-            // Dropping a row reads its reference count.
-            while !self.released_rows.is_empty() {
-                let start = self.released_rows.len().saturating_sub(RELEASED_ROWS_PER_BATCH);
-                self.released_rows[start..].as_flattened().iter().flatten().for_each(StoredRow::prefetch);
-                self.released_rows.truncate(start);
-            }
-            self.released_rows.shrink_to(RETAINED_RELEASED_ROWS_MAX);
-        }
+        self.compactor.compact_histories(
+            &mut resources.arrangements,
+            through,
+            &mut self.history_bytes,
+            history_bytes_max,
+        );
     }
 
-    /// Brings the indexes of one input up to the current application. Returns its row count, or `None` if none is left.
-    pub fn update_next_indexes(&mut self, resources: &mut Resources) -> Option<usize> {
-        let input = self.unindexed_inputs.pop()?;
-        let Some(arrangement) = self.find_arrangement(input) else { return Some(0) };
-        resources.arrangements[arrangement].replace_indexes(&self.get_layout(input), &resources.hasher);
-        Some(resources.arrangements[arrangement].get_row_count())
+    /// Brings indexes up to the current application, for about `fuel` rows.
+    pub fn update_indexes(&mut self, resources: &mut Resources, mut fuel: usize) {
+        while let Some(&input) = self.unindexed_inputs.last().filter(|_| fuel > 0) {
+            if let Some(arrangement) = self.find_arrangement(input) {
+                resources.arrangements[arrangement].replace_indexes(&self.get_layout(input));
+                if !resources.arrangements[arrangement].build_indexes(&resources.hasher, &mut fuel) {
+                    return;
+                }
+            }
+            self.unindexed_inputs.pop();
+            fuel = fuel.saturating_sub(1);
+        }
     }
 
     /// Frees up to `row_count_max` rows of removed inputs.
@@ -229,7 +251,7 @@ impl Inputs {
         !self.unindexed_inputs.is_empty() || !self.discarded_rows.is_empty()
     }
 
-    fn get_layout(&self, input: InputId) -> Rc<Layout> {
+    pub fn get_layout(&self, input: InputId) -> Arc<Layout> {
         self.layouts.get(&InputKind::from_input(input)).cloned().unwrap_or_default()
     }
 

@@ -53,9 +53,14 @@ fn iter_instances<'a>(group: &[Slot], instances: &'a Slab<Instance>) -> impl Ite
 }
 
 fn prefetch_right_changes(group: &[Slot], instances: &Slab<Instance>, resources: &mut Resources) {
-    let mut probes = RightProbes::default();
-    iter_instances(group, instances).for_each(|instance| instance.circuit.add_right_probes(&mut probes, resources));
-    probes.prefetch_left_rows();
+    let mut join_probes = RightProbes::default();
+    let mut scan_probes = SmallVec::new();
+    for instance in iter_instances(group, instances) {
+        instance.circuit.add_right_probes(&mut join_probes, &mut scan_probes, resources);
+    }
+    scan_probes.iter().for_each(|(scan, hash)| scan.prefetch_key(*hash));
+    join_probes.prefetch_left_rows();
+    scan_probes.iter().for_each(|(scan, hash)| scan.prefetch_first_watcher(*hash));
 }
 
 fn prefetch_left_changes(group: &[Slot], instances: &Slab<Instance>, resources: &mut Resources) {
@@ -80,7 +85,7 @@ fn advance_circuits(
         }
         let circuit = &mut instances[slot as usize].circuit;
         let work = advance(circuit);
-        circuit.program.processed_row_count.update(|row_count| row_count + work as u64);
+        circuit.add_work(work);
         *fuel = fuel.saturating_sub(work);
     }
 }

@@ -4,8 +4,10 @@
 //! | --- | --- |
 //! | arrangement | The indexed rows and recent updates of one input, shared by all plans. |
 //! | program | A query's plan, compiled to operators in topological order. |
-//! | instance | A program's state for one partition. It has its own frontier: the minimum of its inputs' frontiers. |
+//! | lane | One of a plan's instances: the one that tenants share, or one for the expensive views of a tenant. |
+//! | instance | A program's state for one partition and lane. It has its own frontier: the minimum of its inputs' frontiers. |
 //! | binding | Values for the outer variables of a subplan. Operators keep state only for demanded bindings. |
+//! | base | The rows of a stored input at one version, which the caller keeps. Memory holds only a part of them. |
 //! | view | A binding of the query's parameters, with its result. |
 //!
 //! Evaluation is driven by demand. A view's scans look up their keys and register them, each left row of a join
@@ -17,18 +19,25 @@ mod arrangement;
 mod bindings;
 mod bytes;
 mod circuit;
+mod clock_watchers;
 mod collections;
+mod compaction;
 mod dataflow;
 mod delta;
 mod error;
+mod evaluation;
+mod eviction;
+mod fair_queue;
 mod hash;
 mod inputs;
 mod instance;
 mod interleave;
+mod lanes;
 mod operator;
 mod program;
 mod row_allocator;
 mod scheduler;
+mod storage;
 mod stored_row;
 #[cfg(test)]
 mod tests;
@@ -38,4 +47,7 @@ mod view;
 pub use dataflow::{Dataflow, PendingPlan, Statistics};
 pub use delta::{Delta, RowKey};
 pub use error::{DataflowError, ViewError};
-pub use view::{Limits, PlanId, ViewEvent, ViewId};
+pub use evaluation::Evaluation;
+pub use fair_queue::{FairQueue, Tenant, Turn};
+pub use storage::{IndexEntry, ReadRequest, ReadResponse, StoredIndex, StoredLayout, UnmergedChanges};
+pub use view::{Lane, Limits, PlanId, ViewEvent, ViewId};

@@ -134,6 +134,12 @@ impl StoredRow {
         prefetch_address(self.0.as_ptr().wrapping_add(PREFETCHED_BYTES - 1));
     }
 
+    /// Starts loading the cache lines after those of `prefetch`, which hold the later columns of a typical row.
+    #[inline]
+    pub fn prefetch_later_columns(&self) {
+        [64, 128, 192].into_iter().for_each(|offset| prefetch_address(self.0.as_ptr().wrapping_add(offset)));
+    }
+
     /// Identifies the allocation while any handle to it exists.
     #[inline]
     pub fn get_address(&self) -> usize {

@@ -139,7 +139,7 @@ pub(crate) fn prefetch_tuple(sources: &[Source], width: usize, slot: Slot) {
 }
 
 /// The address of a value: a column of one source of the tuple, or of the binding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Location {
     pub source: u32,
     pub column: u32,

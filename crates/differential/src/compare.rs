@@ -27,11 +27,17 @@ pub fn compare_types(query: &Query, statement: &Statement) -> Result<(), String>
     if actual == expected { Ok(()) } else { Err(format!("expected types {expected:?}, got {actual:?}")) }
 }
 
-/// Compares after `convert_row`, and in order only if the query has `ORDER BY`.
-fn are_rows_equal<T: Ord>(query: &Query, results: [&[TextRow]; 2], convert_row: impl Fn(&TextRow) -> T) -> bool {
+/// Returns whether `sql` has `ORDER BY` outside all parentheses.
+fn has_outer_order_by(sql: &str) -> bool {
+    sql.match_indices("ORDER BY")
+        .any(|(index, _)| sql[..index].matches('(').count() == sql[..index].matches(')').count())
+}
+
+/// Compares after `convert_row`, and in order only if `is_ordered`.
+fn are_rows_equal<T: Ord>(is_ordered: bool, results: [&[TextRow]; 2], convert_row: impl Fn(&TextRow) -> T) -> bool {
     let [left, right] = results.map(|rows| {
         let mut rows: Vec<T> = rows.iter().map(&convert_row).collect();
-        if !query.is_ordered() {
+        if !is_ordered {
             rows.sort();
         }
         rows
@@ -52,12 +58,13 @@ pub fn compare_view(
     actual: &Outcomes,
     report: &mut Report,
 ) -> Result<(), String> {
+    let is_ordered = case.expects_inherited_order || has_outer_order_by(&case.sql);
     for (&index, outcome) in actual {
         report.result_count += 1;
         match (&expected[index], outcome) {
             (Outcome::Rows(expected_rows), Outcome::Rows(rows)) => {
-                if !are_rows_equal(query, [expected_rows, rows], TextRow::clone) {
-                    if !are_rows_equal(query, [expected_rows, rows], |row| encode_row_key(query, row)) {
+                if !are_rows_equal(is_ordered, [expected_rows, rows], TextRow::clone) {
+                    if !are_rows_equal(is_ordered, [expected_rows, rows], |row| encode_row_key(query, row)) {
                         let (expected_rows, rows) = (format!("{expected_rows:?}"), format!("{rows:?}"));
                         return Err(format!(
                             "after transaction {index}: expected {expected_rows:.500}, got {rows:.500}"

@@ -9,8 +9,12 @@ mod generate;
 mod oracle;
 mod replay;
 mod report;
+mod routing;
 mod scenario;
 
-pub use generate::{Random, generate_arguments, generate_scenario, generate_transactions};
+pub use generate::{
+    Random, generate_arguments, generate_hierarchy_scenario, generate_scenario, generate_time_scenario,
+    generate_transactions,
+};
 pub use report::Report;
 pub use scenario::{Arguments, QueryCase, Scenario, run_scenario};

@@ -44,6 +44,16 @@ impl Oracle {
         Self { client, schema, rows: Record::new(), statement_count: 0 }
     }
 
+    pub fn set_time_zone(&mut self, name: &str) {
+        self.client.batch_execute(&format!("SET TimeZone = {}", quote_literal(name))).unwrap();
+    }
+
+    /// Makes `time_sql` the current time of the queries, and returns it in Unix microseconds.
+    pub fn set_time(&mut self, time_sql: &str) -> i64 {
+        let time = format!("set_config('livejoin.time', ({time_sql})::text, false)::timestamptz");
+        self.client.query_one(&format!("SELECT (extract(epoch FROM {time}) * 1000000)::bigint"), &[]).unwrap().get(0)
+    }
+
     pub fn commit_transaction(&mut self, statements: &[String]) -> Record {
         for statement in statements {
             if let Err(error) = self.client.batch_execute(statement) {
@@ -85,7 +95,7 @@ impl Oracle {
     pub fn prepare_query(&mut self, sql: &str, query: &Query) -> Result<String, String> {
         self.statement_count += 1;
         let name = format!("statement_{}", self.statement_count);
-        let command = format!("PREPARE {name} AS {}", number_parameters(sql, Some(query), true));
+        let command = format!("PREPARE {name} AS {}", substitute_time(&number_parameters(sql, Some(query), true)));
         self.client.batch_execute(&command).map(|()| name).map_err(|error| get_message(&error))
     }
 
@@ -107,6 +117,14 @@ pub fn parse_datum<'a>(text: &'a Option<String>, data_type: &DataType, arena: &'
 
 fn get_message(error: &Error) -> String {
     error.as_db_error().unwrap_or_else(|| panic!("the connection failed: {error:?}")).message().to_owned()
+}
+
+/// Replaces the current time by that of `Oracle::set_time`.
+fn substitute_time(sql: &str) -> String {
+    let time = "current_setting('livejoin.time')::timestamptz";
+    let functions =
+        [("now()", ""), ("current_timestamp", ""), ("current_date", "::date"), ("localtimestamp", "::timestamp")];
+    functions.iter().fold(sql.to_owned(), |sql, (function, cast)| sql.replace(function, &format!("({time}{cast})")))
 }
 
 /// Replaces each `:name` with `$number`, in the order of the parameters of `query`, or else of their first use.

@@ -3,7 +3,7 @@
 //! Views start at different versions, and the dataflow runs after a random number of records and with random fuel.
 //! A view that fails is created again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Bump, Change, Datum, InputId, encode_row};
@@ -14,7 +14,10 @@ use livejoin_sql::Application;
 use crate::oracle::{Outcome, Record, TextRow, parse_datum};
 use crate::{Arguments, Random};
 
-/// By record index. An index at which the view did not exist has no entry.
+/// The replays in which a view skips records whenever several are complete.
+const SKIPPING_REPLAY_PERCENT: usize = 15;
+
+/// By record index. An index that the view skipped, or at which it did not exist, has no entry.
 pub type Outcomes = BTreeMap<usize, Outcome>;
 
 struct Subscription {
@@ -23,7 +26,9 @@ struct Subscription {
     view: Option<ViewId>,
     /// `None` until the first result.
     rows: Option<Vec<(RowKey, TextRow)>>,
+    /// Also has entries at `skipped_indexes`, which are meaningless.
     outcomes: Outcomes,
+    skipped_indexes: BTreeSet<usize>,
 }
 
 fn get_version(record_index: usize) -> Version {
@@ -55,6 +60,11 @@ fn apply_delta(rows: &mut Vec<(RowKey, TextRow)>, delta: &Delta) {
 }
 
 impl Subscription {
+    fn into_outcomes(mut self) -> Outcomes {
+        self.outcomes.retain(|index, _| !self.skipped_indexes.contains(index));
+        self.outcomes
+    }
+
     /// Records the current rows for every record index from the last recorded one to `end`, exclusive.
     fn extend_outcomes(&mut self, end: usize) {
         if let (Some(rows), Some((&last_index, _))) = (&self.rows, self.outcomes.last_key_value()) {
@@ -86,6 +96,9 @@ impl Subscription {
                 self.outcomes.insert(record_index, outcome);
                 (self.view, self.rows) = (None, None);
             }
+            ViewEvent::Skipped { previous, version } => {
+                self.skipped_indexes.extend(previous.position as usize..version.position as usize - 1);
+            }
             ViewEvent::Invalidated => panic!("a view is invalidated although no history was discarded"),
         }
     }
@@ -110,16 +123,31 @@ pub fn replay_records<'a>(
 ) -> Vec<Outcomes> {
     let (query, arena) = (&application.list_queries()[0], Bump::new());
     let create_subscription = |arguments: &Arguments| {
-        let values = query.parameters.iter().map(|it| parse_datum(&arguments[&it.name], &it.data_type, &arena));
+        let values = query.parameters.iter().map(|parameter| {
+            let parse = |data_type: &_| Ok(parse_datum(&arguments[&parameter.name], data_type, &arena));
+            application.get_schema().settings.parse_parameter(&parameter.data_type, parse, &arena).unwrap()
+        });
         let parameters = encode_row(values);
         let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&parameters) };
-        Subscription { plan, parameters, view: None, rows: None, outcomes: Outcomes::new() }
+        Subscription {
+            plan,
+            parameters,
+            view: None,
+            rows: None,
+            outcomes: Outcomes::new(),
+            skipped_indexes: BTreeSet::new(),
+        }
     };
     let mut subscriptions: Vec<_> = views.map(create_subscription).collect();
     let mut inputs: Vec<_> = subscriptions.iter().flat_map(|it| query.get_inputs(it.plan.partition)).collect();
     inputs.sort();
     inputs.dedup();
-    let mut dataflow = Dataflow::new(application.clone(), [7; 16], Limits { slice_rows_max: 3, ..Limits::default() });
+    let mut limits = Limits { slice_rows_max: 3, ..Limits::default() };
+    if random.draw_percent(SKIPPING_REPLAY_PERCENT) {
+        limits.shared_work_max = 1;
+        limits.skip_gain_min = 0;
+    }
+    let mut dataflow = Dataflow::new(application.clone(), [7; 16], limits);
     for (index, record) in records.iter().enumerate() {
         for &input in &inputs {
             let changes = list_changes(record, index, input);
@@ -132,14 +160,15 @@ pub fn replay_records<'a>(
         }
         for (view_index, subscription) in subscriptions.iter_mut().enumerate() {
             if subscription.view.is_none() && (view_index == 0 || random.draw_percent(60)) {
-                subscription.view = Some(dataflow.create_view(subscription.plan, &subscription.parameters).unwrap());
+                subscription.view =
+                    Some(dataflow.create_view(subscription.plan, &subscription.parameters, &"".into()).unwrap());
             }
         }
         if index == 0 || index + 1 == records.len() || random.draw_percent(70) {
             run_dataflow(&mut dataflow, &mut subscriptions, index, *random.choose_item(&[1, 10, usize::MAX]));
         }
     }
-    subscriptions.into_iter().map(|subscription| subscription.outcomes).collect()
+    subscriptions.into_iter().map(Subscription::into_outcomes).collect()
 }
 
 fn run_dataflow(dataflow: &mut Dataflow, subscriptions: &mut [Subscription], newest_index: usize, fuel: usize) {

@@ -20,6 +20,11 @@ pub struct Report {
     pub non_empty_query_count: usize,
     /// Queries with at least one result that differs from the one before.
     pub changed_query_count: usize,
+    /// Queries that read a routing, and those among them that read one through a parent.
+    pub routed_query_count: usize,
+    pub parent_routed_query_count: usize,
+    /// Queries that read a routing which has a row in several partitions.
+    pub fan_out_query_count: usize,
     pub result_count: usize,
     pub non_empty_result_count: usize,
     pub changed_result_count: usize,
@@ -48,6 +53,9 @@ impl Report {
         self.compared_query_count += other.compared_query_count;
         self.non_empty_query_count += other.non_empty_query_count;
         self.changed_query_count += other.changed_query_count;
+        self.routed_query_count += other.routed_query_count;
+        self.parent_routed_query_count += other.parent_routed_query_count;
+        self.fan_out_query_count += other.fan_out_query_count;
         self.result_count += other.result_count;
         self.non_empty_result_count += other.non_empty_result_count;
         self.changed_result_count += other.changed_result_count;
@@ -81,6 +89,9 @@ impl fmt::Display for Report {
             ("  compared", self.compared_query_count, self.query_count),
             ("    with a non-empty result", self.non_empty_query_count, self.compared_query_count),
             ("    with a changed result", self.changed_query_count, self.compared_query_count),
+            ("    through a routing", self.routed_query_count, self.compared_query_count),
+            ("      by a parent", self.parent_routed_query_count, self.compared_query_count),
+            ("      with a fan-out", self.fan_out_query_count, self.compared_query_count),
             ("results", self.result_count, self.result_count),
             ("  non-empty", self.non_empty_result_count, self.result_count),
             ("  changed", self.changed_result_count, self.result_count),

@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use livejoin_data::Schema;
+use livejoin_data::{CLOCK_KEY, CLOCK_STREAM, CollationDefinition, Schema, ZoneRules, encode_clock_row};
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_test_postgres::TestPostgres;
 
 use crate::compare::{compare_types, compare_view};
+use crate::generate::generate_times;
 use crate::oracle::{Oracle, Outcome, Record};
 use crate::replay::replay_records;
+use crate::routing::{add_routings, route_records};
 use crate::{Random, Report};
 
+/// The one collation that generated columns and queries name. With two, PostgreSQL would fail on some rows only.
+const OTHER_COLLATION: &str = "sv-x-icu";
 const CONSTANT_VIEW_PERCENT: usize = 8;
 
 /// The text form of each parameter by name, with `None` for NULL.
@@ -24,6 +28,10 @@ pub struct Scenario {
     pub seed: u64,
     pub schema_sql: String,
     pub config_toml: Option<String>,
+    /// The database's `TimeZone`. `None` is UTC.
+    pub time_zone: Option<&'static str>,
+    /// The name of the server's default collation, or `None` for `C`.
+    pub default_collation: Option<&'static str>,
     /// The statements of each transaction. A statement that violates a primary key is skipped.
     pub transactions: Vec<Vec<String>>,
     pub queries: Vec<QueryCase>,
@@ -34,17 +42,29 @@ pub struct Scenario {
 #[derive(Clone, Debug, Default)]
 pub struct QueryCase {
     pub sql: String,
+    /// An equivalent query that PostgreSQL runs instead, if it answers `sql` wrongly.
+    pub oracle_sql: Option<String>,
     /// One view per entry.
     pub views: Vec<Arguments>,
     /// Whether the order of evaluation, which SQL leaves open, decides if a run-time error occurs.
     pub has_order_dependent_errors: bool,
+    /// Whether to compare the order without `ORDER BY`, which is valid only if PostgreSQL's plan keeps that of its inputs.
+    pub expects_inherited_order: bool,
 }
 
 impl Scenario {
     pub fn compile_schema(&self) -> Arc<Schema> {
         let (schema_sql, config_toml) = (self.schema_sql.clone(), self.config_toml.clone());
         let source = ApplicationSource { schema_sql, config_toml, queries_sql: String::new() };
-        Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}")).get_schema().clone()
+        let application = Application::compile(&source, None).unwrap_or_else(|error| panic!("{error}"));
+        let mut schema = Schema::clone(application.get_schema());
+        let define_collation = |name| CollationDefinition::from_system_name(name).expect("initdb imports the name");
+        schema.collations.default = self.default_collation.map(define_collation).unwrap_or_default();
+        schema.collations.named.insert(OTHER_COLLATION.to_owned(), define_collation(OTHER_COLLATION));
+        if let Some(name) = self.time_zone {
+            Arc::make_mut(&mut schema.settings).time_zone = ZoneRules::from_library_zone(name).unwrap();
+        }
+        Arc::new(schema)
     }
 }
 
@@ -60,11 +80,14 @@ struct AcceptedQuery<'a> {
 pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
     let (schema, mut report) = (scenario.compile_schema(), Report::default());
     let mut oracle = Oracle::create(server, &scenario.schema_sql, schema.clone());
+    oracle.set_time_zone(scenario.time_zone.unwrap_or("UTC"));
     let prepare_case = |case| prepare_query(case, &schema, &mut oracle, &mut report);
     let mut queries: Vec<_> = scenario.queries.iter().filter_map(prepare_case).collect();
     let mut records = Vec::new();
-    for statements in &scenario.transactions {
-        records.push(oracle.commit_transaction(statements));
+    for (statements, time_sql) in scenario.transactions.iter().zip(generate_times(scenario.seed)) {
+        let mut record = oracle.commit_transaction(statements);
+        record.insert((CLOCK_STREAM, CLOCK_KEY.to_vec()), Some(encode_clock_row(oracle.set_time(&time_sql))));
+        records.push(record);
         for AcceptedQuery { application, statement_name, views, .. } in &mut queries {
             for (arguments, outcomes) in views {
                 outcomes.push(oracle.execute_query(statement_name, &application.list_queries()[0], arguments));
@@ -99,7 +122,7 @@ fn prepare_query<'a>(
     report.query_count += 1;
     let compile = || Application::compile_queries(schema.clone(), &format!("-- name: main\n{}", case.sql));
     let application = match catch_unwind(compile) {
-        Ok(Ok(application)) => Arc::new(application),
+        Ok(Ok(application)) => Arc::new(add_routings(&application)),
         Ok(Err(error)) if error.message.contains("exceeds") => {
             report.over_limit_query_count += 1;
             return None;
@@ -118,7 +141,7 @@ fn prepare_query<'a>(
     };
     let query = &application.list_queries()[0];
     let checked = oracle.describe_query(&case.sql, Some(query)).and_then(|statement| compare_types(query, &statement));
-    let prepared = checked.and_then(|()| oracle.prepare_query(&case.sql, query));
+    let prepared = checked.and_then(|()| oracle.prepare_query(case.oracle_sql.as_ref().unwrap_or(&case.sql), query));
     let statement_name = prepared.inspect_err(|message| report.add_failure(case, message)).ok()?;
     let views = case.views.iter().map(|arguments| (arguments.clone(), Vec::new())).collect();
     Some(AcceptedQuery { case, application, statement_name, views })
@@ -126,7 +149,8 @@ fn prepare_query<'a>(
 
 fn check_query(query: &AcceptedQuery<'_>, records: &[Record], random: &mut Random, report: &mut Report) {
     let AcceptedQuery { case, application, views, .. } = query;
-    let replay = || replay_records(application, views.iter().map(|(arguments, _)| arguments), records, random);
+    let arguments = views.iter().map(|(arguments, _)| arguments);
+    let replay = || replay_records(application, arguments, &route_records(application, records), random);
     let Ok(actual) = catch_unwind(AssertUnwindSafe(replay)) else {
         return report.add_failure(case, "the replay panics");
     };
@@ -137,6 +161,11 @@ fn check_query(query: &AcceptedQuery<'_>, records: &[Record], random: &mut Rando
         }
     }
     report.compared_query_count += 1;
+    let routings = &application.get_schema().routings;
+    report.routed_query_count += usize::from(!routings.is_empty());
+    let mut links = routings.iter().flat_map(|routing| &routing.route.links);
+    report.parent_routed_query_count += usize::from(links.clone().any(|link| link.fan_out.is_none()));
+    report.fan_out_query_count += usize::from(links.any(|link| link.fan_out.is_some()));
     report.non_empty_query_count += usize::from(report.non_empty_result_count > previous_counts.0);
     report.changed_query_count += usize::from(report.changed_result_count > previous_counts.1);
 }

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use livejoin_differential::{
-    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_scenario, generate_transactions,
-    run_scenario,
+    Arguments, QueryCase, Random, Report, Scenario, generate_arguments, generate_hierarchy_scenario, generate_scenario,
+    generate_time_scenario, generate_transactions, run_scenario,
 };
 use livejoin_sql::{Application, ApplicationSource, CompileError};
 use livejoin_test_postgres::TestPostgres;
@@ -21,13 +21,21 @@ fn read_number(variable: &str) -> u64 {
 }
 
 fn run_scenarios(scenario_count: u64, create_scenario: impl Fn(u64) -> Scenario + Sync) -> Report {
+    run_scenarios_on(&SERVER, scenario_count, create_scenario)
+}
+
+fn run_scenarios_on(
+    server: &TestPostgres,
+    scenario_count: u64,
+    create_scenario: impl Fn(u64) -> Scenario + Sync,
+) -> Report {
     let first_seed = read_number("LIVEJOIN_TEST_SEED");
     let (next_seed, end_seed) =
         (AtomicU64::new(first_seed), first_seed + scenario_count * read_number("LIVEJOIN_TEST_SCALE"));
     let run_worker = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         let reports =
-            seeds.take_while(|&seed| seed < end_seed).map(|seed| run_scenario(&SERVER, &create_scenario(seed)));
+            seeds.take_while(|&seed| seed < end_seed).map(|seed| run_scenario(server, &create_scenario(seed)));
         reports.fold(Report::default(), Report::merge_report)
     };
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(THREAD_COUNT_MAX);
@@ -49,6 +57,33 @@ fn match_postgres_on_generated_queries() {
 }
 
 #[test]
+fn match_postgres_through_routings_while_parents_move() {
+    let report = run_scenarios(24, |seed| generate_hierarchy_scenario(seed, QUERIES_PER_SCENARIO));
+    assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
+    assert!(report.parent_routed_query_count * 2 > report.compared_query_count, "too few queries follow a parent");
+    assert!(report.fan_out_query_count * 4 > report.compared_query_count, "too few queries follow referrers");
+}
+
+#[test]
+fn match_postgres_while_the_time_moves() {
+    let report = run_scenarios(24, |seed| generate_time_scenario(seed, QUERIES_PER_SCENARIO));
+    assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused or discarded");
+    assert!(report.changed_query_count * 2 > report.compared_query_count, "too few results change");
+}
+
+#[test]
+fn match_postgres_on_generated_queries_under_each_collation() {
+    for (index, name) in (1..).zip(["en_US.utf8", "en-US-x-icu", "tr-x-icu"]) {
+        let server = TestPostgres::start_with_collation(name, &[]);
+        let report = run_scenarios_on(&server, 12, |seed| Scenario {
+            default_collation: Some(name),
+            ..generate_scenario(seed + (index << 32), QUERIES_PER_SCENARIO)
+        });
+        assert!(report.compared_query_count * 2 > report.query_count, "too many queries are refused under {name}");
+    }
+}
+
+#[test]
 fn match_postgres_on_each_query_of_the_tracker() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tracker");
     let source = ApplicationSource::read_directory(&directory).unwrap();
@@ -63,11 +98,13 @@ fn match_postgres_on_each_query_of_the_tracker() {
             let views = (0..30).map(|_| generate_arguments(random, &query.parameters, null_percent)).collect();
             Scenario {
                 seed,
+                time_zone: (seed % 2 == 0).then_some("America/Los_Angeles"),
                 prefers_changing_views: false,
                 schema_sql: source.schema_sql.clone(),
                 config_toml: source.config_toml.clone(),
+                default_collation: None,
                 transactions: generate_transactions(random, application.get_schema(), 30, 12),
-                queries: vec![QueryCase { sql: sql.clone(), views, has_order_dependent_errors: false }],
+                queries: vec![QueryCase { sql: sql.clone(), views, ..QueryCase::default() }],
             }
         });
         assert!(report.changed_query_count > 0, "no result of query {} changes", query.name);
@@ -144,6 +181,7 @@ fn load_a_real_dump_and_refuse_only_queries_that_need_unsupported_objects() {
         r#"SELECT id FROM sessions s WHERE NOT EXISTS (SELECT * FROM "Accounts" WHERE id = s.account_id)"#,
         r#"SELECT name FROM "Accounts" AS a (key, image, name)"#,
         "SELECT key FROM cache",
+        r#"SELECT id FROM "Accounts" ORDER BY sorted_name"#,
     ] {
         compile_query(sql).unwrap_or_else(|error: CompileError| panic!("{error}"));
     }
@@ -151,7 +189,6 @@ fn load_a_real_dump_and_refuse_only_queries_that_need_unsupported_objects() {
         (r#"SELECT * FROM "Accounts""#, r#"column "avatar" of table "Accounts" cannot be used: type "bytea""#),
         (r#"SELECT (SELECT country FROM "Accounts") FROM sessions"#, r#"type "character""#),
         (r#"SELECT 1 FROM "Accounts" NATURAL JOIN sessions"#, r#"column "country" of table "Accounts" cannot be used"#),
-        (r#"SELECT id FROM "Accounts" ORDER BY sorted_name"#, "ucs_basic\" is not supported"),
         ("SELECT payload FROM audit.events", r#"table "audit.events" cannot be used: it has no primary key"#),
         ("SELECT reason FROM blocked_hosts", r#"its primary key has column "address", whose type "inet""#),
         ("SELECT name FROM vehicles", "table inheritance is not supported"),

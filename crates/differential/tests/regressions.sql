@@ -52,3 +52,48 @@ SELECT id, amount, -(-2147483648) AS constant FROM items ORDER BY - -2, id
 CREATE TABLE items (id integer PRIMARY KEY, amount numeric)
 INSERT INTO items VALUES (1, 2.00), (2, 1.0)
 SELECT id::text FROM items JOIN (SELECT amount AS id FROM items) o USING (id)
+
+-- AT TIME ZONE binds tighter than arithmetic and concatenation, and less tightly than a cast.
+CREATE TABLE items (id integer PRIMARY KEY, created_at timestamptz, zone text)
+INSERT INTO items VALUES (1, '2024-03-30 23:30Z', 'Europe/Berlin'), (2, '2024-11-03 05:30Z', 'america/new_york'), (3, '2024-01-01Z', NULL)
+SELECT created_at AT TIME ZONE zone, created_at AT TIME ZONE 'Europe/Berlin' + interval '1 day' AS a, interval '1 day' + created_at AT TIME ZONE zone AS b, created_at AT TIME ZONE 'CET'::text || '!' AS c, created_at::date AT TIME ZONE 'Asia/Tokyo' AS d, created_at AT TIME ZONE INTERVAL '-02:30' - interval '1 hour' AS e, created_at - created_at AT TIME ZONE 'UTC+3' AT TIME ZONE zone AS f, timezone('Asia/' || 'Kolkata', created_at) AS g, extract(timezone_hour FROM created_at) AS h, created_at AT TIME ZONE zone < created_at AS i FROM items
+
+-- WITH RECURSIVE also holds queries that are not recursive, in any order, and a column takes the type of the first term.
+CREATE TABLE items (id integer PRIMARY KEY, parent_id integer, name varchar(5))
+INSERT INTO items VALUES (1, NULL, 'a'), (2, 1, 'b'), (3, 2, 'c'), (4, 9, 'd')
+UPDATE items SET parent_id = 3 WHERE id = 4
+WITH RECURSIVE tree (id, path, note) AS ((SELECT id, name::text, NULL FROM roots UNION ALL SELECT 9, 'x', 'y') UNION ALL (WITH children AS (SELECT * FROM items) SELECT c.id::smallint, path || '/' || name, 'child' FROM tree t JOIN children c ON c.parent_id = t.id)), roots AS (SELECT * FROM items WHERE parent_id IS NULL UNION SELECT * FROM items WHERE id = 2 ORDER BY 1 LIMIT 1) SELECT a.*, (SELECT count(*) FROM tree b WHERE b.path LIKE a.path || '%') FROM tree a
+
+-- One recursive query continues another, and a third is inside its recursive term.
+CREATE TABLE items (id integer PRIMARY KEY, parent_id integer)
+INSERT INTO items VALUES (1, NULL), (2, 1), (3, 2), (4, 1), (5, 4)
+UPDATE items SET parent_id = 5 WHERE id = 1
+WITH RECURSIVE up AS (SELECT * FROM items WHERE id = 3 UNION SELECT i.* FROM up JOIN items i ON i.id = up.parent_id), down (id, total) AS (SELECT id, 0::bigint FROM up UNION SELECT i.id, (WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < i.id) SELECT sum(n) FROM numbers) FROM down JOIN items i ON i.parent_id = down.id) SELECT * FROM down
+
+-- Window functions over groups, in ORDER BY, below DISTINCT, and in the keys of DISTINCT ON.
+CREATE TABLE items (id integer PRIMARY KEY, kind text, amount integer)
+INSERT INTO items VALUES (1, 'a', 5), (2, 'b', 5), (3, 'c', 1), (4, NULL, 2), (5, 'c', 1)
+DELETE FROM items WHERE id = 5
+SELECT DISTINCT ON (rank() OVER totals) kind, round(100 * sum(amount) / sum(sum(amount)) OVER (), 1) AS share, (SELECT DISTINCT count(*) OVER (PARTITION BY o.id / 9) FROM items o) FROM items GROUP BY kind WINDOW everything AS (), totals AS (everything ORDER BY sum(amount) DESC) ORDER BY rank() OVER totals, 1
+
+-- A condition on a partition column must not tell equal values apart before the window.
+CREATE TABLE items (id integer PRIMARY KEY, amount numeric)
+INSERT INTO items VALUES (1, 1.0), (2, 1.00), (3, 2)
+SELECT id, n FROM (SELECT id, amount, count(*) OVER (PARTITION BY amount) AS n FROM items OFFSET 0) s WHERE amount::text = '1.0'
+
+-- A table's fields keep their names under column aliases, and a subquery's row of NULLs is not a missing row.
+CREATE TABLE items (id int PRIMARY KEY, note text)
+INSERT INTO items VALUES (1, NULL), (2, 'a')
+SELECT to_json(t)::text AS c1, to_json(s)::text AS c2, (json_agg(t) OVER (PARTITION BY x))::text AS c3 FROM items t (x, y) LEFT JOIN (SELECT note FROM items) s (z) ON z IS NULL AND x = 1
+
+-- A page that may choose among ties must not choose a row whose successor it has not read.
+CREATE TABLE items (id integer PRIMARY KEY, kind integer)
+INSERT INTO items SELECT id, CASE WHEN id < 30 THEN 1 ELSE 2 END FROM generate_series(1, 40) id
+DELETE FROM items WHERE id < 9
+SELECT lead(id, 8) OVER (ORDER BY kind, id) - id AS distance FROM items ORDER BY kind LIMIT 4
+
+-- Subqueries are indexed by the columns of an equality, whatever the width and the scale of equal values.
+CREATE TABLE items (id bigint PRIMARY KEY, size smallint, amount numeric, name varchar(5))
+INSERT INTO items VALUES (1, 2, 1.0, 'a'), (2, NULL, 1.00, 'a'), (3, 1, NULL, 'b'), (4, 4, 2, NULL)
+UPDATE items SET size = 3, amount = 2.0 WHERE id < 3
+SELECT a.id, b.size, (SELECT count(*) FROM (SELECT amount, name::text FROM items ORDER BY id LIMIT 3) c WHERE c.amount = a.amount AND c.name = a.name) FROM (SELECT * FROM items LIMIT 9) a JOIN (SELECT max(size) AS size FROM items GROUP BY id / 2) b ON b.size = a.id

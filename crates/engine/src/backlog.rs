@@ -1,30 +1,54 @@
-//! Applies a record with many changes to its input in slices, so that it does not delay other inputs.
+//! Holds the records of an input that cannot be applied at once, so that they do not delay other inputs: one with many
+//! changes, which is applied in slices, those that it has kept while it was passive, and a rewind that waits for the disk.
 //!
-//! Until its last slice is applied, the input's frontier stays below the record, exactly as if a part were missing.
-//! Later records of that input wait behind it. Beyond the byte bound, the oldest records are applied at once.
+//! Until such a record is applied, the input's frontier stays below it, exactly as if a part were missing. Later records
+//! of that input wait behind it. Beyond the byte bound, the oldest records are applied at once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use livejoin_data::{ChangeReader, InputId, append_change, merge_changes};
+use livejoin_data::InputId;
 use livejoin_dataflow::{Dataflow, DataflowError};
 use livejoin_progress::{Frontier, Frontiers, Version};
 use livejoin_reader::LogReader;
 
+use crate::record_parts::PartReader;
+
 /// A record is sliced if it has more than this many bytes per row of a slice.
 const BYTES_PER_ROW: usize = 64;
 
-struct QueuedRecord {
-    previous: Version,
-    version: Version,
+/// A record's version, and that of the log's preceding record.
+#[derive(Clone, Copy)]
+pub(crate) struct VersionRange {
+    pub previous: Version,
+    pub version: Version,
+}
+
+enum RecordBody {
     /// The changes that are not applied yet.
-    changes: Bytes,
-    is_started: bool,
+    Changes {
+        changes: PartReader,
+        is_started: bool,
+    },
+    Rewind,
+}
+
+struct QueuedRecord {
+    range: VersionRange,
+    body: RecordBody,
+}
+
+impl QueuedRecord {
+    fn get_bytes(&self) -> usize {
+        size_of::<Self>() + if let RecordBody::Changes { changes, .. } = &self.body { changes.byte_count } else { 0 }
+    }
 }
 
 pub(crate) struct Backlog {
-    /// In round-robin order. No queue is empty, and few inputs have one at a time.
-    queues: VecDeque<(InputId, VecDeque<QueuedRecord>)>,
+    /// No queue is empty.
+    queues: BTreeMap<InputId, VecDeque<QueuedRecord>>,
+    /// The inputs with a queue in round-robin order, except those that wait for the disk.
+    ready_inputs: VecDeque<InputId>,
     queued_bytes: usize,
     queued_bytes_max: usize,
     slice_rows_max: usize,
@@ -32,86 +56,132 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub fn new(slice_rows_max: usize, queued_bytes_max: usize) -> Self {
-        Self { queues: VecDeque::new(), queued_bytes: 0, queued_bytes_max, slice_rows_max }
+        Self {
+            queues: BTreeMap::new(),
+            ready_inputs: VecDeque::new(),
+            queued_bytes: 0,
+            queued_bytes_max,
+            slice_rows_max,
+        }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+    pub fn has_work(&self) -> bool {
+        !self.ready_inputs.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
         self.queued_bytes > self.queued_bytes_max
     }
 
-    /// Queues a record if it is large, or if an earlier one of `input` is queued. Returns whether it did.
-    #[inline]
-    pub fn try_queue(&mut self, input: InputId, (previous, version): (Version, Version), parts: &[Bytes]) -> bool {
-        let index = self.queues.iter().position(|queue| queue.0 == input);
-        if index.is_none() && parts.iter().map(Bytes::len).sum::<usize>() / BYTES_PER_ROW < self.slice_rows_max {
-            return false;
-        }
-        let record = QueuedRecord { previous, version, changes: merge_parts(parts), is_started: false };
-        self.queued_bytes += size_of::<QueuedRecord>() + record.changes.len();
-        match index {
-            Some(index) => self.queues[index].1.push_back(record),
-            None => self.queues.push_back((input, [record].into())),
-        }
-        true
+    pub fn has_records(&self, input: InputId) -> bool {
+        self.queues.contains_key(&input)
     }
 
-    /// Applies one slice of the next input. After an error, that input's records are discarded.
+    /// Returns whether the dataflow lacks some of the changes of `input` in the record at `version`.
+    pub fn is_record_queued(&self, input: InputId, version: Version) -> bool {
+        self.queues.get(&input).is_some_and(|records| records[0].range.version <= version)
+    }
+
+    /// Queues a record if it is large, or if an earlier one of `input` is queued. Returns whether it did.
+    #[inline]
+    pub fn try_queue(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) -> bool {
+        let is_large = parts.iter().map(Bytes::len).sum::<usize>() / BYTES_PER_ROW >= self.slice_rows_max;
+        let is_queued = is_large || self.queues.contains_key(&input);
+        if is_queued {
+            self.queue_changes(input, range, parts);
+        }
+        is_queued
+    }
+
+    pub fn queue_changes(&mut self, input: InputId, range: VersionRange, parts: &[Bytes]) {
+        let changes = PartReader::new(input, parts);
+        self.queue_record(input, QueuedRecord { range, body: RecordBody::Changes { changes, is_started: false } });
+    }
+
+    pub fn queue_rewind(&mut self, input: InputId, range: VersionRange) {
+        self.queue_record(input, QueuedRecord { range, body: RecordBody::Rewind });
+    }
+
+    /// Lets a rewind of `input` try again.
+    pub fn handle_rows_read(&mut self, input: InputId) {
+        if self.queues.contains_key(&input) && !self.ready_inputs.contains(&input) {
+            self.ready_inputs.push_back(input);
+        }
+    }
+
+    /// Applies about one slice, of the next inputs. After an error, that input's records are discarded.
     pub fn apply_slice(&mut self, dataflow: &mut Dataflow) -> Result<(), (InputId, DataflowError)> {
-        let Some((input, records)) = self.queues.front_mut() else { return Ok(()) };
-        let (input, mut row_count) = (*input, 0);
-        while row_count < self.slice_rows_max
-            && let Some(QueuedRecord { previous, version, changes, is_started }) = records.front_mut()
+        let mut fuel = self.slice_rows_max;
+        while fuel > 0
+            && let Some(input) = self.ready_inputs.pop_front()
         {
-            let mut reader = ChangeReader::new(changes);
-            let slice = reader.by_ref().take(self.slice_rows_max - row_count).inspect(|_| row_count += 1);
-            let result = match std::mem::replace(is_started, true) {
-                false => dataflow.apply_changes(input, *previous, *version, slice),
-                true => dataflow.extend_changes(input, *previous, *version, slice),
-            };
-            if let Err(error) = result {
-                self.remove_input(input);
-                return Err((input, error));
+            let records = self.queues.get_mut(&input).expect("a ready input has a queue");
+            let record = records.front_mut().expect("no queue is empty");
+            match apply_record(dataflow, input, record, &mut fuel) {
+                Ok(true) => self.queued_bytes -= records.pop_front().as_ref().map_or(0, QueuedRecord::get_bytes),
+                Ok(false) => {}
+                Err(DataflowError::AwaitingRows { .. }) => continue,
+                Err(error) => {
+                    self.remove_input(input);
+                    return Err((input, error));
+                }
             }
-            self.queued_bytes -= changes.split_to(changes.len() - reader.get_remaining_bytes()).len();
-            if records.pop_front_if(|record| record.changes.is_empty()).is_some() {
-                self.queued_bytes -= size_of::<QueuedRecord>();
+            if records.is_empty() {
+                self.queues.remove(&input);
+            } else {
+                self.ready_inputs.push_back(input);
             }
         }
-        let queue = self.queues.pop_front();
-        self.queues.extend(queue.filter(|(_, records)| !records.is_empty()));
         Ok(())
     }
 
+    /// Returns the input with the most queued bytes.
+    pub fn find_largest_queue(&self) -> Option<InputId> {
+        let count_bytes = |records: &VecDeque<QueuedRecord>| records.iter().map(QueuedRecord::get_bytes).sum::<usize>();
+        self.queues.iter().max_by_key(|(_, records)| count_bytes(records)).map(|(input, _)| *input)
+    }
+
     pub fn remove_input(&mut self, input: InputId) {
-        let index = self.queues.iter().position(|queue| queue.0 == input);
-        for record in index.and_then(|index| self.queues.remove(index)).into_iter().flat_map(|queue| queue.1) {
-            self.queued_bytes -= size_of::<QueuedRecord>() + record.changes.len();
-        }
+        let Some(records) = self.queues.remove(&input) else { return };
+        self.queued_bytes -= records.iter().map(QueuedRecord::get_bytes).sum::<usize>();
+        self.ready_inputs.retain(|ready_input| *ready_input != input);
     }
 
     /// Returns the inputs with queued records, and the frontier of what is applied to each.
     pub fn iter_frontiers(&self) -> impl Iterator<Item = (InputId, Frontier)> {
-        self.queues.iter().map(|(input, records)| (*input, Frontier::after(records[0].previous)))
+        self.queues.iter().map(|(input, records)| (*input, Frontier::after(records[0].range.previous)))
     }
 
     /// Returns the frontiers of the changes that the dataflow has received.
     pub fn get_applied_frontiers<'a>(&'a self, reader: &'a LogReader) -> impl Frontiers<InputId> + 'a {
-        move |input: InputId| {
-            let queued = self.iter_frontiers().find(|queued| queued.0 == input);
-            queued.map_or_else(|| reader.get_frontier(input), |(_, frontier)| frontier)
+        move |input: InputId| match self.queues.get(&input) {
+            Some(records) => Frontier::after(records[0].range.previous),
+            None => reader.get_frontier(input),
         }
+    }
+
+    fn queue_record(&mut self, input: InputId, record: QueuedRecord) {
+        self.queued_bytes += record.get_bytes();
+        let records = self.queues.entry(input).or_default();
+        self.ready_inputs.extend(records.is_empty().then_some(input));
+        records.push_back(record);
     }
 }
 
-pub(crate) fn merge_parts(parts: &[Bytes]) -> Bytes {
-    if let [part] = parts {
-        return part.clone();
-    }
-    let mut bytes = Vec::with_capacity(parts.iter().map(Bytes::len).sum());
-    merge_changes(parts.iter().map(Bytes::as_ref)).into_iter().for_each(|change| append_change(&mut bytes, change));
-    bytes.into()
+/// Applies up to `fuel` changes of `record`, and subtracts them. Returns whether it has applied the last one.
+fn apply_record(
+    dataflow: &mut Dataflow,
+    input: InputId,
+    QueuedRecord { range: VersionRange { previous, version }, body }: &mut QueuedRecord,
+    fuel: &mut usize,
+) -> Result<bool, DataflowError> {
+    let RecordBody::Changes { changes, is_started } = body else {
+        *fuel -= 1;
+        return dataflow.rewind_input(input, *previous, *version).map(|()| true);
+    };
+    changes.read_changes(fuel, |slice| match std::mem::replace(is_started, true) {
+        false => dataflow.apply_changes(input, *previous, *version, slice),
+        true => dataflow.extend_changes(input, *previous, *version, slice),
+    })?;
+    Ok(changes.is_finished())
 }

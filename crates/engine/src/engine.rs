@@ -1,21 +1,26 @@
 //! The engine's state machine: dispatches messages and the reader's events, and runs one round of work per poll.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, Node, Placement};
-use livejoin_data::{ChangeReader, StreamId};
-use livejoin_dataflow::Limits;
+use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node, Placement};
+use livejoin_data::{InputId, StreamId};
+use livejoin_dataflow::{Limits, Tenant};
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
 use livejoin_sql::Application;
+use livejoin_store::Store;
 
+use crate::availability::AvailabilityReporter;
+use crate::backlog::VersionRange;
+use crate::bases::{Bases, StorageConfig};
 use crate::fetches::{FetchContext, Fetches};
 use crate::frontier::PublishedFrontier;
-use crate::gateways::{Gateways, Subscriber};
+use crate::gateways::{Gateways, LogContact, Subscriber};
+use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
-use crate::partitions::Partitions;
 use crate::releases::Releases;
 use crate::replica::Replica;
 use crate::verification::Verification;
@@ -23,6 +28,10 @@ use crate::views::end_subscription;
 
 /// Bounds the time that one poll spends dropping views.
 const RELEASED_VIEW_COUNT_MAX: usize = 128;
+/// The levels of a join whose rows one poll reads.
+const READ_ROUND_COUNT_MAX: usize = 3;
+/// This many waiting fetches mean a takeover or a reconnect of many tabs, to which background work yields.
+const FETCH_BACKLOG_COUNT_MIN: usize = 512;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -37,6 +46,7 @@ pub struct EngineConfig {
     /// records that are being applied in slices.
     pub pending_bytes_max: usize,
     pub limits: Limits,
+    pub storage: StorageConfig,
 }
 
 pub struct Engine {
@@ -48,29 +58,38 @@ pub struct Engine {
     pub(crate) fetches: Fetches,
     pub(crate) published: PublishedFrontier,
     pub(crate) metrics: EngineMetrics,
+    pub(crate) memory: MemoryState,
+    /// The tenants with long work at every update of the gauges since the given time.
+    pub(crate) busy_tenants: BTreeMap<Tenant, Instant>,
+    /// The store, while no replica uses it.
+    idle_store: Option<Store>,
     placement: Option<Placement>,
     verification: Verification,
     releases: Releases,
-    partitions: Partitions,
+    availability: AvailabilityReporter,
     gauges_due_at: Option<Instant>,
 }
 
 impl Engine {
-    pub fn new(config: EngineConfig, metrics: EngineMetrics) -> Self {
+    /// Without a `store`, all rows are in memory.
+    pub fn new(config: EngineConfig, store: Option<Store>, metrics: EngineMetrics) -> Self {
         let EngineConfig { log_servers, seed, pending_bytes_max, .. } = config.clone();
         let mut reader = LogReader::new(ReaderConfig { log_servers, seed, pending_bytes_max }, metrics.reader.clone());
         reader.enable_undo();
         Self {
             reader,
             replica: None,
-            gateways: Gateways::default(),
-            fetches: Fetches::new(config.limits.slice_rows_max),
+            gateways: Gateways::new(config.limits.get_slice_bytes_max()),
+            fetches: Fetches::new(config.limits),
             published: PublishedFrontier::new(),
+            idle_store: store,
             placement: None,
             verification: Verification::default(),
             releases: Releases::default(),
-            partitions: Partitions::default(),
+            availability: AvailabilityReporter::default(),
             gauges_due_at: None,
+            memory: MemoryState::default(),
+            busy_tenants: BTreeMap::new(),
             config,
             metrics,
         }
@@ -91,20 +110,36 @@ impl Engine {
             ViewRequest::Hello => {}
             ViewRequest::Fetch(fetches) => {
                 let now = environment.get_time();
-                fetches.into_iter().for_each(|fetch| self.fetches.add_fetch(&mut self.gateways, link, fetch, now));
+                fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));
+                for fetch in fetches {
+                    let partition = self.replica.as_ref().and_then(|replica| replica.views.find_partition(&fetch));
+                    self.fetches.add_fetch(&mut self.gateways, link, fetch, partition, now);
+                }
             }
             ViewRequest::Close(views) => {
                 let now = environment.get_time();
                 for view in views {
-                    let id = gateway.views.remove(&view).and_then(|link_view| link_view.view);
+                    let id = gateway.close_view(view).and_then(|link_view| link_view.view);
                     if let (Some(id), Some(replica)) = (id, &mut self.replica) {
                         replica.views.set_receives_deltas(id, Subscriber { link, view }, false);
-                        self.releases.add_closed_subscriber(id, Subscriber { link, view }, now);
+                        match replica.dataflow.is_view_busy(id) {
+                            true => self.releases.release_subscriber(id, Subscriber { link, view }),
+                            false => self.releases.add_closed_subscriber(id, Subscriber { link, view }, now),
+                        }
                     }
                 }
             }
-            ViewRequest::AwaitFrontier(version) => gateway.await_version(version),
+            ViewRequest::AwaitFrontier(version) => {
+                gateway.demand.await_version(version);
+                self.reader.await_version(version);
+            }
             ViewRequest::AdvanceLog(version) => self.reader.request_advance(environment, version),
+            ViewRequest::LeasePartition(partition) => {
+                let has_memory = self.memory.pressure == MemoryPressure::Normal;
+                if let Some(replica) = self.replica.as_mut().filter(|replica| has_memory && replica.can_load()) {
+                    replica.lease_partition(&mut self.reader, partition, environment.get_time());
+                }
+            }
             ViewRequest::VerifyVersion { log_tag, version } => {
                 if self.replica.as_ref().is_some_and(|replica| replica.log_tag == log_tag) {
                     self.verification.add_version(link, version);
@@ -114,6 +149,7 @@ impl Engine {
     }
 
     fn apply_reader_events(&mut self, environment: &mut dyn Environment) {
+        let now = environment.get_time();
         while let Some(event) = self.reader.poll_event() {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
@@ -129,30 +165,36 @@ impl Engine {
                     self.verification.handle_head_confirmed(environment, &self.reader, request_id, head.version);
                 }
                 (_, None) => unreachable!("only a replica follows inputs"),
-                (ReaderEvent::Rows { input, rows }, Some(replica)) => {
-                    replica.dataflow.load_rows(input, ChangeReader::new(&rows));
-                }
+                (ReaderEvent::Rows { input, rows }, Some(replica)) => replica.load_rows(input, rows),
                 (ReaderEvent::Loaded { input, version, last_change_position }, Some(replica)) => {
-                    replica.dataflow.finish_load(input, version, last_change_position);
-                    replica.supply.handle_input_loaded(input);
+                    replica.finish_load(&self.reader, input, version, last_change_position);
+                }
+                (ReaderEvent::HeldChanges { input, changes }, Some(replica)) => {
+                    replica.merge_held_changes(&mut self.reader, input, changes);
+                }
+                (ReaderEvent::CaughtUp { input, version, changes }, Some(replica)) => {
+                    replica.adopt_base(&mut self.reader, input, version, changes, now);
                 }
                 (ReaderEvent::Changes { input, previous, version, parts }, Some(replica)) => {
-                    replica.apply_changes(&mut self.reader, input, (previous, version), &parts);
+                    if let InputId::Stream(stream) = input {
+                        self.fetches.queue.handle_change(stream.partition, version);
+                    }
+                    replica.apply_changes(&mut self.reader, input, VersionRange { previous, version }, &parts, now);
                 }
                 (ReaderEvent::Rewound { input, previous, version }, Some(replica)) => {
-                    replica.rewind_input(&mut self.reader, input, (previous, version));
+                    replica.queue_rewind(input, VersionRange { previous, version }, now);
                 }
                 (ReaderEvent::Invalidated { input, cause }, Some(replica)) => {
                     replica.drop_input(&mut self.gateways, input, cause);
                 }
                 (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
-                    replica.past_results.handle_rows(snapshot, input, &rows);
+                    replica.past_results.handle_rows(&mut self.reader, snapshot, input, &rows);
                 }
                 (ReaderEvent::SnapshotChanges { snapshot, input, changes }, Some(replica)) => {
                     replica.past_results.handle_changes(snapshot, input, changes);
                 }
-                (ReaderEvent::SnapshotEnded { snapshot, input, is_expired, .. }, Some(replica)) => {
-                    replica.past_results.handle_input_ended(snapshot, input, is_expired);
+                (ReaderEvent::SnapshotEnded { snapshot, input, outcome }, Some(replica)) => {
+                    replica.past_results.handle_input_ended(snapshot, input, outcome);
                 }
             }
         }
@@ -160,10 +202,14 @@ impl Engine {
 
     /// Discards everything derived from the log, which the reader now follows from a new point.
     fn restart(&mut self, environment: &mut dyn Environment, cause: RestartCause) {
-        if self.replica.take().is_some() {
+        if let Some(replica) = self.replica.take() {
+            self.idle_store = replica.bases.map(Bases::into_store);
             tracing::warn!(?cause, "reloading all inputs");
-            self.fetches = Fetches::new(self.config.limits.slice_rows_max);
+            self.fetches = Fetches::new(self.config.limits);
             self.releases = Releases::default();
+            self.gateways.closed_subscribers.clear();
+            self.availability = AvailabilityReporter::default();
+            self.gateways.invalidate_availability_reports();
             if cause == RestartCause::NewLog {
                 // Versions of another log are not comparable with those that the links have carried.
                 self.gateways.links.drain().for_each(|(link, _)| environment.close_link(link));
@@ -184,27 +230,40 @@ impl Engine {
     fn deploy_application(&mut self, environment: &mut dyn Environment, encoded: &[u8]) {
         // Serving the previous application instead would give wrong answers for the changed queries.
         let application = Application::decode(encoded).expect("this release cannot run the log's application");
+        if let Some(query) = application.find_collation_mismatch() {
+            tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
+        }
         let application = Arc::new(application);
         let log_id = self.reader.get_log_state().expect("a deploy comes from a log").log_id;
         match &mut self.replica {
-            Some(replica) => replica.set_application(&mut self.gateways, application),
-            None => self.replica = Some(Replica::new(application, log_id, &self.config, self.metrics.clone())),
+            Some(replica) => replica.set_application(&mut self.reader, &mut self.gateways, application),
+            None => {
+                let bases = self.idle_store.take().map(|store| Bases::open(store, self.config.storage, log_id));
+                self.replica = Some(Replica::new(application, log_id, &self.config, bases, self.metrics.clone()));
+            }
         }
         self.gateways.invalidate_contexts();
         self.update_owned_partitions(environment.get_time());
     }
 
     fn update_owned_partitions(&mut self, now: Instant) {
-        let (Some(placement), Some(replica)) = (&self.placement, &mut self.replica) else { return };
+        let (Some(placement), Some(replica)) = (&self.placement, self.replica.as_mut().filter(|it| it.can_load()))
+        else {
+            return;
+        };
         let partition_count = replica.application.get_schema().partition_count;
         let partitions = placement.compute_loaded_partitions(&self.config.name, partition_count);
         let has_served = replica.views.has_had_views();
-        replica.supply.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_served, now);
+        replica.inputs.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_served, now);
     }
 
     /// Removes a bounded number of closed subscribers, and returns when to call again.
     fn release_views(&mut self, now: Instant) -> Option<Instant> {
         let replica = self.replica.as_mut()?;
+        for (id, subscriber) in self.gateways.closed_subscribers.drain(..) {
+            replica.views.set_receives_deltas(id, subscriber, false);
+            self.releases.retain_subscriber(id, subscriber, now);
+        }
         for (id, subscriber) in
             std::iter::from_fn(|| self.releases.pop_due_subscriber(now)).take(RELEASED_VIEW_COUNT_MAX)
         {
@@ -213,30 +272,53 @@ impl Engine {
         self.releases.get_deadline(now)
     }
 
+    /// Exchanges reads with the store. Returns whether that has created work.
+    fn exchange_reads(&mut self, environment: &mut dyn Environment) -> bool {
+        let Some(replica) = &mut self.replica else { return false };
+        let could_load = replica.can_load();
+        let has_work = replica.exchange_reads(&mut self.reader, environment.get_time());
+        if !could_load {
+            self.update_owned_partitions(environment.get_time());
+        }
+        self.apply_reader_events(environment);
+        has_work
+    }
+
     /// Processes complete records, then answers fetches. Returns when to call again.
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let step_deadline = (replica.step(reader, gateways) || !replica.backlog.is_empty()).then_some(now);
-        let fetch_deadline = self.fetches.poll(&mut FetchContext { environment, reader, replica, gateways, metrics });
-        let supply_deadline = replica.supply.poll(reader, &mut replica.dataflow, &mut replica.backlog, now);
-        let load_deadline = replica.supply.start_deferred_loads(reader, now);
+        let has_plan_work = replica.step(reader, gateways);
+        let fetch_deadline = self.fetches.poll(&mut FetchContext {
+            environment,
+            reader,
+            replica,
+            gateways,
+            metrics,
+            memory_pressure: self.memory.pressure,
+        });
+        let step_deadline = (has_plan_work || replica.backlog.has_work()).then_some(now);
         let committed = reader.get_committed_frontier().get_complete_version();
-        replica.compact_history(now, committed, self.config.history_bytes_max);
-        [step_deadline, fetch_deadline, supply_deadline, load_deadline].into_iter().flatten().min()
+        replica.compact_history(now, committed, self.memory.limit_history_bytes(self.config.history_bytes_max));
+        if self.fetches.get_waiting_count() >= FETCH_BACKLOG_COUNT_MIN {
+            replica.postpone_background_work(now);
+        }
+        let input_deadline = replica.maintain_inputs(reader, now);
+        [step_deadline, fetch_deadline, input_deadline].into_iter().flatten().min()
     }
 
     /// Sends the batches that are due, and returns when to call again.
     fn publish(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        let Self { reader, replica: Some(replica), gateways, published, partitions, .. } = self else { return None };
-        if partitions.update_report(&replica.application, &mut replica.supply, reader, environment.get_time()) {
-            gateways.invalidate_partition_reports();
+        let Self { reader, replica: Some(replica), gateways, published, availability, .. } = self else { return None };
+        let now = environment.get_time();
+        let active_plan_count = replica.dataflow.get_active_instance_count();
+        if let Some(due_at) = published.get_update_time(active_plan_count).filter(|due_at| now < *due_at) {
+            return Some(due_at);
         }
-        published.advance(
-            environment.get_time(),
-            reader.get_committed_frontier(),
-            replica.list_lagging_frontiers(reader),
-        );
+        if availability.update_report(replica, reader, now) {
+            gateways.invalidate_availability_reports();
+        }
+        published.advance(now, reader.get_committed_frontier(), replica.list_lagging_frontiers(reader));
         let exceptions = replica.list_exceptions(reader, published.frontier);
         if exceptions != published.exceptions {
             published.exceptions = exceptions;
@@ -249,11 +331,14 @@ impl Engine {
             timelines: state.timelines.clone(),
             application: state.application.clone().expect("a replica has an application"),
         };
-        let is_following_log = reader.get_current_feed().is_some();
-        let (batch_count, heartbeat_deadline) =
-            gateways.send_batches(environment, published, &partitions.report, is_following_log, create_context);
+        let contact = LogContact {
+            is_following_log: reader.get_current_feed().is_some(),
+            attestation: reader.get_attestation(environment.get_time()),
+        };
+        let (batch_count, batch_deadline) =
+            gateways.send_batches(environment, published, &availability.report, contact, create_context);
         self.metrics.batches.inc_by(batch_count);
-        heartbeat_deadline.into_iter().chain(published.get_deadline()).min()
+        batch_deadline.into_iter().chain(published.get_deadline()).min()
     }
 }
 
@@ -277,8 +362,11 @@ impl Node for Engine {
         self.reader.handle_link_closed(environment, link);
         let now = environment.get_time();
         for (view, link_view) in self.gateways.links.remove(&link).into_iter().flat_map(|gateway| gateway.views) {
-            if let Some(id) = link_view.view {
-                self.releases.retain_subscriber(id, Subscriber { link, view }, now);
+            if let (Some(id), Some(replica)) = (link_view.view, &self.replica) {
+                match replica.dataflow.is_view_busy(id) {
+                    true => self.releases.release_subscriber(id, Subscriber { link, view }),
+                    false => self.releases.retain_subscriber(id, Subscriber { link, view }, now),
+                }
             }
         }
     }
@@ -291,26 +379,46 @@ impl Node for Engine {
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let now = environment.get_time();
         let release_deadline = self.release_views(now);
-        if let Some(replica) = self.replica.as_mut().filter(|replica| !replica.backlog.is_empty()) {
+        self.exchange_reads(environment);
+        if let Some(replica) = self.replica.as_mut().filter(|replica| replica.backlog.has_work()) {
             replica.apply_backlog_slice(&mut self.reader);
             self.apply_reader_events(environment);
         }
-        let replica_deadline = self.run_replica(environment);
+        let mut replica_deadline = self.run_replica(environment);
+        let mut has_read_rows = self.exchange_reads(environment);
+        // The store answers at once from its cache, so the plans that asked can finish before the batches are sent.
+        for _ in 0..READ_ROUND_COUNT_MAX {
+            if has_read_rows && replica_deadline.is_none_or(|deadline| deadline > now) {
+                replica_deadline = self.run_replica(environment);
+                has_read_rows = self.exchange_reads(environment);
+            }
+        }
+        let read_deadline = has_read_rows.then_some(now);
+        let bases = self.replica.as_ref().and_then(|replica| replica.bases.as_ref());
+        self.reader.set_loads_paused(environment, bases.is_some_and(Bases::is_load_queue_full));
         let reader_deadline = self.reader.poll(environment);
         // Inputs that were reloaded above end their views before any frontier is promised for them.
         self.apply_reader_events(environment);
         self.verification.poll(environment, &mut self.reader, &mut self.gateways);
         let publish_deadline = self.publish(environment);
+        if self.gateways.links.values().any(|link| link.demand.is_advance_promised()) {
+            self.reader.await_next_record(environment);
+        }
         if self.gauges_due_at.is_none_or(|time| time <= now) {
             self.gauges_due_at = Some(now + GAUGE_INTERVAL);
             self.update_gauges(now);
         }
-        [release_deadline, replica_deadline, publish_deadline].into_iter().flatten().fold(reader_deadline, Instant::min)
+        [release_deadline, replica_deadline, read_deadline, publish_deadline]
+            .into_iter()
+            .flatten()
+            .fold(reader_deadline, Instant::min)
     }
 
     fn is_ready(&self) -> bool {
-        let is_loaded = self.replica.as_ref().is_some_and(|replica| replica.supply.get_loading_count() == 0);
-        self.placement.is_some() && is_loaded && self.reader.get_current_feed().is_some()
+        let is_loaded =
+            self.replica.as_ref().is_some_and(|replica| replica.can_load() && replica.get_loading_count() == 0);
+        let has_collations = self.get_application().is_some_and(|it| it.find_collation_mismatch().is_none());
+        self.placement.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
     }
 
     fn is_drained(&self) -> bool {

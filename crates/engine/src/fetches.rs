@@ -5,29 +5,39 @@
 //! other rows than it was computed from, whatever happened to the log, and a subscription is reset after a rewind
 //! exactly when it showed a discarded change.
 //!
-//! Each poll admits a bounded number of fetches, so that a reconnect storm cannot starve live updates. A large result
-//! is encoded one slice per poll while its plan is paused, and other large results wait for it.
+//! Only a bounded number of fetches is in progress, so that a takeover or a reconnect storm finishes its views one after
+//! the other, and leaves short queues for the updates and reads of live views.
+//!
+//! Large results are answered one at a time, with the same bytes for each waiting tenant. Each
+//! is encoded one slice per poll while its instance is paused.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId};
-use livejoin_dataflow::{DataflowError, Delta, PlanId, ViewId};
+use livejoin_cluster::{Environment, LinkId, MemoryPressure};
+use livejoin_data::PartitionId;
+use livejoin_dataflow::{DataflowError, Delta, FairQueue, Limits, PlanId, Tenant, ViewId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_protocol::view::{EndCause, Fetch, FetchKind, Handle, ResetReason, ResultChange, ViewEvent};
 use livejoin_reader::LogReader;
+use rustc_hash::FxHashMap;
 
 use crate::encoding::PartialChange;
+use crate::fetch_queue::{FetchQueue, pop_turn};
 use crate::gateways::{Gateways, LinkView, Subscriber};
+use crate::memory::{MEMORY_WAIT_TIMEOUT, create_memory_failure};
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResult;
 use crate::replica::Replica;
 use crate::views::end_subscription;
 
+/// The fetches that one poll starts, and those of the long blocked ones that it tries again.
 const ADMITTED_COUNT_MAX: usize = 32;
-/// No result is added to a link that has this many bytes queued, which leaves room for its deltas.
-const LINK_QUEUE_BYTES_MAX: usize = 8 << 20;
-/// A blocked fetch is tried after every input while it is younger than this, and then at this interval.
+/// Enough to keep the disk busy. A fetch counts only for a while after its start, since its input may be stalled, and a
+/// tenant only with a few, since they may be long.
+const IN_PROGRESS_COUNT_MAX: usize = 128;
+const IN_PROGRESS_DURATION_MAX: Duration = Duration::from_millis(250);
+const TENANT_IN_PROGRESS_COUNT_MAX: usize = 16;
+/// A blocked fetch is tried after every input while it is in progress or younger than this, and then at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval grows by this much per blocked fetch, so that retries take a small share of the thread.
 const RETRY_INTERVAL_PER_FETCH: Duration = Duration::from_micros(10);
@@ -39,14 +49,27 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct PendingFetch {
     pub request: Fetch,
+    pub tenant: Tenant,
     subscriber: Subscriber,
     generation: u64,
+    /// The partition whose streams its view reads, if any.
+    pub partition: Option<PartitionId>,
     pub received_at: Instant,
-    /// The result at a position, read from the log.
+    /// When the engine began to work on it, which it does only once it has reached the fetch's version.
+    started_at: Option<Instant>,
+    /// The result at the position that the fetch resumes from.
     pub past_result: Option<Box<(u64, PastResult)>>,
 }
 
 impl PendingFetch {
+    fn is_in_progress(&self, now: Instant) -> bool {
+        self.started_at.is_some_and(|time| now < time + IN_PROGRESS_DURATION_MAX)
+    }
+
+    fn is_evaluating(&self) -> bool {
+        matches!(self.past_result.as_deref(), Some((_, PastResult::Pending(evaluation))) if !evaluation.has_result())
+    }
+
     /// Returns `None` if the fetch was cancelled, or its view has ended or does not exist yet.
     pub fn find_view(&self, gateways: &mut Gateways) -> Option<ViewId> {
         gateways.get_view(self.subscriber).filter(|view| view.generation == self.generation)?.view
@@ -64,7 +87,11 @@ enum Progress<Value> {
 struct SlicedAnswer {
     fetch: PendingFetch,
     plan: PlanId,
+    view: ViewId,
     kind: FetchKind,
+    /// `None` for a whole result.
+    difference: Option<Delta>,
+    slice_row_count: usize,
     partial: PartialChange,
     encoded_row_count: usize,
 }
@@ -88,18 +115,23 @@ impl HeadConfirmation {
 
 #[derive(Default)]
 pub(crate) struct Fetches {
-    queue: VecDeque<PendingFetch>,
-    /// Blocked fetches by age: below and above `RETRY_INTERVAL`.
+    /// The fetches that have not started.
+    pub queue: FetchQueue,
+    /// The started fetches that are to be tried again. They must not wait behind `queue`.
+    retries: FairQueue<PendingFetch>,
+    /// Blocked fetches that are tried in every poll, and after `RETRY_INTERVAL`.
     recently_blocked: Vec<PendingFetch>,
     long_blocked: Vec<PendingFetch>,
+    /// The resumes whose past result the dataflow is computing.
+    evaluating: Vec<PendingFetch>,
     /// When the first fetch since the last retry was blocked.
     blocked_at: Option<Instant>,
     confirmation: HeadConfirmation,
     next_generation: u64,
-    slice_rows_max: usize,
+    limits: Limits,
     sliced_answer: Option<SlicedAnswer>,
-    /// The fetches of large results that wait for `sliced_answer`.
-    large_fetches: VecDeque<PendingFetch>,
+    /// The fetches of large results that wait for their turn, each with the work of its answer.
+    large_fetches: FairQueue<(PendingFetch, usize)>,
 }
 
 /// The parts of the engine that answering a fetch uses.
@@ -109,28 +141,54 @@ pub(crate) struct FetchContext<'a> {
     pub replica: &'a mut Replica,
     pub gateways: &'a mut Gateways,
     pub metrics: &'a EngineMetrics,
+    pub memory_pressure: MemoryPressure,
 }
 
 impl Fetches {
-    pub fn new(slice_rows_max: usize) -> Self {
-        Self { slice_rows_max, ..Self::default() }
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
     }
 
-    pub fn add_fetch(&mut self, gateways: &mut Gateways, link: LinkId, request: Fetch, now: Instant) {
+    pub fn add_fetch(
+        &mut self,
+        gateways: &mut Gateways,
+        link: LinkId,
+        mut request: Fetch,
+        partition: Option<PartitionId>,
+        now: Instant,
+    ) {
         let Some(views) = gateways.links.get_mut(&link).map(|link| &mut link.views) else { return };
         self.next_generation += 1;
         let create_view = || LinkView { generation: self.next_generation, view: None };
         let generation = views.entry(request.view).or_insert_with(create_view).generation;
         let subscriber = Subscriber { link, view: request.view };
-        self.queue.push_back(PendingFetch { request, subscriber, generation, received_at: now, past_result: None });
+        let tenant = Tenant::from(std::mem::take(&mut request.tenant));
+        let fetch = PendingFetch {
+            request,
+            tenant,
+            subscriber,
+            generation,
+            partition,
+            received_at: now,
+            started_at: None,
+            past_result: None,
+        };
+        self.queue.push_fetch(fetch);
     }
 
     pub fn get_waiting_count(&self) -> usize {
-        self.queue.len() + self.recently_blocked.len() + self.long_blocked.len() + self.large_fetches.len()
+        self.queue.get_length()
+            + self.retries.get_length()
+            + self.recently_blocked.len()
+            + self.long_blocked.len()
+            + self.evaluating.len()
+            + self.large_fetches.get_length()
     }
 
     pub fn list_waiting_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
-        self.long_blocked.iter().chain(&self.large_fetches).chain(&self.queue)
+        let large_fetches = self.large_fetches.iter_items().map(|(fetch, _)| fetch);
+        let blocked_fetches = self.long_blocked.iter().chain(&self.recently_blocked).chain(self.retries.iter_items());
+        blocked_fetches.chain(large_fetches).chain(self.queue.iter_fetches())
     }
 
     pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version) {
@@ -142,40 +200,108 @@ impl Fetches {
     /// Answers a bounded number of fetches, and returns when to call again.
     pub fn poll(&mut self, context: &mut FetchContext<'_>) -> Option<Instant> {
         let now = context.environment.get_time();
-        let mut candidates = std::mem::take(&mut self.recently_blocked);
+        let mut candidates = Vec::new();
         if self.get_retry_time().is_some_and(|time| time <= now) {
             self.blocked_at = None;
             candidates.append(&mut self.long_blocked);
         }
+        self.evaluating.retain(|fetch| fetch.find_view(context.gateways).is_some());
+        candidates.extend(self.evaluating.extract_if(.., |fetch| !fetch.is_evaluating()));
         candidates.append(&mut context.replica.past_results.evaluate_results());
-        candidates.into_iter().rev().for_each(|fetch| self.queue.push_front(fetch));
+        for fetch in candidates {
+            match fetch.started_at {
+                Some(_) => self.retries.push_back(fetch.tenant.clone(), fetch),
+                None => self.queue.push_fetch(fetch),
+            }
+        }
+        let evaluation_count = self.evaluating.len();
         match self.sliced_answer.take() {
             Some(answer) => self.sliced_answer = self.encode_slice(context, answer),
-            None => self.large_fetches.pop_front().into_iter().for_each(|fetch| self.queue.push_front(fetch)),
+            None => self.start_large_answer(context),
         }
-        context.replica.dataflow.set_paused_plan(self.sliced_answer.as_ref().map(|answer| answer.plan));
+        context.replica.dataflow.set_paused_view(self.sliced_answer.as_ref().map(|answer| answer.view));
 
+        let mut start_count = self.count_free_slots(now).min(ADMITTED_COUNT_MAX);
+        let mut fetches = std::mem::take(&mut self.recently_blocked);
+        let retried_count_max = fetches.len() + ADMITTED_COUNT_MAX;
+        while fetches.len() < retried_count_max && !self.retries.is_empty() {
+            fetches.append(&mut pop_turn(&mut self.retries));
+        }
         let mut admitted = Vec::new();
-        while admitted.len() < ADMITTED_COUNT_MAX
-            && let Some(fetch) = self.queue.pop_front()
-        {
+        self.open_views(context, fetches, &mut admitted);
+        while start_count > 0 && self.queue.get_length() > 0 {
+            let fetches = self.queue.pop_fetches();
+            start_count = start_count.saturating_sub(self.open_views(context, fetches, &mut admitted));
+        }
+        let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways);
+        for (plan, fetch) in admitted {
+            if let Some(blocked) = self.answer_fetch(context, plan, fetch, false) {
+                self.block_fetch(blocked, now);
+            }
+        }
+        let FetchContext { reader, replica, gateways, metrics, .. } = context;
+        let started_count =
+            replica.past_results.start_reads(reader, &replica.application, replica.bases.as_ref(), gateways);
+        metrics.log_reads.inc_by(started_count as u64);
+        let has_evaluation_work =
+            self.evaluating.len() > evaluation_count || self.evaluating.iter().any(|it| !it.is_evaluating());
+        // A read that needs nothing from the log is runnable once the reader's events have been applied.
+        let has_work = has_work || has_evaluation_work || started_count > 0 || replica.past_results.has_runnable_read();
+        let can_start = self.queue.get_length() > 0 && self.count_free_slots(now) > 0;
+        let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
+        if has_work || has_large_results || can_start || !self.retries.is_empty() {
+            Some(now)
+        } else {
+            self.get_retry_time()
+        }
+    }
+
+    /// Returns how many more fetches may be in progress.
+    fn count_free_slots(&self, now: Instant) -> usize {
+        let mut counts = FxHashMap::<&str, usize>::default();
+        for fetch in self.recently_blocked.iter().chain(&self.evaluating).filter(|fetch| fetch.is_in_progress(now)) {
+            *counts.entry(&fetch.tenant).or_default() += 1;
+        }
+        IN_PROGRESS_COUNT_MAX
+            .saturating_sub(counts.values().map(|count| TENANT_IN_PROGRESS_COUNT_MAX.min(*count)).sum())
+    }
+
+    /// Adds those of `fetches` that have a view to `admitted`, and blocks the others. Returns how many have started.
+    fn open_views(
+        &mut self,
+        context: &mut FetchContext<'_>,
+        fetches: Vec<PendingFetch>,
+        admitted: &mut Vec<(PlanId, PendingFetch)>,
+    ) -> usize {
+        let (now, mut started_count) = (context.environment.get_time(), 0);
+        for mut fetch in fetches {
+            let required_version = self.get_required_version(&fetch, context.replica);
+            if fetch.started_at.is_none()
+                && context.reader.get_committed_frontier().is_version_complete(required_version)
+            {
+                fetch.started_at = Some(now);
+                started_count += 1;
+            }
             match self.open_view(context, &fetch) {
                 Progress::Ready(plan) => admitted.push((plan, fetch)),
                 Progress::Blocked => self.block_fetch(fetch, now),
                 Progress::Ended => {}
             }
         }
-        let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways);
-        for (plan, fetch) in admitted {
-            if let Some(blocked) = self.answer_fetch(context, plan, fetch) {
-                self.block_fetch(blocked, now);
-            }
-        }
-        let FetchContext { reader, replica, gateways, metrics, .. } = context;
-        metrics.log_reads.inc_by(replica.past_results.start_reads(reader, &replica.application, gateways) as u64);
-        let has_work = has_work || replica.past_results.has_complete_read();
-        let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
-        if has_work || has_large_results || !self.queue.is_empty() { Some(now) } else { self.get_retry_time() }
+        started_count
+    }
+
+    /// Answers the large fetch whose turn it is, or starts to.
+    fn start_large_answer(&mut self, context: &mut FetchContext<'_>) {
+        let Some(turn) = self.large_fetches.start_turn() else { return };
+        let (fetch, work) = self.large_fetches.pop_item(&turn).expect("a turn has an item");
+        self.large_fetches.finish_turn(turn, work);
+        let blocked_fetch = match self.open_view(context, &fetch) {
+            Progress::Ready(plan) => self.answer_fetch(context, plan, fetch, true),
+            Progress::Blocked => Some(fetch),
+            Progress::Ended => None,
+        };
+        blocked_fetch.into_iter().for_each(|fetch| self.block_fetch(fetch, context.environment.get_time()));
     }
 
     fn get_retry_time(&self) -> Option<Instant> {
@@ -184,7 +310,7 @@ impl Fetches {
 
     fn block_fetch(&mut self, fetch: PendingFetch, now: Instant) {
         self.blocked_at.get_or_insert(now);
-        let is_recent = now < fetch.received_at + RETRY_INTERVAL;
+        let is_recent = now < fetch.received_at + RETRY_INTERVAL || fetch.is_in_progress(now);
         if is_recent { &mut self.recently_blocked } else { &mut self.long_blocked }.push(fetch);
     }
 
@@ -203,7 +329,7 @@ impl Fetches {
 
     /// Creates the fetch's view in the dataflow, once the engine has reached its version and loaded its inputs.
     fn open_view(&mut self, context: &mut FetchContext<'_>, fetch: &PendingFetch) -> Progress<PlanId> {
-        let FetchContext { environment, reader, replica, gateways, .. } = context;
+        let FetchContext { environment, reader, replica, gateways, memory_pressure, .. } = context;
         let now = environment.get_time();
         let Some(link_view) = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation)
         else {
@@ -222,9 +348,19 @@ impl Fetches {
         };
         let plan = PlanId { fingerprint: *fingerprint, partition: query.get_partition(parameters) };
         if link_view.view.is_none() {
-            let schema = replica.application.get_schema();
-            let inputs = query.get_inputs(plan.partition).into_iter();
-            if inputs.filter(|input| !replica.supply.require_input(reader, schema, *input, now)).count() > 0 {
+            if *memory_pressure == MemoryPressure::Exhausted {
+                if fetch.request.resume.is_some() || now < fetch.received_at + MEMORY_WAIT_TIMEOUT {
+                    return Progress::Blocked;
+                }
+                let version = reader.get_committed_frontier().get_complete_version();
+                end_subscription(gateways, fetch.subscriber, create_memory_failure(version, "opens no view"));
+                return Progress::Ended;
+            }
+            if !replica.can_load() {
+                return Progress::Blocked;
+            }
+            let inputs = query.get_inputs(plan.partition);
+            if inputs.iter().filter(|input| !replica.require_input(reader, **input, now)).count() > 0 {
                 return Progress::Blocked;
             }
             // A view that hydrates at an earlier version could fail there, and the gateway would ask again at once.
@@ -232,12 +368,12 @@ impl Fetches {
                 let frontier = replica.backlog.get_applied_frontiers(reader).get_frontier(input);
                 !frontier.is_version_complete(fetch.request.minimum_version)
             };
-            if query.get_inputs(plan.partition).into_iter().any(is_behind) {
+            if inputs.into_iter().any(is_behind) {
                 return Progress::Blocked;
             }
-            let view = match replica.dataflow.create_view(plan, parameters) {
+            let view = match replica.dataflow.create_view(plan, parameters, &fetch.tenant) {
                 Err(DataflowError::StaleInput { input }) => {
-                    replica.supply.expedite_reload(input);
+                    replica.inputs.expedite_reload(input);
                     return Progress::Blocked;
                 }
                 result => result.expect("the query exists and its inputs are loaded"),
@@ -245,7 +381,7 @@ impl Fetches {
             replica.views.add_subscriber(view, plan, fetch.subscriber);
             link_view.view = Some(view);
         }
-        let has_room = environment.get_queued_bytes(fetch.subscriber.link) < LINK_QUEUE_BYTES_MAX;
+        let has_room = gateways.has_room(*environment, fetch.subscriber.link, false);
         if has_room { Progress::Ready(plan) } else { Progress::Blocked }
     }
 
@@ -255,14 +391,31 @@ impl Fetches {
         context: &mut FetchContext<'_>,
         plan: PlanId,
         mut fetch: PendingFetch,
+        may_be_large: bool,
     ) -> Option<PendingFetch> {
-        let FetchContext { reader, replica, gateways, metrics, .. } = context;
+        let FetchContext { environment, reader, replica, gateways, metrics, .. } = context;
         let view = fetch.find_view(gateways)?;
         let required_version = self.get_required_version(&fetch, replica);
         let Some(version) = replica.get_view_version(reader, plan, view).filter(|version| *version >= required_version)
         else {
             return Some(fetch);
         };
+        let Delta { row_count, checksum, .. } = replica.dataflow.get_empty_delta(view);
+        let slice_count = (row_count as usize)
+            .div_ceil(self.limits.slice_rows_max)
+            .max(replica.dataflow.get_result_bytes(view).div_ceil(self.limits.get_slice_bytes_max()));
+        let is_unchanged = self.get_known_resume(&fetch, replica.log_tag).is_some_and(|(handle, resume_version)| {
+            handle.checksum == checksum && resume_version.timeline == version.timeline
+        });
+        if slice_count > 1 && !is_unchanged {
+            if !gateways.has_room(*environment, fetch.subscriber.link, true) {
+                return Some(fetch);
+            }
+            if !may_be_large {
+                self.large_fetches.push_back(fetch.tenant.clone(), (fetch, slice_count));
+                return None;
+            }
+        }
         let (kind, difference) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
             (None, _) => (FetchKind::Initial, None),
             (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
@@ -270,31 +423,51 @@ impl Fetches {
                 let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
                 let position = timelines.get_surviving_position(resume_version, version.timeline);
                 let resume = Resume { plan, view, version, handle, resume_version, position };
-                let Some(answer) = resume.compute_answer(replica, &mut fetch) else {
-                    metrics.log_resumes.inc();
-                    let inputs = replica.views.get_query(plan.fingerprint).query.get_inputs(plan.partition);
-                    replica.past_results.add_fetch(
-                        fetch,
-                        plan,
-                        inputs,
-                        Version::new(resume_version.timeline, position),
-                    );
-                    return None;
-                };
-                answer
+                match resume.compute_answer(replica, &mut fetch) {
+                    Ok(answer) => answer,
+                    Err(MissingResult::Evaluating) => {
+                        self.evaluating.push(fetch);
+                        return None;
+                    }
+                    Err(MissingResult::NotRetained) => {
+                        metrics.log_resumes.inc();
+                        let inputs = replica.views.get_query(plan.fingerprint).query.get_inputs(plan.partition);
+                        replica.past_results.add_fetch(
+                            fetch,
+                            plan,
+                            inputs,
+                            Version::new(resume_version.timeline, position),
+                        );
+                        return None;
+                    }
+                }
             }
         };
-        let row_count = || replica.dataflow.get_empty_delta(view).row_count as usize;
-        if difference.is_some() || row_count() <= self.slice_rows_max {
+        let slice_row_count = match &difference {
+            Some(difference) => difference.find_slice_length(&self.limits).filter(|_| may_be_large),
+            None => (slice_count > 1).then(|| (row_count as usize).div_ceil(slice_count)),
+        };
+        let Some(slice_row_count) = slice_row_count else {
             let delta = difference.unwrap_or_else(|| replica.dataflow.get_result(view));
             let change = replica.views.get_query(plan.fingerprint).encode_change(&delta);
             send_answer(context, &fetch, view, (version, kind, change));
-        } else if self.sliced_answer.is_some() {
-            self.large_fetches.push_back(fetch);
+            return None;
+        };
+        if !may_be_large {
+            self.large_fetches.push_back(fetch.tenant.clone(), (fetch, slice_count));
         } else {
-            replica.dataflow.set_paused_plan(Some(plan));
+            replica.dataflow.set_paused_view(Some(view));
             let partial = PartialChange::default();
-            self.sliced_answer = Some(SlicedAnswer { fetch, plan, kind, partial, encoded_row_count: 0 });
+            self.sliced_answer = Some(SlicedAnswer {
+                fetch,
+                plan,
+                view,
+                kind,
+                difference,
+                slice_row_count,
+                partial,
+                encoded_row_count: 0,
+            });
         }
         None
     }
@@ -303,14 +476,19 @@ impl Fetches {
     fn encode_slice(&self, context: &mut FetchContext<'_>, mut answer: SlicedAnswer) -> Option<SlicedAnswer> {
         let FetchContext { reader, replica, gateways, .. } = context;
         let (view, start) = (answer.fetch.find_view(gateways)?, answer.encoded_row_count);
-        answer.encoded_row_count += self.slice_rows_max;
-        let slice = replica.dataflow.get_result_slice(view, start..answer.encoded_row_count);
+        answer.encoded_row_count += answer.slice_row_count;
+        let indexes = start..answer.encoded_row_count;
+        let slice = match &answer.difference {
+            Some(difference) => difference.copy_slice(indexes),
+            None => replica.dataflow.get_result_slice(view, indexes),
+        };
+        let length = answer.difference.as_ref().map_or(slice.row_count as usize, Delta::get_longest_list_length);
         let query = replica.views.get_query(answer.plan.fingerprint);
         query.append_slice(&mut answer.partial, &slice);
-        if answer.encoded_row_count < slice.row_count as usize {
+        if answer.encoded_row_count < length {
             return Some(answer);
         }
-        let change = query.finish_change(answer.partial, &slice);
+        let change = query.finish_change(answer.partial, answer.difference.as_ref().unwrap_or(&slice));
         // The version may have advanced over records that do not affect the plan.
         let version = replica.get_view_version(reader, answer.plan, view).expect("a paused view keeps its result");
         send_answer(context, &answer.fetch, view, (version, answer.kind, change));
@@ -331,8 +509,9 @@ fn send_answer(
     };
     replica.views.get_query(fetch.request.query_fingerprint).fetch_count += 1;
     replica.views.set_receives_deltas(view, fetch.subscriber, true);
+    let lane = replica.dataflow.get_view_lane(view);
     let Fetch { view, request_id, .. } = fetch.request;
-    gateways.add_event(fetch.subscriber.link, ViewEvent::Fetched { view, request_id, version, kind, change });
+    gateways.add_change(fetch.subscriber, ViewEvent::Fetched { view, request_id, lane, version, kind, change });
 }
 
 /// A resume point of this log, for a view that is at `version`.
@@ -346,46 +525,83 @@ struct Resume {
     position: u64,
 }
 
+/// Why the result at a resume point is not known yet.
+enum MissingResult {
+    Evaluating,
+    /// It has to be read from the log.
+    NotRetained,
+}
+
 impl Resume {
-    /// Returns `None` if the result at `self.position` has to be read from the log first. A reset has no difference.
-    fn compute_answer(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<(FetchKind, Option<Delta>)> {
+    /// A reset has no difference.
+    fn compute_answer(
+        &self,
+        replica: &mut Replica,
+        fetch: &mut PendingFetch,
+    ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
         let checksum = replica.dataflow.get_checksum(self.view);
         let current_handle = replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum);
         if self.handle.query_tag != current_handle.query_tag {
-            return Some((FetchKind::Reset(ResetReason::QueryChanged), None));
+            return Ok((FetchKind::Reset(ResetReason::QueryChanged), None));
+        }
+        let is_rewound = self.position < self.resume_version.position;
+        // Incomplete tables can equal the discarded result by chance, which would not prove that it has survived.
+        if is_rewound && self.position < replica.application.get_complete_position(self.plan.fingerprint) {
+            return Ok((FetchKind::Reset(ResetReason::Rewind), None));
         }
         let past_version = Version::new(self.version.timeline, self.position);
         let known_checksum = replica.views.get_past_checksum_mut(self.view).filter(|past| past.0 == past_version);
         let is_proven = known_checksum.is_some_and(|past| past.1 == checksum);
         if self.handle == current_handle && (self.position == self.resume_version.position || is_proven) {
-            return Some((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
+            return Ok((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
         }
-        // Without a rewind, the client's rows are not this view's: it sent another view's handle, or other claims.
-        let is_rewound = self.resume_version.timeline < self.version.timeline;
+        // Unless a fork has discarded the client's version, its rows are not this view's: it sent another view's handle
+        // or other claims, or a table was copied since.
         let reset = FetchKind::Reset(if is_rewound { ResetReason::Rewind } else { ResetReason::QueryChanged });
         if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
-            return Some((reset, None));
+            return Ok((reset, None));
         }
         let rows = match self.compute_past_result(replica, fetch)? {
             PastResult::Rows(rows) => rows,
-            PastResult::Failed => return Some((reset, None)),
-            PastResult::Expired => return Some((FetchKind::Reset(ResetReason::Expired), None)),
+            PastResult::Pending(_) => unreachable!("a pending result is missing"),
+            PastResult::Failed => return Ok((reset, None)),
+            PastResult::Expired => return Ok((FetchKind::Reset(ResetReason::Expired), None)),
         };
         *replica.views.get_past_checksum_mut(self.view) = Some((past_version, rows.checksum));
         if rows.checksum != self.handle.checksum {
-            return Some((reset, None));
+            return Ok((reset, None));
         }
-        Some((FetchKind::Resumed, Some(Delta::between(&rows, &replica.dataflow.get_result(self.view)))))
+        Ok((FetchKind::Resumed, Some(Delta::between(&rows, &replica.dataflow.get_result(self.view)))))
     }
 
-    fn compute_past_result(&self, replica: &mut Replica, fetch: &mut PendingFetch) -> Option<PastResult> {
-        if let Some(past) = fetch.past_result.take().filter(|past| past.0 == self.position) {
-            return Some(past.1);
-        }
-        match replica.dataflow.evaluate_at(self.plan, &fetch.request.parameters, self.position) {
-            Ok(rows) => Some(PastResult::Rows(rows)),
-            Err(DataflowError::NotRetained { .. }) => None,
-            Err(_) => Some(PastResult::Failed),
+    fn compute_past_result(
+        &self,
+        replica: &mut Replica,
+        fetch: &mut PendingFetch,
+    ) -> Result<PastResult, MissingResult> {
+        let past_result = fetch.past_result.take().filter(|past| past.0 == self.position).map(|past| past.1);
+        let evaluation = match past_result {
+            Some(PastResult::Pending(evaluation)) => evaluation,
+            Some(result) => return Ok(result),
+            None => match replica.dataflow.start_evaluation(
+                self.plan,
+                &fetch.request.parameters,
+                self.position,
+                &fetch.tenant,
+            ) {
+                Ok(evaluation) => evaluation,
+                Err(DataflowError::NotRetained { .. }) => return Err(MissingResult::NotRetained),
+                Err(_) => return Ok(PastResult::Failed),
+            },
+        };
+        match evaluation.take_result() {
+            Some(Ok(rows)) => Ok(PastResult::Rows(rows)),
+            Some(Err(DataflowError::Interrupted { .. })) => self.compute_past_result(replica, fetch),
+            Some(Err(_)) => Ok(PastResult::Failed),
+            None => {
+                fetch.past_result = Some(Box::new((self.position, PastResult::Pending(evaluation))));
+                Err(MissingResult::Evaluating)
+            }
         }
     }
 }

@@ -12,21 +12,41 @@ use livejoin_protocol::view::FrontierException;
 
 const EXCEPTION_DELAY: Duration = Duration::from_millis(10);
 
+/// An update visits every plan that has work, and may send each as an exception. Above this number of plans, updates
+/// are `UPDATE_INTERVAL_PER_PLAN` apart per plan, so that they take a fixed share of the thread.
+const UNPACED_PLAN_COUNT_MAX: usize = 256;
+const UPDATE_INTERVAL_PER_PLAN: Duration = Duration::from_micros(2);
+const UPDATE_INTERVAL_MAX: Duration = Duration::from_millis(100);
+
 pub(crate) struct PublishedFrontier {
     pub frontier: Frontier,
     pub exceptions: Vec<FrontierException>,
     /// Committed frontiers above `frontier`, with the time at which each was reached.
     unpublished: VecDeque<(Frontier, Instant)>,
+    updated_at: Option<Instant>,
 }
 
 impl PublishedFrontier {
     pub fn new() -> Self {
-        Self { frontier: Frontier::after(Version::INITIAL), exceptions: Vec::new(), unpublished: VecDeque::new() }
+        Self {
+            frontier: Frontier::after(Version::INITIAL),
+            exceptions: Vec::new(),
+            unpublished: VecDeque::new(),
+            updated_at: None,
+        }
+    }
+
+    /// Returns the earliest time of the next update, if there is one. No batch may be sent without an update, since its
+    /// exceptions would lack the plans that were created meanwhile.
+    pub fn get_update_time(&self, active_plan_count: usize) -> Option<Instant> {
+        let interval = UPDATE_INTERVAL_MAX.min(UPDATE_INTERVAL_PER_PLAN * active_plan_count as u32);
+        Some(self.updated_at.filter(|_| active_plan_count > UNPACED_PLAN_COUNT_MAX)? + interval)
     }
 
     /// Advances toward `committed`, given every frontier that is below it. Those that remain below `self.frontier`
     /// must then be listed in `exceptions`.
     pub fn advance(&mut self, now: Instant, committed: Frontier, lagging: impl Iterator<Item = Frontier>) {
+        self.updated_at = Some(now);
         if self.unpublished.back().is_none_or(|(newest, _)| *newest < committed) {
             self.unpublished.push_back((committed, now));
         }

@@ -2,27 +2,50 @@
 //!
 //! A link gets a batch when the frontier has passed a version that it has deltas for or waits for, when it has an
 //! answer, when the exceptions change, and as a heartbeat. So a record costs nothing on a link that it does not affect.
+//!
+//! All tenants share a link, so a large event is [withheld](crate::withheld) and sent in chunks between the batches of other
+//! views. A view whose large delta finds too much withheld is closed on the link, and the gateway later fetches one difference.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::{Frontier, Version};
+use livejoin_progress::Frontier;
+use livejoin_protocol::attestation::Attestation;
+use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
 use livejoin_protocol::view::{
-    Batch, HEARTBEAT_INTERVAL, LogContext, PartitionReport, ViewEvent, ViewId, ViewResponse,
+    AvailabilityReport, Batch, BatchPart, EndCause, HEARTBEAT_INTERVAL, LogContext, ViewEvent, ViewId, ViewResponse,
 };
 use rustc_hash::FxHashMap;
 
 use crate::frontier::PublishedFrontier;
+use crate::frontier_demand::FrontierDemand;
+use crate::withheld::WithheldEvents;
 
-/// Beyond this many distinct awaited versions, a link gets a batch at once. Awaited versions come from clients.
-const DUE_VERSION_COUNT_MAX: usize = 65_536;
+/// The withheld bytes from which a link takes no large result, no large delta, and no delta of a withheld view.
+const LARGE_RESULT_WITHHELD_BYTES_MAX: usize = 4 << 20;
+const LARGE_DELTA_WITHHELD_BYTES_MAX: usize = 16 << 20;
+const WITHHELD_BYTES_MAX: usize = 256 << 20;
+
+/// The queued bytes from which a link takes no result at all.
+const RESULT_BACKLOG_BYTES_MAX: usize = 32 << 20;
+
+/// The withheld bytes that one batch carries, in chunks.
+const BATCH_CHUNK_COUNT_MAX: usize = 4;
+
+/// JSON can be many times larger than the values that `Limits::result_bytes_max` bounds.
+const EVENT_BYTES_MAX: usize = PAYLOAD_BYTES_MAX - (16 << 20);
 
 /// A view as one gateway names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Subscriber {
     pub link: LinkId,
     pub view: ViewId,
+}
+
+/// The fields of a `Batch` that describe the engine's contact with the log.
+pub(crate) struct LogContact {
+    pub is_following_log: bool,
+    pub attestation: Option<Attestation>,
 }
 
 pub(crate) struct LinkView {
@@ -36,30 +59,63 @@ pub(crate) struct LinkView {
 pub(crate) struct GatewayLink {
     pub views: FxHashMap<ViewId, LinkView>,
     events: Vec<ViewEvent>,
-    due_versions: BTreeSet<Version>,
+    event_bytes: usize,
+    withheld: WithheldEvents,
+    pub demand: FrontierDemand,
     is_batch_urgent: bool,
     has_context: bool,
-    has_partition_report: bool,
-    /// The frontier and time of the newest batch.
-    sent: Option<(Frontier, Instant)>,
+    has_availability_report: bool,
+    /// The time of the newest batch.
+    sent_at: Option<Instant>,
 }
 
 impl GatewayLink {
+    /// Adds an event of any size but that of a large change.
     pub fn add_event(&mut self, event: ViewEvent) {
         match &event {
-            ViewEvent::Delta { version, .. } if self.due_versions.last() == Some(version) => {}
-            ViewEvent::Delta { version, .. } => self.await_version(*version),
-            ViewEvent::Fetched { .. } | ViewEvent::Ended { .. } => self.is_batch_urgent = true,
+            ViewEvent::Ended { view, .. } => self.withheld.remove_view(*view),
+            _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event),
+            _ => {}
         }
+        match &event {
+            ViewEvent::Delta { version, .. } => self.demand.add_due_version(*version),
+            ViewEvent::Skipped { .. } => {}
+            _ => self.is_batch_urgent = true,
+        }
+        self.push_event(event);
+    }
+
+    /// Handles `ViewRequest::Close`.
+    pub fn close_view(&mut self, view: ViewId) -> Option<LinkView> {
+        self.withheld.remove_view(view);
+        self.views.remove(&view)
+    }
+
+    fn push_event(&mut self, event: ViewEvent) {
+        self.event_bytes += event.get_size_bytes();
         self.events.push(event);
     }
 
-    pub fn await_version(&mut self, version: Version) {
-        self.due_versions.insert(version);
-        if self.due_versions.len() > DUE_VERSION_COUNT_MAX {
-            // The heartbeat carries the frontier for the forgotten version.
-            self.due_versions.pop_last();
+    fn withhold_event(&mut self, event: ViewEvent) {
+        if let Some(notice) = self.withheld.push_event(event) {
+            self.push_event(notice);
         }
+    }
+
+    /// Moves some withheld events into the next batch, if the link has written nearly everything. Returns whether more
+    /// could follow at once.
+    fn release_events(&mut self, environment: &dyn Environment, id: LinkId, chunk_bytes_max: usize) -> bool {
+        if self.withheld.get_size_bytes() == 0 || environment.get_queued_bytes(id) > chunk_bytes_max {
+            return false;
+        }
+        let event_bytes_max = self.event_bytes + BATCH_CHUNK_COUNT_MAX * chunk_bytes_max;
+        while self.event_bytes < event_bytes_max
+            && let Some((event, release)) = self.withheld.pop_event(chunk_bytes_max)
+        {
+            std::iter::once(event).chain(release).for_each(|event| self.push_event(event));
+        }
+        self.is_batch_urgent = true;
+        self.withheld.get_size_bytes() > 0
     }
 
     /// Makes the link get the log's context again, before its next batch.
@@ -67,23 +123,87 @@ impl GatewayLink {
         (self.has_context, self.is_batch_urgent) = (false, true);
     }
 
-    fn is_batch_due(&self, now: Instant, frontier: Frontier) -> bool {
-        self.is_batch_urgent
-            || self.due_versions.first().is_some_and(|version| frontier.is_version_complete(*version))
-            || self.sent.is_none_or(|(_, sent_at)| sent_at + HEARTBEAT_INTERVAL <= now)
+    /// Sends the events as parts of at most `part_bytes_max` or one event, except for the last part, which it returns.
+    fn send_parts(
+        &mut self,
+        environment: &mut dyn Environment,
+        id: LinkId,
+        previous: Option<Frontier>,
+        part_bytes_max: usize,
+    ) -> BatchPart {
+        let mut part = BatchPart { previous, index: 0, events: std::mem::take(&mut self.events) };
+        if self.event_bytes > part_bytes_max {
+            let mut part_bytes = 0;
+            for event in std::mem::take(&mut part.events) {
+                if part_bytes > 0 && part_bytes + event.get_size_bytes() > part_bytes_max {
+                    let next_part = BatchPart { previous, index: part.index + 1, events: Vec::new() };
+                    environment
+                        .send_message(id, ViewResponse::BatchPart(std::mem::replace(&mut part, next_part)).into());
+                    part_bytes = 0;
+                }
+                part_bytes += event.get_size_bytes();
+                part.events.push(event);
+            }
+        }
+        self.event_bytes = 0;
+        part
+    }
+
+    fn send_availability_report(&mut self, environment: &mut dyn Environment, id: LinkId, report: &AvailabilityReport) {
+        if !std::mem::replace(&mut self.has_availability_report, true) {
+            environment.send_message(id, ViewResponse::Availability(report.clone()).into());
+        }
+    }
+
+    fn is_batch_due(&self, now: Instant) -> bool {
+        self.is_batch_urgent || self.sent_at.is_none_or(|sent_at| sent_at + HEARTBEAT_INTERVAL <= now)
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Gateways {
     pub links: FxHashMap<LinkId, GatewayLink>,
+    /// The subscribers that `add_change` has closed, which their views still list.
+    pub closed_subscribers: Vec<(livejoin_dataflow::ViewId, Subscriber)>,
+    /// An event above this size is large.
+    slice_bytes_max: usize,
 }
 
 impl Gateways {
-    pub fn add_event(&mut self, link: LinkId, event: ViewEvent) {
-        if let Some(link) = self.links.get_mut(&link) {
-            link.add_event(event);
+    pub fn new(slice_bytes_max: usize) -> Self {
+        Self { links: FxHashMap::default(), closed_subscribers: Vec::new(), slice_bytes_max }
+    }
+
+    /// Adds a `Delta` or a `Fetched`, or closes the view on the link if the link cannot carry the event.
+    pub fn add_change(&mut self, subscriber: Subscriber, event: ViewEvent) {
+        let Some(link) = self.links.get_mut(&subscriber.link) else { return };
+        let event_bytes = event.get_size_bytes();
+        let is_large = event_bytes > self.slice_bytes_max;
+        if !is_large && !link.withheld.is_view_withheld(subscriber.view) {
+            return link.add_event(event);
         }
+        let withheld_bytes_max = if is_large { LARGE_DELTA_WITHHELD_BYTES_MAX } else { WITHHELD_BYTES_MAX };
+        let is_congested = link.withheld.get_size_bytes() >= withheld_bytes_max;
+        let cause = match event {
+            ViewEvent::Fetched { version, .. } if event_bytes > EVENT_BYTES_MAX => EndCause::Failed {
+                version,
+                code: "result_too_large".to_owned(),
+                message: format!("the result has {event_bytes} bytes as JSON; the limit is {EVENT_BYTES_MAX}"),
+            },
+            ViewEvent::Delta { .. } if is_congested || event_bytes > EVENT_BYTES_MAX => EndCause::Invalidated,
+            _ => return link.withhold_event(event),
+        };
+        if let Some(link_view) = link.views.remove(&subscriber.view) {
+            self.closed_subscribers.extend(link_view.view.map(|view| (view, subscriber)));
+            link.add_event(ViewEvent::Ended { view: subscriber.view, cause });
+        }
+    }
+
+    /// Returns whether `link` takes another result within its bounds.
+    pub fn has_room(&self, environment: &dyn Environment, id: LinkId, is_result_large: bool) -> bool {
+        self.links.get(&id).is_none_or(|link| {
+            environment.get_queued_bytes(id) + link.event_bytes < RESULT_BACKLOG_BYTES_MAX
+                && (!is_result_large || link.withheld.get_size_bytes() < LARGE_RESULT_WITHHELD_BYTES_MAX)
+        })
     }
 
     pub fn get_view(&mut self, subscriber: Subscriber) -> Option<&mut LinkView> {
@@ -98,39 +218,159 @@ impl Gateways {
         self.links.values_mut().for_each(GatewayLink::invalidate_context);
     }
 
-    pub fn invalidate_partition_reports(&mut self) {
-        self.links.values_mut().for_each(|link| (link.has_partition_report, link.is_batch_urgent) = (false, true));
+    pub fn invalidate_availability_reports(&mut self) {
+        self.links.values_mut().for_each(|link| (link.has_availability_report, link.is_batch_urgent) = (false, true));
     }
 
-    /// Sends the batches that are due. Returns their number, and the time of the next heartbeat.
+    /// Sends the batches that are due. Returns their number, and when to call again.
     pub fn send_batches(
         &mut self,
         environment: &mut dyn Environment,
         published: &PublishedFrontier,
-        partition_report: &PartitionReport,
-        is_following_log: bool,
+        availability_report: &AvailabilityReport,
+        LogContact { is_following_log, attestation }: LogContact,
         create_context: impl Fn() -> LogContext,
     ) -> (u64, Option<Instant>) {
         let (now, frontier) = (environment.get_time(), published.frontier);
         let mut batch_count = 0;
-        for (id, link) in self.links.iter_mut().filter(|(_, link)| link.is_batch_due(now, frontier)) {
-            if !std::mem::replace(&mut link.has_partition_report, true) {
-                environment.send_message(*id, ViewResponse::Partitions(partition_report.clone()).into());
+        let mut has_releasable_events = false;
+        for (id, link) in &mut self.links {
+            has_releasable_events |= link.release_events(environment, *id, self.slice_bytes_max);
+            if !link.demand.observe_frontier(frontier) && !link.is_batch_due(now) {
+                continue;
+            }
+            // Otherwise the report follows the batch: it can move a view, whose `Ended` event would then be ignored.
+            if link.sent_at.is_none() {
+                link.send_availability_report(environment, *id, availability_report);
             }
             if !std::mem::replace(&mut link.has_context, true) {
                 environment.send_message(*id, ViewResponse::Context(create_context()).into());
             }
-            let previous = link.sent.replace((frontier, now)).map(|(previous, _)| previous);
-            let (events, exceptions) = (std::mem::take(&mut link.events), published.exceptions.clone());
-            let batch = Batch { previous, events, frontier, exceptions, is_following_log };
+            let previous = link.demand.get_sent_frontier();
+            let is_streaming = link.demand.record_batch(frontier);
+            let BatchPart { index: part_count, events, .. } =
+                link.send_parts(environment, *id, previous, self.slice_bytes_max);
+            let exceptions = published.exceptions.clone();
+            let batch = Batch {
+                previous,
+                part_count,
+                events,
+                frontier,
+                exceptions,
+                is_streaming,
+                is_following_log,
+                attestation,
+            };
             environment.send_message(*id, ViewResponse::Batch(batch).into());
-            while link.due_versions.first().is_some_and(|version| frontier.is_version_complete(*version)) {
-                link.due_versions.pop_first();
-            }
+            link.send_availability_report(environment, *id, availability_report);
+            link.sent_at = Some(now);
             link.is_batch_urgent = false;
             batch_count += 1;
         }
-        let oldest_batch = self.links.values().filter_map(|link| link.sent).map(|(_, sent_at)| sent_at).min();
-        (batch_count, oldest_batch.map(|sent_at| sent_at + HEARTBEAT_INTERVAL))
+        let oldest_batch = self.links.values().filter_map(|link| link.sent_at).min();
+        let heartbeat_at = oldest_batch.map(|sent_at| sent_at + HEARTBEAT_INTERVAL);
+        (batch_count, if has_releasable_events { Some(now) } else { heartbeat_at })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use livejoin_progress::Version;
+    use livejoin_protocol::change::ChangeWriter;
+    use livejoin_protocol::view::{Handle, ResultChange};
+    use livejoin_protocol::{Address, Message};
+
+    use super::*;
+
+    const LINK: LinkId = LinkId(1);
+
+    #[derive(Default)]
+    struct Recorder {
+        messages: Vec<Message>,
+    }
+
+    impl Environment for Recorder {
+        fn get_time(&self) -> Instant {
+            unreachable!("sending parts reads no clock")
+        }
+
+        fn get_unix_time_us(&self) -> u64 {
+            unreachable!("sending parts reads no clock")
+        }
+
+        fn open_link(&mut self, _address: &Address) -> LinkId {
+            LINK
+        }
+
+        fn send_message(&mut self, _link: LinkId, message: Message) {
+            self.messages.push(message);
+        }
+
+        fn close_link(&mut self, _link: LinkId) {}
+
+        fn get_queued_bytes(&self, _link: LinkId) -> usize {
+            0
+        }
+    }
+
+    /// Adds a delta of each size, each for a view of its own.
+    fn add_deltas(sizes: impl IntoIterator<Item = usize>) -> Gateways {
+        let mut gateways = Gateways::new(256 << 10);
+        for (size, index) in sizes.into_iter().zip(0..) {
+            let view = ViewId(index.into());
+            let link_view = LinkView { generation: 0, view: Some(livejoin_dataflow::ViewId(index)) };
+            gateways.links.entry(LINK).or_default().views.insert(view, link_view);
+            let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
+            let mut writer = ChangeWriter::default();
+            writer.append_delete(&vec![b'k'; size]);
+            let change = ResultChange { handle, row_count: 0, body: writer.finish_body(&[]) };
+            let version = Version::INITIAL;
+            let event = ViewEvent::Delta { view, version, commit_unix_time_us: 0, previous_checksum: 0, change };
+            gateways.add_change(Subscriber { link: LINK, view }, event);
+        }
+        gateways
+    }
+
+    #[test]
+    fn close_only_the_views_whose_large_deltas_congest_a_link() {
+        let gateways = add_deltas([10 << 20; 20].into_iter().chain([100]));
+        let link = &gateways.links[&LINK];
+        assert_eq!(BTreeSet::from_iter(link.views.keys().map(|view| view.0)), [0, 1, 20].into());
+        assert_eq!(gateways.closed_subscribers.len(), 18);
+        assert!(link.event_bytes + link.withheld.get_size_bytes() < 21 << 20);
+    }
+
+    #[test]
+    fn send_a_small_delta_before_the_chunks_of_an_earlier_large_one() {
+        let mut gateways = add_deltas([1500 << 10, 100]);
+        let link = gateways.links.get_mut(&LINK).unwrap();
+        let describe_event = |event: ViewEvent| match event {
+            ViewEvent::Withheld { view } => format!("withheld {}", view.0),
+            ViewEvent::Chunk { offset, .. } => format!("chunk {}", offset >> 10),
+            ViewEvent::Delta { view, .. } => format!("delta {}", view.0),
+            ViewEvent::Released { view } => format!("released {}", view.0),
+            _ => panic!("unexpected {event:?}"),
+        };
+        let batches = [true, false].map(|expects_more| {
+            assert_eq!(link.release_events(&Recorder::default(), LINK, 256 << 10), expects_more);
+            link.events.drain(..).map(describe_event).collect::<Vec<_>>().join(", ")
+        });
+        let expected_batches =
+            ["withheld 0, delta 1, chunk 0, chunk 256, chunk 512, chunk 768", "chunk 1024, delta 0, released 0"];
+        assert_eq!(batches, expected_batches);
+    }
+
+    #[test]
+    fn send_a_large_batch_in_numbered_parts() {
+        let (mut gateways, mut recorder) = (add_deltas([100 << 10; 5]), Recorder::default());
+        let last_part = gateways.links.get_mut(&LINK).unwrap().send_parts(&mut recorder, LINK, None, 256 << 10);
+        let parts = recorder.messages.into_iter().map(|message| match message {
+            Message::ViewResponse(ViewResponse::BatchPart(part)) => part,
+            _ => panic!("unexpected {message:?}"),
+        });
+        let lengths: Vec<_> = parts.chain([last_part]).map(|part| (part.index, part.events.len())).collect();
+        assert_eq!(lengths, [(0, 2), (1, 2), (2, 1)]);
     }
 }

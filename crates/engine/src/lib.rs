@@ -1,27 +1,36 @@
 //! The engine: keeps the partitions that placement gives it loaded, maintains the views that gateways open, and sends
 //! their deltas with a frontier.
 //!
-//! [`Engine`] is a state machine without I/O; [`run_engine`] is its shell. It stores nothing durable: a result is a
+//! [`Engine`] is a state machine without I/O; [`run_engine`] is its shell. Its disk is only a cache: a result is a
 //! function of query, parameters and version, so any replica can continue where another stopped.
 
+mod availability;
 mod backlog;
+mod bases;
 mod delays;
 mod encoding;
 mod engine;
+mod fetch_queue;
 mod fetches;
 mod frontier;
+mod frontier_demand;
 mod gateways;
+mod input_manager;
+mod memory;
 mod metrics;
-mod partitions;
+mod ownership;
+mod past_read;
 mod past_results;
+mod record_parts;
 mod releases;
 mod replica;
 mod server;
 mod status;
-mod supply;
 mod verification;
 mod views;
+mod withheld;
 
+pub use bases::StorageConfig;
 pub use engine::{Engine, EngineConfig};
 pub use metrics::EngineMetrics;
 pub use server::{EngineOptions, run_engine};

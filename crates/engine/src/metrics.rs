@@ -8,14 +8,18 @@ use prometheus_client::registry::Registry;
 pub struct EngineMetrics {
     pub reader: ReaderMetrics,
     pub deltas: Counter,
+    pub skips: Counter,
     pub batches: Counter,
     pub first_results: Counter,
     pub resumes: Counter,
     pub log_resumes: Counter,
     pub log_reads: Counter,
+    pub loaded_inputs: Counter,
+    pub adopted_bases: Counter,
     pub resets: Counter,
     pub invalidated_views: Counter,
     pub failed_views: Counter,
+    pub moved_tenants: Counter,
     pub query_processed_rows: Family<[(&'static str, String); 1], Counter>,
     pub views: Gauge,
     pub waiting_fetches: Gauge,
@@ -23,6 +27,8 @@ pub struct EngineMetrics {
     pub delayed_plans: Gauge,
     pub position: Gauge,
     pub history_bytes: Gauge,
+    pub unmerged_bytes: Gauge,
+    pub paused_inputs: Gauge,
     pub frontier_lag_seconds: Gauge<f64, std::sync::atomic::AtomicU64>,
 }
 
@@ -32,13 +38,21 @@ impl EngineMetrics {
         let registry = registry.sub_registry_with_prefix("livejoin_engine");
         for (name, help, counter) in [
             ("deltas", "Changes of a view at one commit record", &self.deltas),
+            ("skips", "Jumps of a view over commit records with which it could not keep up", &self.skips),
             ("batches", "Messages to gateways, each with a frontier", &self.batches),
             ("first_results", "Whole results sent to new subscriptions", &self.first_results),
             ("resumes", "Exact differences sent for resume points", &self.resumes),
             ("log_resumes", "Resume points older than the history in memory, read from the log", &self.log_resumes),
             ("log_reads", "Reads of the log, each for one or more of those resume points", &self.log_reads),
+            ("loaded_inputs", "Inputs whose rows were all read from the log", &self.loaded_inputs),
+            (
+                "adopted_bases",
+                "Inputs that continued from rows that an earlier process left on disk",
+                &self.adopted_bases,
+            ),
             ("resets", "Resume points answered with a reset", &self.resets),
             ("invalidated_views", "Views whose state was dropped, to be fetched again", &self.invalidated_views),
+            ("moved_tenants", "Moves of a tenant's expensive views to a lane of their own", &self.moved_tenants),
             ("failed_views", "Views ended by an evaluation error or a limit", &self.failed_views),
         ] {
             registry.register(name, help, counter.clone());
@@ -50,6 +64,8 @@ impl EngineMetrics {
             ("delayed_plans", "Plans that are exceptions to the frontier sent to gateways", &self.delayed_plans),
             ("position", "Position of the newest commit record", &self.position),
             ("history_bytes", "Bytes of old row versions, kept for resumes and lagging plans", &self.history_bytes),
+            ("unmerged_bytes", "Bytes of other changes that are not on disk yet", &self.unmerged_bytes),
+            ("paused_inputs", "Inputs whose changes stay in the log until the disk catches up", &self.paused_inputs),
         ] {
             registry.register(name, help, gauge.clone());
         }

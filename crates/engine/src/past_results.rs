@@ -1,25 +1,27 @@
-//! Computes results at versions that are older than the history in memory, by reading their inputs from the log.
+//! Computes results at versions that are older than the history in memory.
 //!
-//! One read serves all fetches that wait for the same inputs and timeline, however many versions they name. It loads the
-//! rows at the oldest version into a temporary dataflow, and applies the later changes while it visits the fetches in
-//! version order. `READ_COUNT_MAX` bounds the memory that reads take.
+//! One `PastRead` serves all fetches that wait for the same inputs and timeline, however many versions they name.
+//! `READ_COUNT_MAX` bounds the memory that reads take. A read that waits for an unavailable stream does not count, so
+//! that a failed shard delays only its own resumes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livejoin_data::{ChangeReader, InputId};
-use livejoin_dataflow::{Dataflow, Delta, Limits, PlanId};
+use livejoin_data::InputId;
+use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest, ReadResponse};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
-use livejoin_reader::{LogReader, SnapshotId};
+use livejoin_reader::{HeldRows, LogReader, SnapshotId, SnapshotOutcome};
 use livejoin_sql::Application;
+use livejoin_store::{BaseHandle, StoreError};
 
-use crate::backlog::merge_parts;
+use crate::bases::Bases;
 use crate::fetches::PendingFetch;
 use crate::gateways::Gateways;
-use crate::supply::create_source;
+use crate::input_manager::create_source;
+use crate::past_read::{PastRead, ReadKey, Request};
 
 const READ_COUNT_MAX: usize = 8;
 /// Bounds the results that one poll computes.
@@ -27,80 +29,33 @@ const EVALUATION_COUNT_MAX: usize = 16;
 
 /// The result of a view at a past position.
 pub(crate) enum PastResult {
+    /// Steps of the dataflow are computing it.
+    Pending(Evaluation),
     Rows(Delta),
     /// The view fails at that position, so no client can hold its result.
     Failed,
-    /// The log no longer retains the position.
+    /// The log no longer retains the position, or its rows there exceed `StorageConfig::resume_bytes_max`.
     Expired,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct ReadKey {
-    inputs: Vec<InputId>,
-    timeline: u32,
-}
-
-struct Request {
-    position: u64,
-    plan: PlanId,
-    fetch: PendingFetch,
-}
-
-impl Request {
-    fn attach_result(mut self, result: PastResult) -> PendingFetch {
-        self.fetch.past_result = Some(Box::new((self.position, result)));
-        self.fetch
-    }
-}
-
-struct Read {
-    key: ReadKey,
-    /// In descending order of position.
-    requests: Vec<Request>,
-    dataflow: Dataflow,
-    /// The version of the rows in `dataflow`.
-    version: Version,
-    /// The unapplied changes of each input. Merged into one element when the input ends.
-    changes: BTreeMap<InputId, Vec<Bytes>>,
-    remaining_input_count: usize,
-    is_expired: bool,
-}
-
-impl Read {
-    /// Applies up to `row_count_max` changes per input, and returns whether the rows have reached `position`.
-    fn advance_rows(&mut self, position: u64, row_count_max: usize) -> bool {
-        let mut has_reached_position = true;
-        for (&input, parts) in &mut self.changes {
-            let mut reader = ChangeReader::new(&parts[0]);
-            let count = reader.clone().take(row_count_max).take_while(|change| change.position <= position).count();
-            has_reached_position &= count < row_count_max;
-            // The versions of these records only have to increase: `evaluate_at` uses the positions of the changes.
-            let previous = self.version;
-            self.version.position += 1;
-            let result = self.dataflow.apply_changes(input, previous, self.version, reader.by_ref().take(count));
-            result.expect("the input is loaded at a lower version");
-            parts[0] = parts[0].slice_ref(&parts[0][parts[0].len() - reader.get_remaining_bytes()..]);
-        }
-        self.dataflow.compact(self.version, 0);
-        has_reached_position
-    }
 }
 
 pub(crate) struct PastResults {
     log_id: LogId,
     limits: Limits,
+    loaded_bytes_max: usize,
     /// The requests that no read covers yet, and their keys in arrival order.
     waiting: BTreeMap<ReadKey, Vec<Request>>,
     queue: VecDeque<ReadKey>,
-    /// The halves of reads whose oldest version had expired. Each is read by itself, the last one first.
+    /// The halves of reads whose oldest version had expired, and reads whose base has failed. Each is read by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
-    reads: BTreeMap<SnapshotId, Read>,
+    reads: BTreeMap<SnapshotId, PastRead>,
+    /// The requests of reads that have exceeded `loaded_bytes_max`.
+    refused_requests: Vec<Request>,
 }
 
 impl PastResults {
-    pub fn new(log_id: LogId, limits: Limits) -> Self {
-        let (waiting, queue, retries, reads) = Default::default();
-        Self { log_id, limits, waiting, queue, retries, reads }
+    pub fn new(log_id: LogId, limits: Limits, loaded_bytes_max: usize) -> Self {
+        let (waiting, queue, retries, reads, refused_requests) = Default::default();
+        Self { log_id, limits, loaded_bytes_max, waiting, queue, retries, reads, refused_requests }
     }
 
     /// Takes `fetch` until `evaluate_results` returns it with its past result.
@@ -110,37 +65,65 @@ impl PastResults {
         if !self.waiting.contains_key(&key) {
             self.queue.push_back(key.clone());
         }
-        self.waiting.entry(key).or_default().push(Request { position: as_of.position, plan, fetch });
+        self.waiting.entry(key).or_default().push(Request {
+            position: as_of.position,
+            plan,
+            fetch,
+            evaluation: None,
+            has_base_failed: false,
+        });
     }
 
-    /// Drops cancelled fetches, and returns the number of reads started.
+    /// Drops cancelled fetches and the reads that only they need, and returns the number of reads started.
     pub fn start_reads(
         &mut self,
         reader: &mut LogReader,
         application: &Arc<Application>,
+        bases: Option<&Bases>,
         gateways: &mut Gateways,
     ) -> usize {
+        self.reads.retain(|snapshot, read| {
+            while read.requests.pop_if(|request| request.fetch.find_view(gateways).is_none()).is_some() {}
+            if read.requests.is_empty() {
+                reader.cancel_snapshot(*snapshot);
+            }
+            !read.requests.is_empty()
+        });
+        if self.queue.is_empty() && self.retries.is_empty() {
+            return 0;
+        }
         let previous_count = self.reads.len();
-        while self.reads.len() < READ_COUNT_MAX
+        let active_snapshots = reader.list_active_snapshots();
+        let is_blocked = |(snapshot, read): &(&SnapshotId, &PastRead)| {
+            read.remaining_input_count > 0 && !active_snapshots.contains(snapshot)
+        };
+        let blocked_count = self.reads.iter().filter(is_blocked).count();
+        while self.reads.len() < READ_COUNT_MAX + blocked_count
             && let Some((key, mut requests)) = self.take_next_requests()
         {
             requests.retain(|request| request.fetch.find_view(gateways).is_some());
             requests.sort_by_key(|request| Reverse(request.position));
             let Some((newest, oldest)) = requests.first().zip(requests.last()) else { continue };
             let version = Version::new(key.timeline, oldest.position);
-            let sources = key.inputs.iter().map(|input| create_source(application.get_schema(), *input));
-            let snapshot = reader.read_snapshot(sources, version, Some(newest.position));
+            let through = Version::new(key.timeline, newest.position);
+            let bases = bases.filter(|_| requests.iter().all(|request| !request.has_base_failed));
+            let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
+            for &input in &key.inputs {
+                let base = bases.and_then(|bases| find_base(bases, reader, input, version, through));
+                sources.push((create_source(application.get_schema(), input), base.as_ref().map(|(_, rows)| *rows)));
+                base_handles.extend(base.map(|(handle, _)| (input, handle)));
+            }
+            let snapshot = reader.read_snapshot_from_held_rows(sources, version, Some(through.position));
             let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
-            let (changes, remaining_input_count) = (BTreeMap::new(), key.inputs.len());
-            let read = Read { key, requests, dataflow, version, changes, remaining_input_count, is_expired: false };
-            self.reads.insert(snapshot, read);
+            self.reads.insert(snapshot, PastRead::new(key, requests, dataflow, version, base_handles));
         }
         self.reads.len() - previous_count
     }
 
     /// Skips the keys that are being read, so that their requests accumulate and one partition cannot take every read.
     fn take_next_requests(&mut self) -> Option<(ReadKey, Vec<Request>)> {
-        let is_unread = |key: &ReadKey| self.reads.values().all(|read| read.key != *key);
+        let read_keys: BTreeSet<&ReadKey> = self.reads.values().map(|read| &read.key).collect();
+        let is_unread = |key: &ReadKey| !read_keys.contains(key);
         if let Some(index) = self.retries.iter().rposition(|(key, _)| is_unread(key)) {
             return Some(self.retries.remove(index));
         }
@@ -148,26 +131,28 @@ impl PastResults {
         self.waiting.remove_entry(&key)
     }
 
-    pub fn handle_rows(&mut self, snapshot: SnapshotId, input: InputId, rows: &Bytes) {
-        if let Some(read) = self.reads.get_mut(&snapshot) {
-            read.dataflow.load_rows(input, ChangeReader::new(rows));
+    pub fn handle_rows(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, rows: &Bytes) {
+        let Some(read) = self.reads.get_mut(&snapshot) else { return };
+        read.add_rows(input, rows);
+        if read.loaded_bytes > self.loaded_bytes_max {
+            tracing::warn!(?input, self.loaded_bytes_max, "resetting resumes for which too many rows must be loaded");
+            reader.cancel_snapshot(snapshot);
+            let requests = self.reads.remove(&snapshot).expect("found above").requests;
+            self.refused_requests.extend(requests);
         }
     }
 
     pub fn handle_changes(&mut self, snapshot: SnapshotId, input: InputId, changes: Bytes) {
         if let Some(read) = self.reads.get_mut(&snapshot) {
-            read.changes.entry(input).or_default().push(changes);
+            read.add_changes(input, changes);
         }
     }
 
     /// After the last input, the read also takes the requests within its positions that have arrived meanwhile.
-    pub fn handle_input_ended(&mut self, snapshot: SnapshotId, input: InputId, is_expired: bool) {
+    pub fn handle_input_ended(&mut self, snapshot: SnapshotId, input: InputId, outcome: SnapshotOutcome) {
         let Some(read) = self.reads.get_mut(&snapshot) else { return };
-        read.dataflow.finish_load(input, read.version, read.version.position);
-        // A change that a retry repeats is applied twice in a row, which leaves the same rows.
-        read.changes.entry(input).and_modify(|parts| *parts = vec![merge_parts(parts)]);
-        read.remaining_input_count -= 1;
-        read.is_expired |= is_expired;
+        read.finish_input(input, outcome == SnapshotOutcome::CaughtUp);
+        read.is_expired |= outcome == SnapshotOutcome::Expired;
         if let (0, Some(waiting)) = (read.remaining_input_count, self.waiting.get_mut(&read.key)) {
             let positions = read.version.position..=read.requests[0].position;
             read.requests.extend(waiting.extract_if(.., |request| positions.contains(&request.position)));
@@ -175,27 +160,54 @@ impl PastResults {
         }
     }
 
-    pub fn has_complete_read(&self) -> bool {
-        self.reads.values().any(|read| read.remaining_input_count == 0)
+    pub fn take_read_requests(&mut self) -> Vec<(BaseHandle, ReadRequest)> {
+        self.reads.values_mut().flat_map(PastRead::take_read_requests).collect()
     }
 
-    /// Does a bounded amount of work on the oldest complete read, and returns the fetches that have their past result.
+    /// A read whose base fails starts again with rows from the log.
+    pub fn handle_base_read(
+        &mut self,
+        base: &BaseHandle,
+        request: &ReadRequest,
+        result: Result<ReadResponse, StoreError>,
+    ) {
+        let mut reads = self.reads.iter_mut();
+        let Some((&snapshot, read)) = reads.find(|(_, read)| read.has_base(request.input, base)) else { return };
+        match result {
+            Ok(response) => read.complete_read(request, &response),
+            Err(cause) => {
+                tracing::error!(input = ?request.input, %cause, "an old base is unusable: resuming from the log");
+                let PastRead { key, requests, .. } = self.reads.remove(&snapshot).expect("found above");
+                let reset_request = |request| Request { evaluation: None, has_base_failed: true, ..request };
+                self.retries.push((key, requests.into_iter().map(reset_request).collect()));
+            }
+        }
+    }
+
+    /// Returns whether `evaluate_results` can make progress, once the requests for the store have been taken.
+    pub fn has_runnable_read(&self) -> bool {
+        !self.refused_requests.is_empty() || self.reads.values().any(PastRead::is_runnable)
+    }
+
+    /// Does a bounded amount of work on the oldest runnable read, and returns the fetches that have their past result.
     pub fn evaluate_results(&mut self) -> Vec<PendingFetch> {
-        let Some((&snapshot, read)) = self.reads.iter_mut().find(|(_, read)| read.remaining_input_count == 0) else {
+        if !self.refused_requests.is_empty() {
+            return self.refused_requests.drain(..).map(|request| request.attach_result(PastResult::Expired)).collect();
+        }
+        let Some((&snapshot, read)) = self.reads.iter_mut().find(|(_, read)| read.is_runnable()) else {
             return Vec::new();
         };
         if read.is_expired {
-            let Read { key, requests, .. } = self.reads.remove(&snapshot).expect("found above");
-            return self.split_expired_requests(key, requests);
+            let PastRead { key, requests, version, .. } = self.reads.remove(&snapshot).expect("found above");
+            return self.split_expired_requests(key, requests, version.position);
         }
         let mut fetches = Vec::new();
         while fetches.len() < EVALUATION_COUNT_MAX
             && let Some(position) = read.requests.last().map(|request| request.position)
             && read.advance_rows(position, self.limits.slice_rows_max)
         {
-            let request = read.requests.pop().expect("checked above");
-            let rows = read.dataflow.evaluate_at(request.plan, &request.fetch.request.parameters, position);
-            fetches.push(request.attach_result(rows.map_or(PastResult::Failed, PastResult::Rows)));
+            let Some(result) = read.evaluate_next_request(self.limits.slice_rows_max) else { break };
+            fetches.push(read.requests.pop().expect("checked above").attach_result(result));
         }
         if read.requests.is_empty() {
             self.reads.remove(&snapshot);
@@ -203,12 +215,33 @@ impl PastResults {
         fetches
     }
 
-    /// Only the oldest position is known to have expired. Returns its fetches, and bisects the others.
-    fn split_expired_requests(&mut self, key: ReadKey, mut requests: Vec<Request>) -> Vec<PendingFetch> {
-        let oldest_position = requests.last().expect("a read has requests").position;
-        let expired = requests.split_off(requests.partition_point(|request| request.position > oldest_position));
+    /// Only `expired_position` is known to have expired. Returns its fetches, which may all have been cancelled, and bisects
+    /// the others.
+    fn split_expired_requests(
+        &mut self,
+        key: ReadKey,
+        mut requests: Vec<Request>,
+        expired_position: u64,
+    ) -> Vec<PendingFetch> {
+        let expired = requests.split_off(requests.partition_point(|request| request.position > expired_position));
         let older_half = requests.split_off(requests.len() / 2);
         self.retries.extend([older_half, requests].into_iter().filter(|it| !it.is_empty()).map(|it| (key.clone(), it)));
         expired.into_iter().map(|request| request.attach_result(PastResult::Expired)).collect()
     }
+}
+
+/// Returns a base of `input` from which the changes up to `through` lead to every position from `oldest` on.
+fn find_base(
+    bases: &Bases,
+    reader: &LogReader,
+    input: InputId,
+    oldest: Version,
+    through: Version,
+) -> Option<(BaseHandle, HeldRows)> {
+    let (handle, timelines) = (bases.find_base(input, oldest)?, &reader.get_log_state()?.timelines);
+    let base = handle.get_version();
+    // A rewind lowers `last_change_position` of a base that still holds the discarded changes.
+    let is_in_history = !timelines.is_discarded(base.version) && !timelines.is_discarded(through);
+    let rows = HeldRows { version: base.version, proof: base.proof.filter(|_| is_in_history)? };
+    Some((handle, rows))
 }

@@ -1,7 +1,8 @@
 //! Decides when a closed subscriber leaves its view. A view is dropped with its last subscriber.
 //!
 //! When a link closes, or many views close at once, their tabs are about to resume through another connection. Those
-//! views stay for a while, which saves dropping and rebuilding them. Ordinary churn frees its memory at once.
+//! views stay for a while, which saves dropping and rebuilding them. Ordinary churn frees its memory at once, and so
+//! does a view that keeps the engine busy, whose work would otherwise continue.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -31,10 +32,14 @@ impl Releases {
         }
         self.interval_close_count += 1;
         if self.interval_close_count <= IMMEDIATE_COUNT_MAX {
-            self.immediate.push_back((view, subscriber));
+            self.release_subscriber(view, subscriber);
         } else {
             self.retain_subscriber(view, subscriber, now);
         }
+    }
+
+    pub fn release_subscriber(&mut self, view: ViewId, subscriber: Subscriber) {
+        self.immediate.push_back((view, subscriber));
     }
 
     pub fn retain_subscriber(&mut self, view: ViewId, subscriber: Subscriber, now: Instant) {

@@ -5,27 +5,35 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_data::{ChangeReader, InputId, merge_changes};
+use livejoin_data::{ChangeReader, InputId, PartitionId, merge_changes};
 use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, PlanId, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::{EndCause, FrontierException};
-use livejoin_reader::{InvalidationCause, LogReader};
+use livejoin_reader::{HeldRows, InvalidationCause, LogReader};
 use livejoin_sql::Application;
+use livejoin_store::BaseVersion;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, VersionRange};
+use crate::bases::{BaseEvent, Bases};
 use crate::encoding::compute_log_tag;
 use crate::engine::EngineConfig;
 use crate::gateways::{Gateways, Subscriber};
+use crate::input_manager::InputManager;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
-use crate::supply::Supply;
 use crate::views::Views;
 
 /// The rows that the dataflow processes between two reads of the sockets: a few milliseconds of work.
 const STEP_ROW_COUNT: usize = 4096;
 /// Old row versions are kept this long, within `EngineConfig::history_bytes_max`. It covers the resume window.
 const HISTORY_DURATION: Duration = Duration::from_secs(330);
+/// Replaces the above with a store, whose old bases serve older resumes. Changes reach the disk only once they have left
+/// the history, so a restart fetches at least these. It still covers a stream that is stalled for a minute.
+pub(crate) const STORED_HISTORY_DURATION: Duration = Duration::from_secs(90);
+const POSTPONEMENT_DURATION: Duration = Duration::from_secs(1);
+/// No deferred load starts while the store sorts this many inputs, which keeps those loads to about one core.
+const SORTING_COUNT_MAX: usize = 2;
 const HISTORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Replica {
@@ -33,8 +41,10 @@ pub(crate) struct Replica {
     pub log_tag: u32,
     pub dataflow: Dataflow,
     pub backlog: Backlog,
+    /// `None` if all rows are in memory.
+    pub bases: Option<Bases>,
     pub views: Views,
-    pub supply: Supply,
+    pub inputs: InputManager,
     pub past_results: PastResults,
     /// The version of the newest fork that the reader has seen. A lagging input may still be below it.
     pub newest_fork: Version,
@@ -44,44 +54,205 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(application: Arc<Application>, log_id: LogId, config: &EngineConfig, metrics: EngineMetrics) -> Self {
+    pub fn new(
+        application: Arc<Application>,
+        log_id: LogId,
+        config: &EngineConfig,
+        bases: Option<Bases>,
+        metrics: EngineMetrics,
+    ) -> Self {
         let (mut views, log_tag) = (Views::default(), compute_log_tag(log_id));
         views.set_queries(&application, log_tag);
+        // Without a store, memory holds all rows anyway.
+        let resume_bytes_max = if bases.is_some() { config.storage.resume_bytes_max } else { usize::MAX };
         Self {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
-            past_results: PastResults::new(log_id, config.limits),
+            past_results: PastResults::new(log_id, config.limits, resume_bytes_max),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
-            supply: Supply::default(),
+            inputs: InputManager::default(),
             newest_fork: Version::INITIAL,
             history_samples: VecDeque::new(),
             application,
+            bases,
             log_tag,
             views,
             metrics,
         }
     }
 
-    pub fn set_application(&mut self, gateways: &mut Gateways, application: Arc<Application>) {
+    pub fn set_application(&mut self, reader: &mut LogReader, gateways: &mut Gateways, application: Arc<Application>) {
         let ended_views = self.dataflow.set_application(application.clone());
         self.end_views(gateways, ended_views, &EndCause::QueryChanged);
         self.views.set_queries(&application, self.log_tag);
-        self.supply.set_stale_inputs(self.dataflow.list_stale_inputs());
+        let stale_inputs = self.dataflow.list_stale_inputs();
+        for input in self.bases.iter_mut().flat_map(|bases| bases.update_layouts(&self.dataflow, &stale_inputs)) {
+            reader.reload_input(input, InvalidationCause::Requested);
+        }
+        self.inputs.set_stale_inputs(stale_inputs);
         self.application = application;
+    }
+
+    /// Returns whether inputs can be loaded.
+    pub fn can_load(&self) -> bool {
+        self.bases.as_ref().is_none_or(Bases::is_open)
+    }
+
+    /// Returns the owned inputs that cannot serve views yet.
+    pub fn get_loading_count(&self) -> usize {
+        self.inputs.get_loading_count() + self.bases.as_ref().map_or(0, Bases::get_sorting_count)
+    }
+
+    pub fn lease_partition(&mut self, reader: &mut LogReader, partition: PartitionId, now: Instant) {
+        let schema = self.application.get_schema();
+        // The gateway may still have an application with more partitions.
+        if partition.0 < schema.partition_count {
+            self.inputs.lease_partition(reader, schema, partition, now);
+        }
+    }
+
+    pub fn load_rows(&mut self, input: InputId, rows: Bytes) {
+        match &mut self.bases {
+            Some(bases) => bases.add_rows(&mut self.dataflow, input, rows),
+            None => self.dataflow.load_rows(input, ChangeReader::new(&rows)),
+        }
+    }
+
+    pub fn finish_load(&mut self, reader: &LogReader, input: InputId, version: Version, last_change_position: u64) {
+        let base = BaseVersion { version, last_change_position, proof: reader.create_proof(version) };
+        match &mut self.bases {
+            Some(bases) => bases.finish_load(&mut self.dataflow, input, base),
+            None => self.dataflow.finish_load(input, version, last_change_position),
+        }
+        self.metrics.loaded_inputs.inc();
+        self.inputs.handle_input_loaded(input);
+    }
+
+    pub fn merge_held_changes(&mut self, reader: &mut LogReader, input: InputId, changes: Vec<Bytes>) {
+        let bases = self.bases.as_mut().expect("only a store offers rows");
+        if !bases.merge_held_changes(&self.dataflow, input, changes) {
+            reader.reload_input(input, InvalidationCause::Requested);
+        }
+    }
+
+    /// This may reload the input, so the reader's events must be applied before the dataflow runs again.
+    pub fn adopt_base(
+        &mut self,
+        reader: &mut LogReader,
+        input: InputId,
+        version: Version,
+        changes: Vec<Bytes>,
+        now: Instant,
+    ) {
+        let bases = self.bases.as_mut().expect("only a store offers rows");
+        if bases.adopt_base(&mut self.dataflow, reader, input, version, changes, now) {
+            self.metrics.adopted_bases.inc();
+            self.inputs.handle_input_loaded(input);
+        } else {
+            // An empty input takes the records that precede the invalidation among the reader's events.
+            self.dataflow.finish_load(input, version, version.position);
+            reader.reload_input(input, InvalidationCause::Requested);
+        }
+    }
+
+    /// Exchanges reads with the store. Returns whether it had any event, after which the reader's events must be applied
+    /// and the dataflow may have work.
+    pub fn exchange_reads(&mut self, reader: &mut LogReader, now: Instant) -> bool {
+        let Some(bases) = &mut self.bases else { return false };
+        self.past_results.take_read_requests().into_iter().for_each(|(base, request)| bases.read_base(&base, request));
+        let events = bases.exchange_reads(&mut self.dataflow, now);
+        let has_events = !events.is_empty();
+        for event in events {
+            match event {
+                BaseEvent::Opened(bases) => {
+                    for (input, BaseVersion { version, proof, .. }) in bases {
+                        if let Some(proof) = proof {
+                            reader.offer_held_rows(input, HeldRows { version, proof });
+                        }
+                    }
+                }
+                BaseEvent::RowsRead(input) => self.backlog.handle_rows_read(input),
+                BaseEvent::BaseRead { base, request, result } => {
+                    self.past_results.handle_base_read(&base, &request, result)
+                }
+                BaseEvent::Failed(input) => reader.reload_input(input, InvalidationCause::Requested),
+            }
+        }
+        has_events
+    }
+
+    /// Keeps deferred loads and eviction from competing with a backlog of fetches.
+    pub fn postpone_background_work(&mut self, now: Instant) {
+        let end = now + POSTPONEMENT_DURATION;
+        self.inputs.postpone_deferred_loads(end);
+        self.bases.iter_mut().for_each(|bases| bases.postpone_eviction(end));
+    }
+
+    /// Releases the inputs whose lease has expired, and reloads stale ones. Returns when to call again.
+    ///
+    /// A reload discards the input's frontier, so the reader's events must be applied before the dataflow runs again.
+    pub fn maintain_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
+        self.inputs.reload_stale_inputs(reader);
+        for input in self.inputs.release_expired_inputs(reader, &self.dataflow, now) {
+            assert!(self.discard_input(input).is_empty(), "input {input:?} has views but no plan");
+        }
+        let storage_deadline =
+            self.bases.as_mut().and_then(|bases| bases.run_maintenance(&mut self.dataflow, &self.backlog, reader, now));
+        let is_sorting = self.bases.as_ref().is_some_and(|bases| bases.get_sorting_count() >= SORTING_COUNT_MAX);
+        let load_deadline = if is_sorting { None } else { self.inputs.start_deferred_loads(reader, now) };
+        [self.inputs.get_next_expiration(), load_deadline, storage_deadline].into_iter().flatten().min()
+    }
+
+    /// Returns the views that end.
+    fn discard_input(&mut self, input: InputId) -> Vec<ViewId> {
+        self.backlog.remove_input(input);
+        self.bases.iter_mut().for_each(|bases| bases.remove_input(input));
+        self.dataflow.drop_input(input)
+    }
+
+    /// Returns whether a plan can be created on `input`, and otherwise loads it ahead of the background inputs.
+    pub fn require_input(&mut self, reader: &mut LogReader, input: InputId, now: Instant) -> bool {
+        let is_loaded = self.inputs.require_input(reader, self.application.get_schema(), input, now);
+        if is_loaded {
+            self.activate_input(input, now);
+        }
+        is_loaded
+    }
+
+    pub fn queue_rewind(&mut self, input: InputId, range: VersionRange, now: Instant) {
+        self.activate_input(input, now);
+        self.backlog.queue_rewind(input, range);
+    }
+
+    fn activate_input(&mut self, input: InputId, now: Instant) {
+        if let Some(bases) = &mut self.bases {
+            bases.activate_input(&mut self.dataflow, &mut self.backlog, input, now);
+        }
     }
 
     pub fn apply_changes(
         &mut self,
         reader: &mut LogReader,
         input: InputId,
-        (previous, version): (Version, Version),
+        range: VersionRange,
         parts: &[Bytes],
+        now: Instant,
     ) {
-        if self.backlog.try_queue(input, (previous, version), parts) {
-            while self.backlog.is_full() {
+        if let Some(bases) = &mut self.bases {
+            bases.limit_changes(&self.dataflow, reader, input, parts.iter().map(Bytes::len).sum());
+            if bases.try_keep_record(&self.dataflow, input, range, parts, now) {
+                return;
+            }
+        }
+        if self.backlog.try_queue(input, range, parts) {
+            while self.backlog.is_full() && self.backlog.has_work() {
                 self.apply_backlog_slice(reader);
+            }
+            if let Some(input) = self.backlog.is_full().then(|| self.backlog.find_largest_queue()).flatten() {
+                reader.reload_input(input, InvalidationCause::Lag);
             }
             return;
         }
+        let VersionRange { previous, version } = range;
         let result = match parts {
             [part] => self.dataflow.apply_changes(input, previous, version, ChangeReader::new(part)),
             _ => {
@@ -94,10 +265,12 @@ impl Replica {
         }
     }
 
-    /// After a violation, the reader's events must be applied before the dataflow runs again.
+    /// This may reload an input, so the reader's events must be applied before the dataflow runs again.
     pub fn apply_backlog_slice(&mut self, reader: &mut LogReader) {
-        if let Err((input, error)) = self.backlog.apply_slice(&mut self.dataflow) {
-            self.report_violation(reader, input, &error);
+        match self.backlog.apply_slice(&mut self.dataflow) {
+            Ok(()) => {}
+            Err((input, DataflowError::NotRetained { .. })) => reader.reload_input(input, InvalidationCause::Rewind),
+            Err((input, error)) => self.report_violation(reader, input, &error),
         }
     }
 
@@ -110,20 +283,9 @@ impl Replica {
     pub fn drop_input(&mut self, gateways: &mut Gateways, input: InputId, cause: InvalidationCause) {
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };
-        self.backlog.remove_input(input);
-        let ended_views = self.dataflow.drop_input(input);
+        let ended_views = self.discard_input(input);
         self.end_views(gateways, ended_views, &cause);
-        self.supply.handle_input_invalidated(input);
-    }
-
-    /// Undoes the changes of `input` that `fork` discarded, or reloads it if its history is too short for that.
-    pub fn rewind_input(&mut self, reader: &mut LogReader, input: InputId, (previous, fork): (Version, Version)) {
-        while !self.backlog.is_empty() {
-            self.apply_backlog_slice(reader);
-        }
-        if self.dataflow.rewind_input(input, previous, fork).is_err() {
-            reader.reload_input(input, InvalidationCause::Rewind);
-        }
+        self.inputs.handle_input_invalidated(input);
     }
 
     fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
@@ -148,29 +310,38 @@ impl Replica {
     /// Runs the plans whose inputs are complete, for a bounded time. Returns whether work remains.
     pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
         let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
-        dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
-            ViewEvent::Hydrated { .. } => {}
-            ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
-            ViewEvent::Changed { version, previous_checksum, delta } => {
-                metrics.deltas.inc();
-                if version <= *newest_fork {
-                    *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
+        let move_count = dataflow.get_tenant_move_count();
+        let has_work =
+            dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
+                ViewEvent::Hydrated { .. } => {}
+                ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
+                ViewEvent::Skipped { previous, version } => {
+                    metrics.skips.inc();
+                    views.send_skip(gateways, id, previous, version);
                 }
-                let record = reader.get_record_times().find_record_from(version);
-                let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
-                views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
-            }
-            // A failure below a fork may be that of a discarded version.
-            ViewEvent::Failed { version, error } if version >= *newest_fork => {
-                metrics.failed_views.inc();
-                let cause = EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
-                views.end_view(gateways, id, &cause);
-            }
-            ViewEvent::Failed { .. } | ViewEvent::Invalidated => {
-                metrics.invalidated_views.inc();
-                views.end_view(gateways, id, &EndCause::Invalidated);
-            }
-        })
+                ViewEvent::Changed { version, previous_checksum, delta } => {
+                    metrics.deltas.inc();
+                    if version <= *newest_fork {
+                        *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
+                    }
+                    let record = reader.get_record_times().find_record_from(version);
+                    let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
+                    views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
+                }
+                // A failure below a fork may be that of a discarded version.
+                ViewEvent::Failed { version, error } if version >= *newest_fork => {
+                    metrics.failed_views.inc();
+                    let cause =
+                        EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
+                    views.end_view(gateways, id, &cause);
+                }
+                ViewEvent::Failed { .. } | ViewEvent::Invalidated => {
+                    metrics.invalidated_views.inc();
+                    views.end_view(gateways, id, &EndCause::Invalidated);
+                }
+            });
+        metrics.moved_tenants.inc_by(dataflow.get_tenant_move_count() - move_count);
+        has_work
     }
 
     /// Returns the inputs that wait for a part or have a backlog, with their frontiers. An input may appear twice.
@@ -200,17 +371,19 @@ impl Replica {
             exceptions.extend(self.dataflow.list_readers(input).into_iter().map(|plan| FrontierException {
                 query_fingerprint: plan.fingerprint,
                 partition: is_confined.then_some(plan.partition),
+                lane: None,
                 frontier: input_frontier,
             }));
         }
         let plans = self.list_pending_plans(reader).map(|pending| FrontierException {
             query_fingerprint: pending.plan.fingerprint,
             partition: Some(pending.plan.partition),
+            lane: Some(pending.lane),
             frontier: Frontier::after(pending.complete_version),
         });
         exceptions.extend(plans.filter(|exception| exception.frontier < frontier));
-        exceptions.sort_by_key(|exception| (exception.query_fingerprint, exception.partition, exception.frontier));
-        exceptions.dedup_by_key(|exception| (exception.query_fingerprint, exception.partition));
+        exceptions.sort_by_key(|it| (it.query_fingerprint, it.partition, it.lane, it.frontier));
+        exceptions.dedup_by_key(|it| (it.query_fingerprint, it.partition, it.lane));
         exceptions
     }
 
@@ -220,8 +393,8 @@ impl Replica {
         if self.history_samples.back().is_none_or(|(time, _)| *time + HISTORY_SAMPLE_INTERVAL <= now) {
             self.history_samples.push_back((now, committed));
         }
-        let expired =
-            std::iter::from_fn(|| self.history_samples.pop_front_if(|(time, _)| *time + HISTORY_DURATION <= now));
+        let duration = if self.bases.is_some() { STORED_HISTORY_DURATION } else { HISTORY_DURATION };
+        let expired = std::iter::from_fn(|| self.history_samples.pop_front_if(|(time, _)| *time + duration <= now));
         let through = expired.last().map_or(Version::INITIAL, |(_, version)| version);
         self.dataflow.compact(through, history_bytes_max);
     }

@@ -1,24 +1,53 @@
 //! The engine's command-line options and I/O shell.
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::put;
 use axum::{Json, Router};
 use bytesize::ByteSize;
-use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, build_error_response};
+use livejoin_cluster::Role;
 use livejoin_data::{PartitionId, StreamId};
 use livejoin_dataflow::Limits;
+use livejoin_runtime::{MemoryOptions, NodeOptions, NodeRuntime, RemoteHandle, Secret, build_error_response};
+use livejoin_store::{Store, StoreConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
+use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Engine, EngineConfig, EngineMetrics};
+use crate::{Engine, EngineConfig, EngineMetrics, StorageConfig};
+
+/// A subdirectory, so that a log server whose environment names the same directory keeps its files.
+const STORE_DIRECTORY_NAME: &str = "rows";
+
+/// Each cache and buffer takes at most one part in this many of the memory budget.
+const BUFFER_BUDGET_DIVISOR: usize = 8;
+/// Up to 8 threads of the store each take about 4 times the bytes that they sort.
+const SORT_BUDGET_DIVISOR: usize = 8 * 4 * BUFFER_BUDGET_DIVISOR;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct EngineOptions {
+    /// Directory for the engine's copy of the rows, which is only a cache; by default in the temporary directory
+    #[arg(long, env = "LIVEJOIN_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+
+    /// Memory for rows that no view needs any more, which spares later views their disk reads
+    #[arg(long, env = "LIVEJOIN_CACHE_BYTES", value_name = "SIZE", default_value = "128MiB")]
+    pub cache_bytes: ByteSize,
+
+    /// Keep all rows in memory, and use no disk
+    // No first result waits for a disk read, but memory then follows the stored rows, so it is off by default. Turn it on
+    // for a machine without a local disk. See journal/partial-state.md.
+    #[arg(long, env = "LIVEJOIN_IN_MEMORY")]
+    pub in_memory: bool,
+
     /// Memory for old row versions, which serve resumes and plans that wait for a lagging input
-    #[arg(long, env = "LIVEJOIN_HISTORY_BYTES_MAX", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(long, env = "LIVEJOIN_HISTORY_BYTES_MAX", value_name = "SIZE", default_value = "128MiB")]
     pub history_bytes_max: ByteSize,
 
     /// Memory for parts that wait for an earlier part of their stream
@@ -31,26 +60,88 @@ pub struct EngineOptions {
     pub fault_injection: bool,
 
     #[command(flatten)]
+    pub memory: MemoryOptions,
+
+    #[command(flatten)]
     pub node: NodeOptions,
 }
 
 pub async fn run_engine(options: EngineOptions) -> anyhow::Result<()> {
     let (mut registry, metrics) = (Registry::default(), EngineMetrics::default());
     metrics.register(&mut registry);
+    let budget = options.memory.read_budget()?;
+    let buffer_bytes_max = budget.bytes / BUFFER_BUDGET_DIVISOR;
+    let limit_bytes = |size: ByteSize| buffer_bytes_max.min(size.as_u64() as usize);
+    let default_storage = StorageConfig::default();
     let config = EngineConfig {
         name: options.node.name.clone(),
         log_servers: options.node.log_servers.clone(),
         seed: xxh3_64(options.node.name.as_bytes()),
-        history_bytes_max: usize::try_from(options.history_bytes_max.as_u64())?,
-        pending_bytes_max: usize::try_from(options.pending_bytes_max.as_u64())?,
+        history_bytes_max: limit_bytes(options.history_bytes_max),
+        pending_bytes_max: limit_bytes(options.pending_bytes_max),
         limits: Limits::default(),
+        storage: StorageConfig {
+            cache_bytes: limit_bytes(options.cache_bytes),
+            unmerged_bytes_max: default_storage.unmerged_bytes_max.min(buffer_bytes_max / 2),
+            unwritten_bytes_max: default_storage.unwritten_bytes_max.min(buffer_bytes_max),
+            queued_bytes_max: default_storage.queued_bytes_max.min(buffer_bytes_max),
+            resume_bytes_max: default_storage.resume_bytes_max.min(buffer_bytes_max),
+            ..default_storage
+        },
     };
-    let mut runtime = NodeRuntime::new(&options.node, Role::Engine, Engine::new(config, metrics), registry)?;
+    let temporary_directory;
+    let directory = match &options.data_dir {
+        _ if options.in_memory => None,
+        Some(directory) => Some(directory.join(STORE_DIRECTORY_NAME)),
+        None => {
+            temporary_directory = tempfile::TempDir::with_prefix("livejoin-engine-")?;
+            Some(temporary_directory.path().to_owned())
+        }
+    };
+    let job_completed = Arc::new(Notify::new());
+    let default_store = StoreConfig::default();
+    let store_config = StoreConfig {
+        cache_bytes: default_store.cache_bytes.min(buffer_bytes_max / 2),
+        sorted_bytes_max: default_store.sorted_bytes_max.min(budget.bytes / SORT_BUDGET_DIVISOR),
+        ..default_store
+    };
+    let store = directory.map(|directory| open_store(&directory, store_config, job_completed.clone(), &mut registry));
+    let store = store.transpose()?;
+    let mut runtime = NodeRuntime::new(&options.node, Role::Engine, Engine::new(config, store, metrics), registry)?;
     if options.fault_injection {
         let state = (runtime.get_remote_handle(), options.node.admin_token.clone());
         runtime.add_routes(Router::new().route("/v1/faults/withheld-streams", put(withhold_streams)).with_state(state));
     }
-    runtime.run().await
+    let handle = runtime.get_local_handle();
+    tokio::task::spawn_local(budget.watch_pressure(move |pressure| {
+        handle.call(|engine, environment| engine.set_memory_pressure(pressure, environment.get_time()));
+    }));
+    let handle = runtime.get_local_handle();
+    let poll_after_jobs = async {
+        loop {
+            job_completed.notified().await;
+            handle.request_poll();
+        }
+    };
+    tokio::select! {
+        result = runtime.run() => result,
+        result = poll_after_jobs => result,
+    }
+}
+
+fn open_store(
+    directory: &Path,
+    config: StoreConfig,
+    job_completed: Arc<Notify>,
+    registry: &mut Registry,
+) -> anyhow::Result<Store> {
+    let disk = livejoin_store::open_directory(directory, move || {
+        job_completed.notify_one();
+        livejoin_allocator::release_empty_pages();
+    });
+    let disk = disk.with_context(|| format!("cannot use the data directory {}", directory.display()))?;
+    config.metrics.register(registry);
+    Ok(Store::new(Box::new(disk), config))
 }
 
 #[derive(Deserialize)]

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use livejoin_cluster::MemoryPressure;
 use livejoin_data::StreamId;
+use livejoin_dataflow::Tenant;
 use serde_json::{Value, json};
 
 use crate::delays::{DelayedInput, REPORTED_DELAY_MIN};
@@ -12,6 +14,7 @@ use crate::replica::Replica;
 use crate::views::QueryState;
 
 const REPORTED_INPUT_COUNT_MAX: usize = 100;
+const REPORTED_TENANT_COUNT_MAX: usize = 20;
 
 impl Engine {
     pub(crate) fn update_gauges(&mut self, now: Instant) {
@@ -22,9 +25,14 @@ impl Engine {
         metrics.position.set(self.reader.get_committed_frontier().get_complete_version().position as i64);
         metrics.views.set(replica.views.get_view_count() as i64);
         metrics.waiting_fetches.set(self.fetches.get_waiting_count() as i64);
-        metrics.loading_inputs.set(replica.supply.get_loading_count() as i64);
+        metrics.loading_inputs.set(replica.get_loading_count() as i64);
         metrics.delayed_plans.set(self.published.exceptions.len() as i64);
         metrics.history_bytes.set(replica.dataflow.get_history_bytes() as i64);
+        let unmerged_bytes = replica.bases.as_ref().map_or(0, |bases| bases.get_unmerged_bytes(&replica.dataflow));
+        metrics.unmerged_bytes.set(unmerged_bytes as i64);
+        metrics.paused_inputs.set(replica.bases.as_ref().map_or(0, |bases| bases.get_paused_count()) as i64);
+        let busy_tenants = replica.dataflow.list_busy_tenants().into_iter();
+        self.busy_tenants = busy_tenants.map(|it| (it.clone(), *self.busy_tenants.get(&it).unwrap_or(&now))).collect();
         self.export_query_work();
     }
 
@@ -61,17 +69,24 @@ impl Engine {
             })
         };
         let reported_inputs = delayed_inputs.iter().take(REPORTED_INPUT_COUNT_MAX);
+        let mut busy_tenants = Vec::from_iter(&self.busy_tenants);
+        busy_tenants.sort_by_key(|(_, since)| **since);
+        let busy_tenants = busy_tenants.into_iter().take(REPORTED_TENANT_COUNT_MAX);
+        let describe_tenant =
+            |(name, since): (&Tenant, &Instant)| json!({"name": **name, "busy_ms": get_age_ms(*since, now)});
         let statistics = replica.dataflow.get_statistics();
         json!({
             "version": self.reader.get_committed_frontier().get_complete_version(),
             "feed": self.reader.get_current_feed(),
-            "input_count": replica.supply.get_followed_count(),
-            "loading_input_count": replica.supply.get_loading_count(),
+            "input_count": statistics.input_count,
+            "loading_input_count": replica.get_loading_count(),
             "row_count": statistics.row_count,
             "arrangement_bytes": statistics.arrangement_bytes,
             "view_count": replica.views.get_view_count(),
             "gateway_count": self.gateways.links.len(),
             "queries": replica.views.queries.values().map(describe_query).collect::<Vec<_>>(),
+            "busy_tenants": busy_tenants.map(describe_tenant).collect::<Vec<_>>(),
+            "is_memory_exhausted": self.memory.pressure == MemoryPressure::Exhausted,
             "shard_lag_ms": shard_lag_ms,
             "stalled_streams": reported_inputs.map(|input| self.describe_delay(replica, input, now)).collect::<Vec<_>>(),
         })

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use livejoin_data::PartitionId;
 use livejoin_dataflow::{Delta, PlanId, ViewId};
 use livejoin_progress::Version;
-use livejoin_protocol::view::{EndCause, ResultChange, ViewEvent};
+use livejoin_protocol::view::{EndCause, Fetch, ResultChange, ViewEvent};
 use livejoin_sql::{Application, Query};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -14,6 +15,8 @@ use crate::gateways::{Gateways, Subscriber};
 
 struct View {
     fingerprint: u64,
+    /// The partition whose streams it reads, if any.
+    partition: Option<PartitionId>,
     /// Each with whether it receives deltas, which it does from its first answer until it is closed.
     subscribers: SmallVec<[(Subscriber, bool); 1]>,
     /// A timeline and a position in its history, with the checksum there. Resumes after a rewind all ask for one.
@@ -24,6 +27,7 @@ struct View {
 
 pub(crate) struct QueryState {
     pub query: Arc<Query>,
+    is_confined: bool,
     pub encoder: ChangeEncoder,
     pub view_count: usize,
     pub delta_count: u64,
@@ -39,7 +43,7 @@ impl QueryState {
     pub fn encode_change(&mut self, delta: &Delta) -> ResultChange {
         let change = self.encoder.encode_change(delta);
         self.count_rows(delta);
-        self.encoded_bytes += change.members.len() as u64;
+        self.encoded_bytes += change.body.get_members().len() as u64;
         change
     }
 
@@ -50,7 +54,7 @@ impl QueryState {
 
     pub fn finish_change(&mut self, partial: PartialChange, delta: &Delta) -> ResultChange {
         let change = self.encoder.finish_change(partial, delta);
-        self.encoded_bytes += change.members.len() as u64;
+        self.encoded_bytes += change.body.get_members().len() as u64;
         change
     }
 
@@ -65,6 +69,8 @@ pub(crate) struct Views {
     /// Indexed by the dataflow's dense view id.
     views: Vec<Option<View>>,
     pub queries: FxHashMap<u64, QueryState>,
+    /// The number of views that read a stream of each partition.
+    pub partition_view_counts: FxHashMap<PartitionId, usize>,
 }
 
 impl Views {
@@ -74,6 +80,7 @@ impl Views {
         for query in application.list_queries() {
             let state = previous.remove(&query.fingerprint).unwrap_or_else(|| QueryState {
                 query: query.clone(),
+                is_confined: false,
                 encoder: ChangeEncoder::new(log_tag, query),
                 view_count: 0,
                 delta_count: 0,
@@ -82,12 +89,21 @@ impl Views {
                 encoded_bytes: 0,
                 exported_row_count: 0,
             });
-            self.queries.insert(query.fingerprint, QueryState { query: query.clone(), ..state });
+            self.queries.insert(
+                query.fingerprint,
+                QueryState { query: query.clone(), is_confined: query.has_confined_scan(), ..state },
+            );
         }
     }
 
     pub fn get_query(&mut self, fingerprint: u64) -> &mut QueryState {
         self.queries.get_mut(&fingerprint).expect("a view ends before its query is removed")
+    }
+
+    /// Returns the partition whose streams the view of `fetch` reads, if any.
+    pub fn find_partition(&self, fetch: &Fetch) -> Option<PartitionId> {
+        let state = self.queries.get(&fetch.query_fingerprint).filter(|state| state.is_confined)?;
+        Some(state.query.get_partition(&fetch.parameters))
     }
 
     pub fn get_view_count(&self) -> usize {
@@ -102,11 +118,14 @@ impl Views {
         if self.views.len() <= id.0 as usize {
             self.views.resize_with(id.0 as usize + 1, || None);
         }
+        let partition = self.get_query(plan.fingerprint).is_confined.then_some(plan.partition);
         if self.views[id.0 as usize].is_none() {
             self.get_query(plan.fingerprint).view_count += 1;
+            partition.into_iter().for_each(|partition| *self.partition_view_counts.entry(partition).or_default() += 1);
         }
         let create_view = || View {
             fingerprint: plan.fingerprint,
+            partition,
             subscribers: SmallVec::new(),
             past_checksum: None,
             partial_change: None,
@@ -129,6 +148,11 @@ impl Views {
     fn take_view(&mut self, id: ViewId) -> Option<View> {
         let view = self.views.get_mut(id.0 as usize)?.take()?;
         self.get_query(view.fingerprint).view_count -= 1;
+        if let Some(partition) = view.partition
+            && let Some(count @ 2..) = self.partition_view_counts.remove(&partition)
+        {
+            self.partition_view_counts.insert(partition, count - 1);
+        }
         Some(view)
     }
 
@@ -160,11 +184,20 @@ impl Views {
         };
         state.delta_count += 1;
         let subscribers = view.subscribers.iter().filter(|(_, receives_deltas)| *receives_deltas);
-        for ((Subscriber { link, view }, _), change) in subscribers.zip(std::iter::repeat_n(change, receiver_count)) {
-            gateways.add_event(
-                *link,
-                ViewEvent::Delta { view: *view, version, commit_unix_time_us, previous_checksum, change },
+        for (&(subscriber, _), change) in subscribers.zip(std::iter::repeat_n(change, receiver_count)) {
+            let view = subscriber.view;
+            gateways.add_change(
+                subscriber,
+                ViewEvent::Delta { view, version, commit_unix_time_us, previous_checksum, change },
             );
+        }
+    }
+
+    pub fn send_skip(&mut self, gateways: &mut Gateways, id: ViewId, previous: Version, version: Version) {
+        for (subscriber, receives_deltas) in &get_view(&mut self.views, id).subscribers {
+            if let Some(link) = gateways.links.get_mut(&subscriber.link).filter(|_| *receives_deltas) {
+                link.add_event(ViewEvent::Skipped { view: subscriber.view, previous, version });
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use livejoin_gateway::{
     Writability,
 };
 use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::change::{ChangeWriter, ColumnNames};
 use livejoin_protocol::view::{
     Batch, Fetch, FetchKind, Handle, LogContext, ResultChange, ViewEvent, ViewId, ViewRequest, ViewResponse,
 };
@@ -88,11 +89,14 @@ impl Driver {
         let frontier = Frontier::after(self.version);
         let previous = self.frontier.replace(frontier);
         self.send_response(ViewResponse::Batch(Batch {
+            part_count: 0,
             previous,
             events,
             frontier,
             exceptions: vec![],
+            is_streaming: false,
             is_following_log: true,
+            attestation: None,
         }))
     }
 
@@ -106,9 +110,22 @@ impl Driver {
 }
 
 /// The checksum never changes, so every delta continues its view's chain.
-fn create_change(members: &'static str) -> ResultChange {
+fn create_change(append_entry: impl FnOnce(&mut ChangeWriter)) -> ResultChange {
+    let mut writer = ChangeWriter::default();
+    append_entry(&mut writer);
     let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
-    ResultChange { handle, row_count: 1, members: members.as_bytes().to_vec().into(), removed_indexes: Vec::new() }
+    ResultChange { handle, row_count: 1, body: writer.finish_body(&[]) }
+}
+
+fn append_insert(writer: &mut ChangeWriter) {
+    let values = [r#""Crash on save""#, "1"].map(str::as_bytes);
+    writer.append_insert(b"0123456789a", values.into_iter(), Vec::extend_from_slice);
+}
+
+fn append_update(writer: &mut ChangeWriter) {
+    let values = [r#""Crash on export""#, "2"].map(str::as_bytes);
+    let column_names = ColumnNames::new(["title", "priority"].into_iter());
+    writer.append_update(b"0123456789a", values.into_iter().enumerate(), &column_names, Vec::extend_from_slice);
 }
 
 fn start_driver(metrics: &GatewayMetrics) -> Driver {
@@ -154,8 +171,15 @@ fn connect_clients(driver: &mut Driver) -> Vec<ViewId> {
         elapsed += started_at.elapsed();
         views.extend(driver.network.fetches.iter().map(|fetch| fetch.view));
         let answer_fetch = |Fetch { view, request_id, .. }| {
-            let change = create_change(r#","insert":{"0123456789a":["Crash on save",1]}"#);
-            ViewEvent::Fetched { view, request_id, version: Version::INITIAL, kind: FetchKind::Initial, change }
+            let change = create_change(append_insert);
+            ViewEvent::Fetched {
+                lane: 0,
+                view,
+                request_id,
+                version: Version::INITIAL,
+                kind: FetchKind::Initial,
+                change,
+            }
         };
         let events = driver.network.fetches.drain(..).map(answer_fetch).collect();
         elapsed += driver.send_batch(events);
@@ -178,7 +202,7 @@ fn main() {
             for &view in views.choose_multiple(&mut random, changed_view_count) {
                 for _ in 0..deltas_per_view {
                     driver.version.position += 1;
-                    let change = create_change(r#","update":{"0123456789a":{"title":"Crash on export","priority":2}}"#);
+                    let change = create_change(append_update);
                     events.push(ViewEvent::Delta {
                         view,
                         version: driver.version,

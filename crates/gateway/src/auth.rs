@@ -1,12 +1,16 @@
 //! Verification of JSON Web Tokens. The caller supplies the time, so verification is deterministic.
 //!
-//! A key verifies only algorithms of its own family, so a public key is never used as an HMAC secret.
+//! A key verifies only the algorithm that it declares, or else those of its own family, so a public key is never used
+//! as an HMAC secret.
+
+use std::sync::{Arc, Weak};
 
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
+use livejoin_sql::JsonObject;
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 /// RFC 7518 requires an HS256 key of at least the hash's size.
 const SECRET_BYTES_MIN: usize = 32;
@@ -25,8 +29,6 @@ pub enum KeyError {
     InvalidPem,
     #[error("the key set is not a JSON object with a \"keys\" array: {0}")]
     InvalidKeySet(#[from] serde_json::Error),
-    #[error("the key set holds no usable public signature key")]
-    EmptyKeySet,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,20 +51,51 @@ pub enum TokenError {
     Expired(u64),
     #[error("the token is not valid before Unix time {0}")]
     NotYetValid(u64),
+    #[error("the key that signed the token was removed from the key set")]
+    KeyRemoved,
 }
 
 /// The content of a verified token.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Identity {
-    pub claims: Map<String, Value>,
+    pub claims: JsonObject,
     pub expires_at_s: u64,
+    pub key: KeyReference,
+}
+
+/// Refers to the key that verified a token.
+#[derive(Clone, Debug)]
+pub struct KeyReference(Weak<Key>);
+
+impl KeyReference {
+    /// Fails once the key has left the key set.
+    pub fn check_presence(&self) -> Result<(), TokenError> {
+        if self.0.strong_count() > 0 { Ok(()) } else { Err(TokenError::KeyRemoved) }
+    }
+}
+
+struct Key {
+    decoding_key: DecodingKey,
+    /// `None` for a static key.
+    jwk: Option<Jwk>,
+}
+
+impl Key {
+    fn accepts_algorithm(&self, algorithm: Algorithm) -> bool {
+        let declared_algorithm = self.jwk.as_ref().and_then(|jwk| jwk.common.key_algorithm);
+        self.decoding_key.family() == algorithm.family() && declared_algorithm.is_none_or(|it| it == algorithm.into())
+    }
+
+    fn get_key_id(&self) -> Option<&String> {
+        self.jwk.as_ref()?.common.key_id.as_ref()
+    }
 }
 
 #[derive(Default)]
 pub struct Authenticator {
-    static_keys: Vec<DecodingKey>,
-    /// The keys of the JSON Web Key Set, each with its key id.
-    key_set: Vec<(Option<String>, DecodingKey)>,
+    static_keys: Vec<Arc<Key>>,
+    /// The keys of the JSON Web Key Set.
+    key_set: Vec<Arc<Key>>,
     issuers: Vec<String>,
     audiences: Vec<String>,
     has_seen_unknown_key: bool,
@@ -77,27 +110,29 @@ impl Authenticator {
 
     pub fn add_secret(&mut self, secret: &[u8]) -> Result<(), KeyError> {
         let key = DecodingKey::from_secret(secret).ok().filter(|_| secret.len() >= SECRET_BYTES_MIN);
-        self.static_keys.push(key.ok_or(KeyError::ShortSecret(secret.len()))?);
+        let decoding_key = key.ok_or(KeyError::ShortSecret(secret.len()))?;
+        self.static_keys.push(Arc::new(Key { decoding_key, jwk: None }));
         Ok(())
     }
 
     pub fn add_public_key(&mut self, pem: &[u8]) -> Result<(), KeyError> {
         let parsers = [DecodingKey::from_rsa_pem, DecodingKey::from_ec_pem, DecodingKey::from_ed_pem];
-        self.static_keys.push(parsers.iter().find_map(|parse| parse(pem).ok()).ok_or(KeyError::InvalidPem)?);
+        let decoding_key = parsers.iter().find_map(|parse| parse(pem).ok()).ok_or(KeyError::InvalidPem)?;
+        self.static_keys.push(Arc::new(Key { decoding_key, jwk: None }));
         Ok(())
     }
 
-    /// Replaces the JSON Web Key Set, and returns its number of usable keys. On an error the old set stays.
+    /// Replaces the JSON Web Key Set, and returns its number of usable keys, which may be 0. If `json` is not a key set,
+    /// the old one stays.
     pub fn replace_key_set(&mut self, json: &[u8]) -> Result<usize, KeyError> {
         #[derive(Deserialize)]
         struct KeySet {
             keys: Vec<Value>,
         }
-        let keys: Vec<_> = serde_json::from_slice::<KeySet>(json)?.keys.into_iter().filter_map(parse_key).collect();
-        if keys.is_empty() {
-            return Err(KeyError::EmptyKeySet);
-        }
-        self.key_set = keys;
+        let keys = serde_json::from_slice::<KeySet>(json)?.keys.into_iter().filter_map(parse_key);
+        // An unchanged key stays the same allocation, which keeps the references to it valid.
+        let reuse_key = |key: Key| self.key_set.iter().find(|old| old.jwk == key.jwk).cloned().unwrap_or(Arc::new(key));
+        self.key_set = keys.map(reuse_key).collect();
         Ok(self.key_set.len())
     }
 
@@ -114,10 +149,10 @@ impl Authenticator {
         if token.len() > TOKEN_BYTES_MAX {
             return Err(TokenError::TooLong(token.len()));
         }
-        let claims = self.verify_signature(token)?;
+        let (claims, key) = self.verify_signature(token)?;
         let get_time = |name: &str| {
-            let time_s = claims.get(name).and_then(Value::as_f64).map(|time_s| time_s as u64);
-            time_s.ok_or_else(|| TokenError::MissingClaim(name.to_owned()))
+            let time_s = claims.get(name).and_then(|json| json.get().parse::<f64>().ok());
+            time_s.map(|time_s| time_s as u64).ok_or_else(|| TokenError::MissingClaim(name.to_owned()))
         };
         let expires_at_s = get_time("exp")?;
         if expires_at_s <= unix_time_s {
@@ -127,21 +162,22 @@ impl Authenticator {
         if not_before_s > unix_time_s + NOT_BEFORE_TOLERANCE_S {
             return Err(TokenError::NotYetValid(not_before_s));
         }
-        Ok(Identity { claims, expires_at_s })
+        Ok(Identity { claims, expires_at_s, key })
     }
 
     /// Also checks the issuer and the audience.
-    fn verify_signature(&mut self, token: &str) -> Result<Map<String, Value>, TokenError> {
+    fn verify_signature(&mut self, token: &str) -> Result<(JsonObject, KeyReference), TokenError> {
         let header = jsonwebtoken::decode_header(token).map_err(convert_error)?;
         let validation = self.create_validation(header.alg);
-        let named_keys = self.key_set.iter().filter(|(key_id, _)| header.kid.is_none() || *key_id == header.kid);
+        let named_keys =
+            self.key_set.iter().filter(|key| header.kid.is_none() || key.get_key_id() == header.kid.as_ref());
         self.has_seen_unknown_key |= header.kid.is_some() && named_keys.clone().next().is_none();
-        let keys = named_keys.map(|(_, key)| key).chain(&self.static_keys);
+        let keys = named_keys.chain(&self.static_keys);
         let mut error = None;
-        for key in keys.filter(|key| key.family() == header.alg.family()) {
-            match jsonwebtoken::decode(token, key, &validation).map_err(convert_error) {
+        for key in keys.filter(|key| key.accepts_algorithm(header.alg)) {
+            match jsonwebtoken::decode(token, &key.decoding_key, &validation).map_err(convert_error) {
                 Err(TokenError::InvalidSignature) => error = Some(TokenError::InvalidSignature),
-                result => return result.map(|token| token.claims),
+                result => return result.map(|token| (token.claims, KeyReference(Arc::downgrade(key)))),
             }
         }
         Err(error.unwrap_or_else(|| TokenError::UnknownKey {
@@ -150,7 +186,7 @@ impl Authenticator {
         }))
     }
 
-    fn create_validation(&self, algorithm: jsonwebtoken::Algorithm) -> Validation {
+    fn create_validation(&self, algorithm: Algorithm) -> Validation {
         let mut validation = Validation::new(algorithm);
         // The library would read the system clock.
         validation.validate_exp = false;
@@ -167,11 +203,13 @@ impl Authenticator {
 }
 
 /// Skips keys of unknown types, encryption keys, and symmetric keys, which a published set must not hold.
-fn parse_key(value: Value) -> Option<(Option<String>, DecodingKey)> {
+fn parse_key(value: Value) -> Option<Key> {
     let jwk: Jwk = serde_json::from_value(value).ok()?;
-    let key = DecodingKey::from_jwk(&jwk).ok()?;
-    let is_for_signatures = matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature));
-    (is_for_signatures && key.family() != AlgorithmFamily::Hmac).then_some((jwk.common.key_id, key))
+    let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
+    let is_for_signatures = matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature))
+        && jwk.common.key_operations.as_ref().is_none_or(|operations| operations.contains(&KeyOperations::Verify));
+    (is_for_signatures && decoding_key.family() != AlgorithmFamily::Hmac)
+        .then_some(Key { decoding_key, jwk: Some(jwk) })
 }
 
 fn convert_error(error: jsonwebtoken::errors::Error) -> TokenError {

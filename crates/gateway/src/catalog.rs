@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livejoin_data::PartitionId;
-use livejoin_protocol::client::{Column, error_code};
-use livejoin_sql::{Application, Query};
-use serde_json::{Map, Value};
+use livejoin_data::{PartitionId, Schema, Table};
+use livejoin_protocol::change::ColumnNames;
+use livejoin_protocol::client::{Column, Params, StaleCause, Staleness, error_code};
+use livejoin_sql::{Application, JsonObject, Query};
 
 use crate::ClientError;
 use crate::output::append_json;
@@ -18,14 +18,24 @@ pub(crate) struct ViewSpec {
     pub query_fingerprint: u64,
     pub parameters: Bytes,
     pub partition: PartitionId,
+    /// Whether the view reads a stream of `partition`. Otherwise the partition only chooses its engines.
+    pub is_confined: bool,
+    /// Whether the subscription's query or guard reads a waiting table. Such a view is never sent to an engine, whose
+    /// result would not be exact, so its cursors keep fetching until a deploy moves them to another view.
+    pub is_waiting: bool,
 }
 
 /// What a gateway needs of a query to write its results.
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct PreparedQuery {
     pub name: String,
-    pub column_names: Vec<String>,
+    pub column_names: ColumnNames,
     pub columns_json: Vec<u8>,
     pub is_ordered: bool,
+    /// The claim that selects the query's partition, if one does.
+    pub confining_claim: Option<String>,
+    /// Present if the query or its guard reads a waiting table.
+    pub table_wait: Option<Staleness>,
 }
 
 pub(crate) struct Binding {
@@ -37,40 +47,67 @@ pub(crate) struct Binding {
 pub(crate) struct Catalog {
     application: Application,
     prepared_queries: BTreeMap<String, Arc<PreparedQuery>>,
+    /// Whether this machine cannot reproduce a collation of the application.
+    pub has_collation_mismatch: bool,
 }
 
 impl Catalog {
     pub fn new(application: Application) -> Self {
         let queries = application.list_queries().iter();
-        let prepared_queries = queries.map(|query| (query.name.clone(), Arc::new(prepare_query(query)))).collect();
-        Self { application, prepared_queries }
+        let prepare =
+            |query: &Arc<Query>| (query.name.clone(), Arc::new(prepare_query(query, application.get_schema())));
+        let prepared_queries = queries.map(prepare).collect();
+        let mismatch = application.find_collation_mismatch().inspect(|query| {
+            tracing::error!(query = query.name, cause = query.cause.message, "not ready: a collation differs");
+        });
+        Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries }
     }
 
-    pub fn bind_query(&self, name: &str, params: &Value, claims: &Map<String, Value>) -> Result<Binding, ClientError> {
+    /// Returns a message for each waiting table.
+    pub fn list_wait_messages(&self) -> impl Iterator<Item = String> {
+        self.application.get_schema().tables.iter().filter_map(format_wait_message)
+    }
+
+    pub fn bind_query(&self, name: &str, params: &Params, claims: &JsonObject) -> Result<Binding, ClientError> {
         let query =
             self.application.get_query(name).map_err(|error| ClientError::new(error_code::UNKNOWN_QUERY, error))?;
-        let params = match params {
-            Value::Object(params) => params,
-            Value::Null => &Map::new(),
-            _ => return Err(ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object")),
-        };
+        let params = &params
+            .split_members()
+            .ok_or_else(|| ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object"))?;
         let convert_error = |error| ClientError::new(error_code::INVALID_PARAMS, error);
         let parameters = query.bind_parameters(params, claims).map_err(convert_error)?;
         let guard_parameters = query.bind_guard_parameters(params, claims).map_err(convert_error)?;
+        let prepared_query = self.prepared_queries[&query.name].clone();
+        let is_waiting = prepared_query.table_wait.is_some();
         Ok(Binding {
-            query: self.prepared_queries[&query.name].clone(),
-            view: create_view_spec(query, parameters),
-            guard: query.guard.as_ref().zip(guard_parameters).map(|(guard, row)| create_view_spec(guard, row)),
+            query: prepared_query,
+            view: create_view_spec(query, parameters, is_waiting),
+            guard: query
+                .guard
+                .as_ref()
+                .zip(guard_parameters)
+                .map(|(guard, row)| create_view_spec(guard, row, is_waiting)),
         })
     }
 }
 
-fn create_view_spec(query: &Query, parameters: Vec<u8>) -> ViewSpec {
+fn create_view_spec(query: &Query, parameters: Vec<u8>, is_waiting: bool) -> ViewSpec {
     let partition = query.get_partition(&parameters);
-    ViewSpec { query_fingerprint: query.fingerprint, parameters: parameters.into(), partition }
+    let is_confined = query.has_confined_scan();
+    ViewSpec { query_fingerprint: query.fingerprint, parameters: parameters.into(), partition, is_confined, is_waiting }
 }
 
-fn prepare_query(query: &Query) -> PreparedQuery {
+fn format_wait_message(table: &Table) -> Option<String> {
+    Some(format!("table \"{}\" is unavailable: {}", table.name, table.wait_reason.as_ref()?))
+}
+
+fn find_table_wait(query: &Query, schema: &Schema) -> Option<Staleness> {
+    let mut scans = std::iter::once(query).chain(query.guard.as_deref()).flat_map(|query| query.plan.list_scans());
+    let message = scans.find_map(|scan| format_wait_message(schema.get_table(scan.table)?))?;
+    Some(Staleness { cause: StaleCause::Table, message })
+}
+
+fn prepare_query(query: &Query, schema: &Schema) -> PreparedQuery {
     let columns = query.columns.iter();
     let columns: Vec<Column> =
         columns.map(|column| Column { name: column.name.clone(), type_name: column.data_type.to_string() }).collect();
@@ -78,8 +115,10 @@ fn prepare_query(query: &Query) -> PreparedQuery {
     append_json(&mut columns_json, &columns);
     PreparedQuery {
         name: query.name.clone(),
-        column_names: columns.into_iter().map(|column| column.name).collect(),
+        column_names: ColumnNames::new(columns.iter().map(|column| column.name.as_str())),
         columns_json,
         is_ordered: query.is_ordered(),
+        confining_claim: query.find_confining_claim().map(str::to_owned),
+        table_wait: find_table_wait(query, schema),
     }
 }

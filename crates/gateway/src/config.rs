@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use clap::Args;
+use livejoin_runtime::MemoryBudget;
 
 const DEFAULT: GatewayConfig = GatewayConfig {
     max_connections: 16_384,
+    max_subject_connections: None,
+    max_unsent_bytes: 1 << 30,
     max_subscriptions: 256,
     max_message_bytes: 256 << 10,
     max_request_rate: 200,
@@ -23,6 +26,14 @@ pub struct GatewayConfig {
     /// WebSockets and one-shot queries at a time; further ones get status 503
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_connections)]
     pub max_connections: usize,
+
+    /// Connections of one token subject; by default as many as remain free, so at most half of --max-connections
+    #[arg(long, value_name = "COUNT")]
+    pub max_subject_connections: Option<usize>,
+
+    /// Large results that clients have not read yet; one token subject may hold as much as remains free
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_unsent_bytes)]
+    pub max_unsent_bytes: usize,
 
     /// Subscriptions per connection
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT.max_subscriptions)]
@@ -75,6 +86,15 @@ impl Default for GatewayConfig {
 }
 
 impl GatewayConfig {
+    /// Lowers the limits on buffers to their shares of `budget`.
+    pub(crate) fn fit_buffers(self, budget: MemoryBudget) -> Self {
+        Self {
+            max_unsent_bytes: self.max_unsent_bytes.min(budget.bytes / 3),
+            max_buffer_bytes: self.max_buffer_bytes.min(budget.bytes / 8),
+            ..self
+        }
+    }
+
     pub(crate) fn get_update_interval(&self) -> Duration {
         Duration::from_millis(self.min_update_interval_ms.into())
     }

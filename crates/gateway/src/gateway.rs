@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, Node};
+use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
-use livejoin_protocol::client::{QueryRequest, error_code};
+use livejoin_protocol::client::{QueryRequest, ServerMessage, error_code};
 use livejoin_protocol::view::{LogContext, ViewResponse};
 use livejoin_sql::Application;
 use serde_json::json;
@@ -14,7 +14,13 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
-use crate::connection::{Connection, ConnectionKind, ResetPacer, Services};
+use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, Services};
+use crate::freshness::{Freshness, LAG_THRESHOLD};
+use crate::isolation::Isolation;
+use crate::merge::MergeCache;
+use crate::staleness_report::StalenessReport;
+use crate::subjects::CHARGED_BYTES_MIN;
+use crate::sweep::Sweep;
 use crate::upstream::Upstream;
 use crate::{
     Authenticator, ClientError, ClientTransport, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer,
@@ -23,8 +29,12 @@ use crate::{
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The timeouts of each connection are checked once in this many ticks.
-const SWEEP_TICK_COUNT: usize = 10;
+/// The lag of connections is checked once in this many ticks.
+const LAG_CHECK_TICK_COUNT: usize = 2;
+
+/// An isolated gateway closes this many connections per tick.
+const ISOLATION_STEP_CONNECTION_COUNT: usize = 4096;
+const ISOLATION_MESSAGE: &str = "the gateway is cut off from the cluster";
 
 /// A draining gateway closes its WebSockets evenly over this many ticks, and a few even faster.
 const DRAIN_TICK_COUNT: usize = 100;
@@ -46,12 +56,16 @@ pub struct Gateway<Transport> {
     services: Services,
     context: Option<LogContext>,
     connections: SlotMap<ConnectionId, Connection>,
+    /// The WebSockets that await `hello`, the oldest first. Those that no longer do are removed only from the front.
+    anonymous_connections: VecDeque<ConnectionId>,
     /// The connections that may be able to advance.
     queued_connections: VecDeque<ConnectionId>,
-    /// The connections that the current sweep has yet to check, and how many it checks per tick.
-    sweep: (Vec<ConnectionId>, usize),
+    sweep: Sweep,
     tick_count: usize,
     next_tick_at: Instant,
+    isolation: Isolation,
+    memory_pressure: MemoryPressure,
+    staleness_report: StalenessReport,
     /// Present while draining: the number of WebSockets to close per tick.
     drain_step: Option<usize>,
     /// Set one tick after the last connection was closed, so that its close frame is written.
@@ -72,11 +86,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             upstream: Upstream::new(config, metrics.clone(), seed),
             metrics,
             authenticator,
+            tenant_claim: None,
+            merge_cache: MergeCache::default(),
             catalog: None,
             timelines: TimelineHistory::default(),
             output: MessageBuffer::default(),
             timers: BTreeSet::new(),
             reset_pacer: ResetPacer::new(Duration::from_millis(config.max_reset_delay_ms.into()), now),
+            freshness: Freshness::default(),
+            watched_connections: Vec::new(),
+            lowest_frontier: None,
             now,
             unix_time_s: 0,
             unix_time_us: 0,
@@ -86,13 +105,30 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             services,
             context: None,
             connections: SlotMap::default(),
+            anonymous_connections: VecDeque::new(),
             queued_connections: VecDeque::new(),
-            sweep: (Vec::new(), 0),
+            sweep: Sweep::new(now),
             tick_count: 0,
             next_tick_at: now,
+            isolation: Isolation::default(),
+            memory_pressure: MemoryPressure::Normal,
+            staleness_report: StalenessReport::default(),
             drain_step: None,
             is_drained: false,
         }
+    }
+
+    /// Makes `claim` name the tenant of each token that has it.
+    pub fn set_tenant_claim(&mut self, claim: Option<String>) {
+        self.services.tenant_claim = claim;
+    }
+
+    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
+        self.memory_pressure = pressure;
+    }
+
+    pub fn get_transport(&self) -> &Transport {
+        &self.transport
     }
 
     pub fn get_transport_mut(&mut self) -> &mut Transport {
@@ -108,9 +144,13 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         let limit = self.services.config.max_connections;
         let message = if self.drain_step.is_some() {
             "the gateway is shutting down".to_owned()
+        } else if self.isolation.is_isolated() {
+            ISOLATION_MESSAGE.to_owned()
         } else if !self.is_ready() {
             "the gateway is starting".to_owned()
-        } else if self.connections.len() >= limit {
+        } else if self.memory_pressure == MemoryPressure::Exhausted {
+            "the gateway is at its memory budget".to_owned()
+        } else if self.services.upstream.subjects.get_connection_count() >= limit {
             format!("the gateway is at its limit of {limit} connections")
         } else {
             return Ok(());
@@ -121,7 +161,9 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     /// Registers a WebSocket.
     pub fn open_connection(&mut self, environment: &dyn Environment) -> Result<ConnectionId, ClientError> {
-        self.insert_connection(environment, ConnectionKind::WebSocket)
+        let id = self.insert_connection(environment, ConnectionKind::WebSocket)?;
+        self.anonymous_connections.push_back(id);
+        Ok(id)
     }
 
     /// Starts a one-shot query. Its outcome arrives as the `Termination` of the returned connection.
@@ -134,7 +176,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         let id = self.insert_connection(environment, ConnectionKind::Query)?;
         self.connections[id].start_query(&mut self.services, token, request).map(|()| id).inspect_err(|error| {
             self.services.metrics.count_client_error(&error.code);
-            self.connections.remove(id);
+            self.handle_client_closed(id);
         })
     }
 
@@ -172,7 +214,21 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     ) -> Result<ConnectionId, ClientError> {
         self.check_admission()?;
         self.read_clocks(environment);
+        // A connection without a token counts toward no subject, so it must not keep out one that may have a token.
+        if let Some(id) = self.find_oldest_anonymous_connection()
+            && self.connections.len() >= self.services.config.max_connections
+        {
+            let error = ClientError::new(error_code::UNAVAILABLE, "the gateway is full, and no hello has arrived");
+            self.handle_client_error(id, error);
+        }
         Ok(self.connections.insert_with_key(|id| Connection::new(id, kind, self.services.now)))
+    }
+
+    fn find_oldest_anonymous_connection(&mut self) -> Option<ConnectionId> {
+        let subjects = &self.services.upstream.subjects;
+        let is_anonymous = |id| self.connections.contains_key(id) && subjects.get_account(id).is_none();
+        while self.anonymous_connections.pop_front_if(|id| !is_anonymous(*id)).is_some() {}
+        self.anonymous_connections.front().copied()
     }
 
     fn read_clocks(&mut self, environment: &dyn Environment) {
@@ -198,14 +254,22 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             services.append_error(None, error.clone());
         }
         if services.output.get_message_count() > 0 && connection.kind == ConnectionKind::WebSocket {
+            let byte_count = services.output.get_byte_count();
+            if byte_count >= ANNOUNCED_BYTES_MIN && connection.heartbeat.interval_ms > 0 && outcome.is_ok() {
+                services.output.prepend_message(&ServerMessage::Heartbeat { next_bytes: Some(byte_count) });
+            }
+            if byte_count >= CHARGED_BYTES_MIN {
+                services.output.account = services.upstream.subjects.get_account(id).cloned();
+            }
             services.metrics.messages.inc_by(services.output.get_message_count() as u64);
             services.metrics.sent_bytes.inc_by(services.output.get_byte_count() as u64);
-            connection.written_at = services.now;
+            connection.heartbeat.written_at = services.now;
             if self.transport.send_messages(id, &services.output) == Writability::Blocked {
                 connection.blocked_since.get_or_insert(services.now);
             }
         }
         services.output.clear();
+        services.merge_cache.clear();
         if let Err(termination) = outcome {
             self.handle_client_closed(id);
             self.transport.close_connection(id, termination);
@@ -227,6 +291,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tracing::warn!("the log has been replaced; closing all connections");
             self.close_connections(self.connections.keys().collect(), "the log has been replaced");
             self.services.upstream.close_links_with_context(environment);
+            self.services.freshness = Freshness::default();
             self.context = None;
         }
         let version = context.version;
@@ -267,11 +332,25 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if now >= self.next_tick_at + PAUSE_THRESHOLD {
             self.services.upstream.handle_own_pause(now);
         }
+        if now >= self.next_tick_at + LAG_THRESHOLD {
+            // A pause cannot be told from a step of the own clock, which would count as a delay of every attestation.
+            self.services.freshness.reset_clock();
+        }
         self.next_tick_at = now + TICK_INTERVAL;
         self.services.upstream.handle_tick(environment);
         self.services.upstream.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
-        self.sweep_connections();
+        if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
+            self.check_connection_lags();
+        }
+        self.tick_count += 1;
+        if self.context.is_some() {
+            self.isolation.update_state(&self.services.upstream, now);
+        }
+        if self.isolation.is_isolated() {
+            let ids = self.connections.keys().take(ISOLATION_STEP_CONNECTION_COUNT).collect();
+            self.close_connections(ids, ISOLATION_MESSAGE);
+        }
         if let Some(step) = self.drain_step {
             self.is_drained = self.connections.is_empty();
             let sockets =
@@ -280,14 +359,34 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
     }
 
-    fn sweep_connections(&mut self) {
-        if self.tick_count.is_multiple_of(SWEEP_TICK_COUNT) {
-            self.sweep = (self.connections.keys().collect(), self.connections.len().div_ceil(SWEEP_TICK_COUNT));
+    fn check_connection_lags(&mut self) {
+        self.enqueue_woken_connections();
+        let services = &mut self.services;
+        let lowest_frontier = services.upstream.get_lowest_frontier();
+        let mut ids = std::mem::take(&mut services.watched_connections);
+        if services.freshness.is_behind(lowest_frontier, LAG_THRESHOLD, services.now) {
+            ids = self.connections.keys().collect();
         }
-        self.tick_count += 1;
+        let mut report = StalenessReport::new(services);
+        for id in ids {
+            self.serve_connection(id, |connection, services| {
+                connection.check_lag(services)?.into_iter().for_each(|cause| report.add_connection(cause));
+                Ok(())
+            });
+        }
+        report.update_gauges(&self.services.metrics);
+        self.staleness_report = report;
+        self.services.lowest_frontier = lowest_frontier;
+    }
+
+    fn sweep_connections(&mut self) {
+        let now = self.services.now;
+        if self.sweep.try_restart(now, self.connections.keys()) {
+            self.services.upstream.subjects.remove_unused_accounts();
+        }
         let highest_frontier = self.services.upstream.get_highest_frontier();
-        for _ in 0..self.sweep.1 {
-            let Some(id) = self.sweep.0.pop() else { return };
+        for _ in 0..self.sweep.get_slice_length(now) {
+            let id = self.sweep.take_connection();
             let mut should_advance = false;
             self.serve_connection(id, |connection, services| {
                 connection.check_timeouts(services, highest_frontier).map(|is_due| should_advance = is_due)
@@ -295,9 +394,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             if should_advance {
                 self.enqueue_connection(id);
             }
-            let now = self.services.now;
             if let Some(connection) = self.connections.get_mut(id).filter(|entry| entry.is_keepalive_due(now)) {
-                connection.written_at = now;
+                connection.heartbeat.written_at = now;
                 self.transport.send_keepalive(id);
             }
         }
@@ -348,8 +446,16 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         match message {
             Message::ViewResponse(response) if self.services.upstream.has_link(link) => match response {
                 ViewResponse::Context(context) => self.handle_context(environment, link, context),
-                ViewResponse::Partitions(report) => self.services.upstream.handle_partition_report(link, report),
-                ViewResponse::Batch(batch) => self.services.upstream.handle_batch(environment, link, batch),
+                ViewResponse::Availability(report) => {
+                    self.services.upstream.handle_availability_report(link, report, environment.get_time())
+                }
+                ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
+                ViewResponse::Batch(batch) => {
+                    if let Some(attestation) = batch.attestation {
+                        self.services.freshness.record_attestation(attestation, environment.get_time());
+                    }
+                    self.services.upstream.handle_batch(environment, link, batch);
+                }
             },
             _ => {
                 tracing::warn!(link = link.0, "closing a link that sent an unexpected message");
@@ -373,9 +479,10 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         }
         self.enqueue_woken_connections();
         self.serve_queued_connections();
+        self.sweep_connections();
         let move_deadline = self.services.upstream.poll(environment);
         self.enqueue_woken_connections();
-        if !self.queued_connections.is_empty() {
+        if !self.queued_connections.is_empty() || self.sweep.has_due_connections(self.services.now) {
             return self.services.now;
         }
         let timer_deadline = self.services.timers.first().map(|&(time, _)| time);
@@ -383,7 +490,10 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     }
 
     fn is_ready(&self) -> bool {
-        self.context.is_some() && self.services.authenticator.has_keys()
+        self.context.is_some()
+            && self.services.authenticator.has_keys()
+            && self.services.catalog.as_ref().is_none_or(|catalog| !catalog.has_collation_mismatch)
+            && !self.isolation.is_isolated()
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
@@ -397,6 +507,9 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
         let mut status = self.services.upstream.get_status();
         status["connection_count"] = json!(self.connections.len());
+        status["is_memory_exhausted"] = json!(self.memory_pressure == MemoryPressure::Exhausted);
+        status["is_isolated"] = json!(self.isolation.is_isolated());
+        status["staleness"] = self.staleness_report.get_status(&self.services);
         status["timeline"] = json!(self.services.timelines.get_current_timeline());
         status
     }

@@ -9,6 +9,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 type LabeledCounter = Family<[(&'static str, String); 1], Counter>;
+type LabeledGauge = Family<[(&'static str, String); 1], Gauge>;
 
 /// Clones share their values.
 #[derive(Clone, Debug)]
@@ -19,6 +20,9 @@ pub struct GatewayMetrics {
     pub engine_links: Gauge,
     pub queued_fetches: Gauge,
     pub buffered_bytes: Gauge,
+    pub is_stale: LabeledGauge,
+    pub stale_connections: LabeledGauge,
+    pub suspended_subscriptions: Counter,
     pub deltas: Counter,
     pub deliveries: Counter,
     pub merges: Counter,
@@ -55,6 +59,9 @@ impl GatewayMetrics {
             engine_links, "Open links to engines";
             queued_fetches, "Fetches that wait for admission";
             buffered_bytes, "Deltas that some connection has not consumed";
+            is_stale, "Whether results are more than 2 s behind the upstream for this cause";
+            stale_connections, "Connections that are stale or have a suspended subscription";
+            suspended_subscriptions, "Subscriptions taken out of their connection's version";
             deltas, "Deltas received from engines";
             deliveries, "Results and changes of results sent to clients";
             merges, "Deliveries that merged several changes";

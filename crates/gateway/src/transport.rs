@@ -1,5 +1,6 @@
 //! The client side of the state machine: what it asks of the sockets, or of their simulation.
 
+use bytes::Bytes;
 use livejoin_protocol::client::error_code;
 
 use crate::MessageBuffer;
@@ -42,7 +43,7 @@ pub enum Termination {
     /// The client should connect again and resume. Carries the cause.
     Reconnect(&'static str),
     /// The JSON answer to a one-shot query.
-    Answered(Vec<u8>),
+    Answered(Bytes),
 }
 
 impl From<ClientError> for Termination {

@@ -100,10 +100,49 @@ fn rotate_the_keys_of_a_key_set() {
     });
     let mut authenticator = Authenticator::default();
     assert_eq!(authenticator.replace_key_set(old_set.as_bytes()).unwrap(), 1);
-    assert!(authenticator.replace_key_set(br#"{"keys": []}"#).is_err());
+    assert!(authenticator.replace_key_set(br#"{"error": "try again"}"#).is_err());
     assert!(authenticator.verify_token(&old_token, NOW_S).is_ok() && !authenticator.take_unknown_key_flag());
     assert!(authenticator.verify_token(&new_token, NOW_S).is_err() && authenticator.take_unknown_key_flag());
     authenticator.replace_key_set(new_set.as_bytes()).unwrap();
     assert!(authenticator.verify_token(&new_token, NOW_S).is_ok());
     assert!(authenticator.verify_token(&old_token, NOW_S).is_err());
+}
+
+#[test]
+fn use_a_key_only_as_its_set_declares() {
+    let (key, _) = generate_key(Algorithm::RS256);
+    let jwk = json!(Jwk::from_encoding_key(&key, Algorithm::RS256).unwrap());
+    for (name, value, expected) in [
+        ("alg", json!("RS256"), [true, false]),
+        ("alg", json!("PS512"), [false, true]),
+        ("alg", json!("RSA-OAEP"), [false, false]),
+        ("alg", json!(null), [true, true]),
+        ("key_ops", json!(["verify"]), [true, false]),
+        ("key_ops", json!(["encrypt"]), [false, false]),
+        ("use", json!("enc"), [false, false]),
+    ] {
+        let mut jwk = jwk.clone();
+        jwk[name] = value;
+        let mut authenticator = Authenticator::default();
+        authenticator.replace_key_set(json!({"keys": [jwk]}).to_string().as_bytes()).unwrap();
+        let tokens = [Algorithm::RS256, Algorithm::PS512].map(|it| sign_token(it, &key, None, json!({"exp": 2000})));
+        assert_eq!(tokens.map(|token| authenticator.verify_token(&token, NOW_S).is_ok()), expected, "{jwk}");
+    }
+}
+
+#[test]
+fn revoke_the_tokens_of_an_emptied_key_set() {
+    let (key, _) = generate_key(Algorithm::ES256);
+    let key_set = json!({"keys": [Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap()]}).to_string();
+    let token = sign_token(Algorithm::ES256, &key, None, json!({"exp": 2000}));
+    for emptied_set in [r#"{"keys": []}"#, r#"{"keys": [{"kty": "future"}]}"#] {
+        let mut authenticator = Authenticator::default();
+        authenticator.replace_key_set(key_set.as_bytes()).unwrap();
+        let identity = authenticator.verify_token(&token, NOW_S).unwrap();
+        authenticator.replace_key_set(key_set.as_bytes()).unwrap();
+        assert_eq!(identity.key.check_presence(), Ok(()));
+        assert_eq!(authenticator.replace_key_set(emptied_set.as_bytes()).unwrap(), 0);
+        assert!(matches!(authenticator.verify_token(&token, NOW_S), Err(TokenError::UnknownKey { .. })));
+        assert_eq!(identity.key.check_presence(), Err(TokenError::KeyRemoved));
+    }
 }

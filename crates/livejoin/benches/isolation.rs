@@ -6,16 +6,18 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
-use serde_json::{Value, json};
+use serde_json::json;
 use support::{Client, Cluster, build_insert, build_update};
 
 const REPETITION_COUNT: usize = 3;
 const LARGE_ROW_COUNT: usize = 100_000;
+const IMPORT_ROW_COUNT: usize = 1_000_000;
+/// Makes the encoded rows of an import 254 MiB.
+const IMPORT_TITLE_BYTES: usize = 236;
 const SCHEMA: &str = "
     CREATE TABLE items (id bigint PRIMARY KEY, tenant_id bigint NOT NULL, value bigint NOT NULL, title text)";
 const QUERIES: &str = "
@@ -32,20 +34,23 @@ enum Action {
     Subscribe(&'static str),
     /// Inserts `LARGE_ROW_COUNT` rows into an empty tenant that has a subscription to this query.
     Insert(&'static str),
+    /// As `Insert`, with the largest transaction that the primary admits.
+    Import(&'static str),
 }
 
-const CASES: [(&str, Action); 5] = [
+const CASES: [(&str, Action); 6] = [
     ("Nothing", Action::Sleep),
     ("First result of 100,000 rows", Action::Subscribe("all_items")),
     ("Join refused at 4,000,000 rows", Action::Subscribe("pair_count")),
     ("Transaction of 100,000 rows, under a `LIMIT`", Action::Insert("first_items")),
     ("Transaction of 100,000 rows, all in the result", Action::Insert("all_items")),
+    ("Transaction of 1,000,000 rows and 254 MiB, under a `LIMIT`", Action::Import("first_items")),
 ];
 
-fn encode_load(tenant_id: usize) -> String {
-    let ids: Range<usize> = tenant_id * LARGE_ROW_COUNT..(tenant_id + 1) * LARGE_ROW_COUNT;
-    let rows: Value = ids.map(|id| json!([id, tenant_id, id * 7919 % 100_003, format!("{id:064}")])).collect();
-    json!({"table": "items", "columns": ["id", "tenant_id", "value", "title"], "rows": rows}).to_string()
+fn encode_load(tenant_id: usize, row_count: usize, title_bytes: usize) -> String {
+    let encode_row = |id: usize| format!(r#"[{id},{tenant_id},{},"{id:0title_bytes$}"]"#, id * 7919 % 100_003);
+    let rows: Vec<String> = (tenant_id * IMPORT_ROW_COUNT..).take(row_count).map(encode_row).collect();
+    format!(r#"{{"table": "items", "columns": ["id", "tenant_id", "value", "title"], "rows": [{}]}}"#, rows.join(","))
 }
 
 async fn subscribe_tenant(cluster: &Cluster, query: &str, tenant_id: usize, version: Version) -> Client {
@@ -57,7 +62,10 @@ async fn subscribe_tenant(cluster: &Cluster, query: &str, tenant_id: usize, vers
 
 /// Calls `start` after its preparation.
 async fn run_action(cluster: &Cluster, action: Action, tenant_id: usize, start: impl FnOnce()) {
-    let load = encode_load(tenant_id);
+    let load = match action {
+        Action::Import(_) => encode_load(tenant_id, IMPORT_ROW_COUNT, IMPORT_TITLE_BYTES),
+        _ => encode_load(tenant_id, LARGE_ROW_COUNT, 64),
+    };
     match action {
         Action::Sleep => {
             start();
@@ -69,7 +77,7 @@ async fn run_action(cluster: &Cluster, action: Action, tenant_id: usize, start: 
             start();
             subscribe_tenant(cluster, query, tenant_id, version).await;
         }
-        Action::Insert(query) => {
+        Action::Insert(query) | Action::Import(query) => {
             let mut client = subscribe_tenant(cluster, query, tenant_id, Version::INITIAL).await;
             start();
             client.receive_through(cluster.post_to_primary("/v1/load", load).await.unwrap()).await;

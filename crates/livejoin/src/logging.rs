@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 
-/// This crate logs every status update to PostgreSQL at level `info`.
+/// This crate logs every replication message at level `debug`.
 const DEPENDENCY_FILTER: &str = "pg_walstream=warn";
 
 #[derive(Clone, Debug, clap::Args)]

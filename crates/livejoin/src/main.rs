@@ -29,11 +29,14 @@ fn main() -> ExitCode {
     if matches!(arguments.command, commands::Command::Log(_) | commands::Command::Primary(_)) {
         livejoin_allocator::retain_freed_memory();
     }
+    if matches!(arguments.command, commands::Command::Engine(_)) {
+        livejoin_allocator::retain_huge_pages();
+    }
     // Only roles have `NodeOptions::name`.
     let node_name = matches.subcommand().and_then(|(_, options)| options.try_get_one::<String>("name").ok()?);
     let result = arguments.logging.install_subscriber(node_name.map(String::as_str)).and_then(|()| {
         raise_descriptor_limit();
-        livejoin_cluster::block_on_local(commands::run_command(arguments.command, &arguments.logging))
+        livejoin_runtime::block_on_local(commands::run_command(arguments.command, &arguments.logging))
     });
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -5,8 +5,11 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
-use livejoin_load::client::{LiveClient, Outcome};
-use serde_json::Value;
+use livejoin_load::client::Outcome;
+use serde_json::value::RawValue;
+
+/// Keeps values unparsed, so that the numbers in `json` values are shown with every digit.
+pub type LiveClient = livejoin_load::client::LiveClient<Box<RawValue>>;
 
 pub const REDRAW_INTERVAL: Duration = Duration::from_millis(50);
 const HIGHLIGHT_DURATION: Duration = Duration::from_millis(800);
@@ -43,7 +46,7 @@ impl LiveTable {
         let previous_rows: HashMap<_, _> = self.rows.drain(..).collect();
         self.column_names = result.get_columns().iter().map(|column| escape_control_characters(&column.name)).collect();
         for row in result.iterate_rows().take(FORMATTED_ROW_COUNT_MAX) {
-            let cells: Vec<_> = row.iter().map(format_value).collect();
+            let cells: Vec<_> = row.iter().map(|json| format_value(json)).collect();
             let appearance_time = previous_rows.get(&cells).copied().unwrap_or(change_time);
             self.rows.push((cells, appearance_time));
         }
@@ -87,11 +90,10 @@ fn fit_widths(mut widths: Vec<usize>, line_width: usize) -> Vec<usize> {
     widths
 }
 
-fn format_value(value: &Value) -> String {
-    match value {
-        Value::Null => String::new(),
-        Value::String(text) => escape_control_characters(text),
-        _ => escape_control_characters(&value.to_string()),
+fn format_value(json: &RawValue) -> String {
+    match serde_json::from_str::<Option<String>>(json.get()) {
+        Ok(text) => escape_control_characters(&text.unwrap_or_default()),
+        Err(_) => escape_control_characters(&json.get().replace(['\n', '\r', '\t'], " ")),
     }
 }
 
@@ -150,8 +152,8 @@ mod tests {
     fn narrow_widest_column_and_escape_control_characters() {
         let mut table = LiveTable::new(1, "board".to_owned());
         table.column_names = vec!["id".to_owned(), "title".to_owned()];
-        for (id, title) in [(7, "Crash on save and on export"), (12, "a\x1b[2J")] {
-            table.rows.push((vec![format_value(&id.into()), format_value(&title.into())], None));
+        for (id, title) in [("7", r#""Crash on save and on export""#), ("12", r#""a\u001b[2J""#)] {
+            table.rows.push(([id, title].map(|json| format_value(serde_json::from_str(json).unwrap())).into(), None));
         }
         let lines = table.format_lines(5, 18).join("\n");
         assert_eq!(

@@ -161,3 +161,63 @@ async fn follow_a_rewind_and_a_gateway_crash_with_two_workers() {
     assert!(report["faults"][0]["reset_count"].as_u64() > Some(0));
     assert!(report["faults"][1]["recovery_ms"]["count"].as_u64() > Some(0));
 }
+
+#[tokio::test]
+async fn report_a_refused_subscription_and_check_the_others() {
+    let report = run_bench_through_proxy(|mut update, _| {
+        if !get_position(&update).is_multiple_of(10) {
+            return vec![update];
+        }
+        let id = update["results"].as_array_mut().unwrap().remove(0)["id"].take();
+        vec![json!({"type": "error", "id": id, "code": "result_too_large", "message": ""}), update]
+    })
+    .await;
+    let refused_count = report["refused_subscription_count"].as_u64().unwrap();
+    assert_eq!(report["failures"], json!([format!("{refused_count} refused subscriptions")]));
+    assert!(report["refusal_counts"].to_string().contains(": result_too_large"));
+    assert!(report["subscription_count"].as_u64() > Some(1_000));
+}
+
+#[tokio::test]
+async fn check_the_normalized_schema_through_a_rewind_and_an_engine_crash() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--schema=normalized --duration=6 --fault=2s:rewind:500ms --fault=4s:kill:engine";
+    let report = run_bench(directory.path(), arguments).await;
+    assert_eq!(report["error_messages"], json!([]));
+    assert!(report["subscription_count"].as_u64() > Some(2_000), "some tabs list their watched issues");
+    assert!(report["rewound_commit_count"].as_u64() > Some(0));
+    assert!(report["latency_ms"]["count"].as_u64() > Some(100));
+}
+
+/// Returns the report of the variant's tenant, after checking that no tenant had a failed check.
+async fn run_variant(arguments: &str) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let binary = env!("CARGO_BIN_EXE_livejoin");
+    let mut report = run_bench(directory.path(), &format!("--duration=2 --binary={binary} {arguments}")).await;
+    assert_eq!([&report["error_messages"], &report["tenant"]["error_messages"]], [&json!([]); 2], "{arguments}");
+    assert_eq!(report["subscription_count"], 2_000, "{arguments}");
+    report["tenant"].take()
+}
+
+#[tokio::test]
+async fn check_the_pages_of_a_giant_team() {
+    let tenant = run_variant("--giant-team").await;
+    assert_eq!(tenant["subscription_count"], 500);
+    assert!(tenant["latency_ms"]["count"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn check_the_results_of_each_action_of_an_antagonist() {
+    for (name, expected_subscription_count) in [
+        ("search-burst", 3),
+        ("reconnect", 1),
+        ("stalled-reader", 0),
+        ("connection-flood", 164),
+        ("large-transaction", 1),
+    ] {
+        let tenant = run_variant(&format!("--antagonist={name} --antagonist-scale=0.01")).await;
+        let refused_count =
+            tenant["refusal_counts"].as_object().unwrap().values().filter_map(Value::as_u64).sum::<u64>();
+        assert_eq!(tenant["subscription_count"], expected_subscription_count - refused_count, "{tenant}");
+    }
+}

@@ -106,7 +106,7 @@ impl Drop for Process {
 
 fn is_successful(build_request: impl FnOnce(reqwest::Client) -> reqwest::RequestBuilder) -> bool {
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build().unwrap();
-    let response = livejoin_cluster::block_on_local(async { Ok(build_request(client).send().await?) });
+    let response = livejoin_runtime::block_on_local(async { Ok(build_request(client).send().await?) });
     response.is_ok_and(|response| response.status().is_success())
 }
 

@@ -12,7 +12,7 @@ use livejoin_sql::ApplicationSource;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -149,6 +149,37 @@ async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
 }
 
 #[tokio::test]
+async fn keep_an_idle_http_connection_for_longer_than_one_without_a_request() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
+    let mut used_stream = cluster.connect_gateway().await;
+    used_stream.write_all(b"OPTIONS /v1/query HTTP/1.1\r\n\r\n").await.unwrap();
+    used_stream.readable().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let mut silent_stream = cluster.connect_gateway().await;
+    let silent_result = tokio::time::timeout(Duration::from_secs(60), silent_stream.read(&mut [0])).await;
+    assert_eq!(silent_result.unwrap().unwrap(), 0);
+
+    used_stream.write_all(b"OPTIONS /v1/query HTTP/1.1\r\nConnection: close\r\n\r\n").await.unwrap();
+    let mut responses = String::new();
+    used_stream.read_to_string(&mut responses).await.unwrap();
+    assert_eq!(responses.matches("HTTP/1.1 204").count(), 2, "{responses}");
+}
+
+#[tokio::test]
+async fn read_a_frame_that_arrives_with_the_handshake() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
+    let mut stream = cluster.connect_gateway().await;
+    let handshake = "GET /v1/live HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+    let masked_ping = b"\x89\x82\0\0\0\0hi";
+    stream.write_all(&[handshake.as_bytes(), masked_ping].concat()).await.unwrap();
+    let mut response = Vec::new();
+    while !response.ends_with(b"\r\n\r\n\x8a\x02hi") {
+        response.push(tokio::time::timeout(TIMEOUT, stream.read_u8()).await.unwrap().unwrap());
+    }
+}
+
+#[tokio::test]
 async fn send_a_slow_reader_the_net_difference() {
     let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
     let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
@@ -176,7 +207,7 @@ async fn serve_a_slow_reader_over_tls() {
 }
 
 #[tokio::test]
-async fn fetch_the_key_set_again_for_an_unknown_key() {
+async fn fetch_the_key_set_again_for_an_unknown_key_and_close_the_connections_of_a_removed_one() {
     let key_set = Arc::new(std::sync::Mutex::new(json!({"keys": []})));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let argument = format!("--jwks-url=http://{}/", listener.local_addr().unwrap());
@@ -204,6 +235,8 @@ async fn fetch_the_key_set_again_for_an_unknown_key() {
         }
     };
     tokio::time::timeout(TIMEOUT, wait_until_accepted(&old_token)).await.unwrap();
+    let mut client = Client::subscribe_notes(cluster.connect_gateway().await, old_token.clone()).await;
     tokio::time::timeout(TIMEOUT, wait_until_accepted(&rotate_key("new"))).await.unwrap();
     assert!(!is_accepted(&old_token).await);
+    assert_eq!(client.receive_json().await["message"], "the key that signed the token was removed from the key set");
 }

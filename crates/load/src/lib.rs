@@ -11,6 +11,9 @@
 //! | `check` | Results against the model; delivery latencies |
 //! | `session` | The sockets and timers that drive one shard of the workload |
 //! | `bench` | Workers, their coordinator, faults and the report |
+//!
+//! `workload::Schema` selects the SQL schema. It determines the application's files, the columns of the rows and the
+//! claims of the tokens. With the normalized schema, a team's model also has labels and watchers, and guards apply.
 
 mod bench;
 mod check;

@@ -1,5 +1,7 @@
 //! The measurements of one session, in a form that merges across workers. Times are in microseconds.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// A delivery or acknowledgement slower than this counts as a disruption.
@@ -88,6 +90,16 @@ impl Merge for u64 {
     }
 }
 
+/// A value whose merge keeps the larger one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Maximum(pub u64);
+
+impl Merge for Maximum {
+    fn merge(&mut self, other: &Self) {
+        self.0 = self.0.max(other.0);
+    }
+}
+
 impl<const DIGITS: u8> Merge for Histogram<DIGITS> {
     fn merge(&mut self, other: &Self) {
         Histogram::merge(self, other);
@@ -97,6 +109,12 @@ impl<const DIGITS: u8> Merge for Histogram<DIGITS> {
 impl<T: Merge + Default> Merge for Vec<T> {
     fn merge(&mut self, other: &Self) {
         other.iter().enumerate().for_each(|(index, item)| get_or_extend(self, index).merge(item));
+    }
+}
+
+impl Merge for BTreeMap<String, u64> {
+    fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(key, count)| *self.entry(key.clone()).or_default() += count);
     }
 }
 
@@ -129,14 +147,18 @@ define_mergeable! {
     CheckCounts {
         /// Results compared with the model: one per subscription and version.
         verified_result_count: u64,
+        /// `forbidden` errors for which the model confirms that the guard had no row.
+        verified_denial_count: u64,
         /// Results that differed from the model or violated the protocol. Consecutive ones of a subscription count once.
         wrong_result_count: u64,
         /// Subscriptions that had not received their last change, or their first result, when the drain timeout expired.
         missing_delivery_count: u64,
         /// Acknowledged commits that the primary contradicted later.
         lost_commit_count: u64,
-        /// `error` messages that ended a valid subscription or connection.
+        /// `error` messages that called a valid token or message invalid.
         subscription_error_count: u64,
+        /// Subscriptions that the service ended with an `error`.
+        refused_subscription_count: u64,
         reset_count: u64,
         unnecessary_reset_count: u64,
         /// Results at a version that the model cannot resolve. `CommitLog::resolve_version` lists the cases.
@@ -207,6 +229,8 @@ define_mergeable! {
     PhaseStatistics {
         /// As `Statistics::read_latency`.
         latency: Histogram,
+        /// The maximum of `latency`, by the index of the subscription's first engine and then of its gateway.
+        latency_max_by_path: Vec<Vec<Maximum>>,
         /// As `Statistics::ack_read_latency`.
         ack_latency: Histogram,
         /// From the start of the phase until a subscription's last disruption ended. One sample per affected one.
@@ -241,6 +265,8 @@ define_mergeable! {
         seconds: Vec<SecondStatistics>,
         phases: Vec<PhaseStatistics>,
         error_messages: Samples<String>,
+        /// The refused subscriptions, connections and transactions, by subject and cause.
+        refusal_counts: BTreeMap<String, u64>,
     }
 }
 
@@ -291,6 +317,10 @@ impl Recorder {
         let second_index = (time_us.checked_sub(self.schedule.start_us)? / 1_000_000) as usize;
         let phase = get_or_extend(&mut self.statistics.phases, self.schedule.find_phase(time_us).0);
         Some((get_or_extend(&mut self.statistics.seconds, second_index), phase))
+    }
+
+    pub fn record_refusal(&mut self, description: String) {
+        *self.statistics.refusal_counts.entry(description).or_default() += 1;
     }
 
     /// Keeps the message of one of the first failures.

@@ -22,6 +22,8 @@ pub struct LogConfig {
     pub record_bytes_max: usize,
     /// Beyond this, the missing parts of the records that all other replicas hold completely are replaced by gaps.
     pub missing_part_count_target: usize,
+    /// The shortest time between the starts of two passes of the scrubber.
+    pub scrub_interval: Duration,
 }
 
 impl LogConfig {
@@ -34,6 +36,7 @@ impl LogConfig {
             flush_bytes: 32 << 20,
             record_bytes_max: 64 << 20,
             missing_part_count_target: 500_000,
+            scrub_interval: Duration::from_secs(3600),
         }
     }
 
@@ -78,8 +81,19 @@ impl LogConfig {
         (0..self.topology.shard_count).filter(|shard| self.stores_shard(*shard))
     }
 
-    /// Returns how many stored bytes one disk job reads, unless a single stream is larger.
+    /// Returns the journal size at which the first flush after a start is due. It differs between the replicas of a
+    /// shard, whose journals grow alike, so that a quorum can leave out the one that is flushing.
+    pub(crate) fn get_first_flush_bytes(&self) -> usize {
+        self.flush_bytes + self.flush_bytes * (self.server_index % REPLICA_COUNT) / REPLICA_COUNT
+    }
+
+    /// Returns how many bytes one step of a load, merge or copy reads.
     pub(crate) fn get_job_bytes(&self) -> u64 {
         self.flush_bytes as u64 / 4
+    }
+
+    /// Returns the uncompressed size at which a block ends. A block is always read whole.
+    pub(crate) fn get_block_bytes(&self) -> usize {
+        self.flush_bytes / 16
     }
 }

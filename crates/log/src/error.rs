@@ -17,7 +17,7 @@ pub enum LogError {
     MissingFile { file_name: String },
     #[error("{cause}; a rebuild from the other log servers needs {required_bytes} free bytes, but has {free_bytes}")]
     NoSpaceToRebuild { cause: Box<LogError>, required_bytes: u64, free_bytes: u64 },
-    #[error("{file_name} has format version {actual}, but this program reads version {expected}")]
+    #[error("{file_name} has format version {actual}, but this program reads versions up to {expected}")]
     UnsupportedFormat { file_name: String, actual: u32, expected: u32 },
     #[error("the data directory belongs to {stored:?}, but the options give {configured:?}")]
     LayoutMismatch { stored: ServerLayout, configured: ServerLayout },

@@ -8,7 +8,6 @@
 
 mod config;
 mod consensus;
-mod disk;
 mod error;
 mod metrics;
 mod replica;
@@ -17,9 +16,11 @@ mod service;
 mod shell;
 mod storage;
 
+use livejoin_disk as disk;
+
 pub use config::LogConfig;
-pub use disk::{DirectoryDisk, Disk, FileSystem, Job, Lane, MemoryDisk};
+pub use disk::{DirectoryDisk, Disk, DiskLimits, FileSystem, Job, Lane, MemoryDisk};
 pub use error::LogError;
 pub use metrics::LogMetrics;
 pub use server::LogServer;
-pub use shell::{LogOptions, run_log_server};
+pub use shell::{DIRECTORY_CONFIG, LogOptions, run_log_server};

@@ -1,9 +1,10 @@
 //! The state that all services of a log server share.
 
 use livejoin_cluster::LinkId;
+use livejoin_protocol::attestation::AttestationRelay;
 use livejoin_protocol::replication::{Gap, RepairProgress};
 
-use crate::consensus::{Confirmations, Consensus, Peers, RecordLog, ReplicatedState, Waiter};
+use crate::consensus::{Confirmations, Consensus, DurableHead, Peers, RecordLog, ReplicatedState, Waiter};
 use crate::storage::{Event, JobError, Sequence, Storage};
 use crate::{LogConfig, LogError, LogMetrics};
 
@@ -17,6 +18,9 @@ pub struct Replica {
     pub consensus: Consensus,
     pub peers: Peers,
     pub confirmations: Confirmations,
+    /// Present on a learner.
+    pub durable_head: Option<DurableHead>,
+    pub attestations: AttestationRelay,
     /// Links that the server closes before it handles further input.
     pub rejected_links: Vec<LinkId>,
 }
@@ -38,8 +42,11 @@ impl Replica {
 
     pub fn get_repair_progress(&self) -> RepairProgress {
         let (parts, head_index) = (&self.storage.parts, self.get_state().head.index);
-        let gapless_index = parts.get_gaps().iter().map(|gap| gap.after_index).fold(head_index, u64::min);
-        let complete_index = parts.get_first_missing_index().map_or(head_index, |index| index - 1).min(gapless_index);
+        let head_index = self.durable_head.as_ref().map_or(head_index, |head| head.get_index().min(head_index));
+        let shard_gaps = parts.get_gaps().iter().filter(|gap| gap.stream.is_none());
+        let gapless_index = shard_gaps.map(|gap| gap.after_index).fold(head_index, u64::min);
+        let complete_index = parts.get_first_missing_index().map_or(head_index, |index| head_index.min(index - 1));
+        let complete_index = parts.get_gaps().iter().map(|gap| gap.after_index).fold(complete_index, u64::min);
         let missing_count_max = FULL_MISSING_LIST_FACTOR * self.config.missing_part_count_target;
         let is_missing_list_full = parts.get_missing_count() > missing_count_max;
         RepairProgress { gapless_index, complete_index, is_missing_list_full }
@@ -57,7 +64,7 @@ impl Replica {
         {
             self.storage.journal.note_applied_index(self.get_log().get_applied_id().index);
             for shard in self.config.list_stored_shards() {
-                let gap = Gap { shard, after_index: first_index - 1, through_index };
+                let gap = Gap::for_shard(shard, first_index - 1, through_index);
                 self.storage.record_event(self.consensus.get_log_mut(), Event::GapOpened(gap));
             }
         }
@@ -65,7 +72,16 @@ impl Replica {
 
     /// Returns whether the leader must add no record until some replica has caught up.
     pub fn is_replication_behind(&self) -> bool {
-        self.get_log().is_full() || self.peers.has_full_missing_list(&self.config)
+        self.consensus.is_log_full() || self.peers.has_full_missing_list(&self.config)
+    }
+
+    /// Writes the entries that a learner has deferred.
+    pub fn persist_deferred_entries(&mut self) {
+        let (head_index, journal) = (self.consensus.get_log().get_state().head.index, &mut self.storage.journal);
+        if let Some(durable_head) = &mut self.durable_head {
+            journal.request_write();
+            durable_head.observe_head(head_index, journal.queued_sequence, journal.durable_sequence);
+        }
     }
 
     /// Trims the entries that no shard needs any longer.

@@ -3,16 +3,17 @@
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId, Node};
+use livejoin_data::StreamId;
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::LogId;
-use livejoin_protocol::replication::ReplicationMessage;
+use livejoin_protocol::replication::{CopyOutcome, ReplicationMessage};
 use livejoin_protocol::writer::WriterResponse;
 use rand::Rng;
 
 use crate::consensus::{
-    Command, Confirmations, Consensus, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request,
+    Command, Confirmations, Consensus, DurableHead, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request,
 };
 use crate::replica::Replica;
 use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers};
@@ -30,6 +31,9 @@ pub struct LogServer {
     retention: Retention,
     /// The highest version of the `AdvanceLog` requests since the last poll.
     requested_version: Option<Version>,
+    /// The commit index that the next round starts by applying. A server that is the first to see a commit lets its links take the
+    /// notices before, since applying a record and encoding the readers' batches takes as long as a hop.
+    deferred_committed_index: Option<u64>,
     next_tick_at: Option<Instant>,
     is_in_contact: bool,
     /// The ticks for which a draining server still tries to hand over its leadership.
@@ -51,10 +55,21 @@ impl LogServer {
         config.validate()?;
         let incarnation = random.random();
         let (storage, log) = open_storage(Box::new(disk), &config, &metrics, incarnation)?;
+        let durable_head = (!config.is_voter()).then(|| DurableHead::new(log.get_state().head.index));
         let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
         let confirmations = Confirmations::new(incarnation);
         Ok(Self {
-            replica: Replica { config, metrics, storage, consensus, peers, confirmations, rejected_links: Vec::new() },
+            replica: Replica {
+                config,
+                metrics,
+                storage,
+                consensus,
+                peers,
+                confirmations,
+                durable_head,
+                attestations: Default::default(),
+                rejected_links: Vec::new(),
+            },
             recovery: Some(Recovery::default()),
             writers: Writers::new(LogId(random.random())),
             feeds: Feeds::default(),
@@ -62,6 +77,7 @@ impl LogServer {
             repair: Repair::default(),
             retention: Retention::default(),
             requested_version: None,
+            deferred_committed_index: None,
             next_tick_at: None,
             is_in_contact: false,
             drain_tick_count: None,
@@ -79,6 +95,11 @@ impl LogServer {
         self.failure.is_none() && self.replica.consensus.is_leader()
     }
 
+    /// Returns the file name and the offset of each live block of `stream`, for fault injection.
+    pub fn list_block_locations(&self, stream: StreamId) -> Vec<(String, u64)> {
+        self.replica.storage.list_block_locations(stream)
+    }
+
     fn handle_reader_request(&mut self, environment: &mut dyn Environment, link: LinkId, request: ReaderRequest) {
         let Self { replica, feeds, reads, .. } = self;
         let key = feeds.register_reader(link);
@@ -88,9 +109,11 @@ impl LogServer {
                 feeds.follow_streams(key, streams);
             }
             ReaderRequest::Follow { request_id, streams } => {
+                feeds.flush_progress(environment, replica, key);
                 feeds.follow_streams(key, streams);
                 feeds.acknowledge_follow(environment, key, request_id);
             }
+            ReaderRequest::AwaitVersion { version } => feeds.await_version(key, version),
             ReaderRequest::Unfollow { streams } => feeds.remove_streams(key, streams),
             ReaderRequest::PushParts { streams, after_index } => feeds.push_streams(key, streams, after_index),
             ReaderRequest::FetchParts { ids } => {
@@ -100,6 +123,12 @@ impl LogServer {
                 let task = LoadTask::new(request_id, streams, as_of, changes_through, record_index);
                 reads.add_task(replica, link, ReadTask::Load(task));
             }
+            ReaderRequest::LoadChanges { request_id, streams, as_of, record_index } => {
+                let task = LoadTask::for_changes(request_id, streams, as_of, record_index);
+                reads.add_task(replica, link, ReadTask::Load(task));
+            }
+            ReaderRequest::PauseLoads { is_paused } => reads.set_loads_paused(link, is_paused),
+            ReaderRequest::CancelLoad { request_id } => reads.cancel_load(link, request_id),
             ReaderRequest::ConfirmHead { request_id } => {
                 replica.request_confirmation(link, Waiter::Head { request_id })
             }
@@ -139,9 +168,11 @@ impl LogServer {
             ReplicationMessage::Raft { recipient_incarnation, payload } => {
                 if recipient_incarnation == replica.peers.own_incarnation {
                     replica.consensus.skip_trimmed_entries(sender, &replica.peers);
-                    replica.consensus.handle_message(sender, &payload, environment.get_time());
+                    let accepts_parts = !replica.storage.is_flush_behind() && !replica.storage.is_full();
+                    replica.consensus.handle_message(sender, &payload, accepts_parts, environment.get_time());
                 }
             }
+            ReplicationMessage::EntryDurable(id) => replica.consensus.handle_durability_report(sender, id),
             ReplicationMessage::RequestReport { after: None } if replica.is_log_lost() => {}
             // The peer repeats a request for entries only on a new link.
             ReplicationMessage::RequestReport { .. } if replica.is_log_lost() => replica.rejected_links.push(link),
@@ -152,7 +183,13 @@ impl LogServer {
                 reads.add_task(replica, link, ReadTask::Fetch(FetchTask::new(ids, true)))
             }
             ReplicationMessage::CopyShard { request_id, gap, after_stream } => {
-                reads.add_task(replica, link, ReadTask::Copy(CopyTask { request_id, gap, after_stream }));
+                reads.add_task(replica, link, ReadTask::Copy(CopyTask::new(request_id, gap, after_stream)));
+            }
+            ReplicationMessage::ContinueCopy { request_id } => {
+                if !reads.resume_copy(link, request_id) {
+                    let outcome = CopyOutcome::Unavailable;
+                    environment.send_message(link, ReplicationMessage::CopyEnded { request_id, outcome }.into());
+                }
             }
             ReplicationMessage::PartsStored { record_index, digest } => {
                 self.writers.handle_part_report(PartReport {
@@ -218,15 +255,16 @@ impl LogServer {
             if replica.storage.quarantine.is_rebuilding() && repair.is_complete(replica) {
                 replica.storage.finish_rebuild();
             }
+            replica.storage.scrub_files(replica.consensus.get_log_mut(), now)?;
             if is_tick || has_compacted {
-                replica.storage.start_maintenance(replica.consensus.get_log());
+                replica.storage.start_maintenance(replica.consensus.get_log(), repair.is_copying());
             }
         }
         replica.storage.start_writes(replica.consensus.get_log(), now);
         self.is_in_contact = replica.consensus.is_in_contact(now);
         self.relay_reader_requests(environment);
         self.close_rejected_links(environment);
-        Ok(has_work || self.replica.consensus.has_work())
+        Ok(has_work || self.deferred_committed_index.is_some() || self.replica.consensus.has_work())
     }
 
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
@@ -234,6 +272,7 @@ impl LogServer {
         replica.peers.maintain_links(environment, &replica.config);
         self.recovery.iter().for_each(|recovery| recovery.request_reports(environment, replica));
         replica.consensus.handle_tick();
+        replica.persist_deferred_entries();
         replica.trim_entries();
         self.repair.handle_tick(replica);
         writers.update_leadership(environment, replica);
@@ -248,25 +287,40 @@ impl LogServer {
     }
 
     fn run_consensus(&mut self, environment: &mut dyn Environment) -> Result<(), LogError> {
-        let Self { replica, writers, feeds, .. } = self;
+        let Self { replica, writers, .. } = self;
         replica.confirmations.start_round(&mut replica.consensus, environment.get_time());
         // Before entries of another leader are applied: they may grant the epoch number that a writer here awaits.
         writers.update_leadership(environment, replica);
+        if let Some(committed_index) = self.deferred_committed_index.take() {
+            self.apply_entries(environment, committed_index)?;
+        }
+
+        let Self { replica, writers, feeds, .. } = self;
         writers.append_stored_records(replica);
         let decisions = replica.consensus.run_round(environment, &mut replica.storage, &replica.peers)?;
         if decisions.is_snapshot_installed {
             feeds.handle_snapshot_installed();
         }
-        self.apply_entries(environment, decisions.committed_index)?;
+        writers.announce_records(environment, replica);
+        if decisions.is_commit_early {
+            writers.announce_early_commit(environment, replica);
+        }
+        if decisions.committed_index > 0 && (decisions.is_commit_early || writers.get_tail_epoch().is_some()) {
+            self.deferred_committed_index = Some(decisions.committed_index);
+        } else {
+            self.apply_entries(environment, decisions.committed_index)?;
+        }
 
         let Self { replica, writers, feeds, .. } = self;
-        writers.announce_records(environment);
         writers.update_leadership(environment, replica);
         let (head, current_epoch) = (replica.get_state().head, replica.get_state().writer_epoch);
-        for (link, waiter) in replica.confirmations.take_confirmed(decisions.read_states, replica.consensus.get_log()) {
+        let (log, is_epoch_settled) = (replica.consensus.get_log(), writers.get_tail_epoch() == Some(current_epoch));
+        for (link, waiter) in replica.confirmations.take_confirmed(decisions.read_states, log, is_epoch_settled) {
             match waiter {
                 Waiter::Feed => feeds.handle_confirmation(link),
                 Waiter::Head { request_id } => {
+                    let key = feeds.register_reader(link);
+                    feeds.await_version(key, head.version);
                     environment.send_message(link, ReaderResponse::HeadConfirmed { request_id, head }.into());
                 }
                 Waiter::Epoch { epoch, .. } if epoch != current_epoch => {
@@ -288,8 +342,9 @@ impl LogServer {
             let entry =
                 replica.consensus.get_log_mut().apply_next_entry(&mut replica.storage.parts, &replica.config)?;
             let Some(command) = entry.command else { continue };
-            writers.handle_applied_command(environment, replica, &command);
-            if let Command::Append(record) = &command {
+            if let Command::GrantEpoch { .. } = &command {
+                writers.announce_epoch(environment, replica);
+            } else if let Command::Append(record) = &command {
                 replica.metrics.applied_records.inc();
                 replica.metrics.orphan_parts.inc_by(entry.orphan_count as u64);
                 feeds.add_record(environment, replica, record);
@@ -373,7 +428,7 @@ impl Node for LogServer {
             Ok(false) => {}
             Err(error) => self.failure = Some(error),
         }
-        self.reads.get_deadline().map_or(next_tick_at, |deadline| deadline.min(next_tick_at))
+        [self.reads.get_deadline(), self.feeds.get_deadline()].into_iter().flatten().fold(next_tick_at, Instant::min)
     }
 
     fn is_ready(&self) -> bool {

@@ -5,12 +5,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use livejoin_cluster::{NodeOptions, NodeRuntime, Role};
+use livejoin_cluster::Role;
 use livejoin_protocol::record::LogTopology;
+use livejoin_runtime::{NodeOptions, NodeRuntime};
 use prometheus_client::registry::Registry;
 use tokio::sync::Notify;
 
+use crate::disk::{DirectoryConfig, LaneConfig};
 use crate::{DirectoryDisk, LogConfig, LogError, LogMetrics, LogServer};
+
+/// The jobs of the last two lanes run for hundreds of milliseconds, and must not keep the event loop or the journal from
+/// a core.
+pub const DIRECTORY_CONFIG: DirectoryConfig = DirectoryConfig {
+    owner_name: "log server",
+    is_durable: true,
+    reads_ahead: true,
+    lanes: [
+        LaneConfig { thread_name: "log-journal", thread_count: 1, nice_increment: 0 },
+        LaneConfig { thread_name: "log-fetch", thread_count: 2, nice_increment: 0 },
+        LaneConfig { thread_name: "log-load", thread_count: 4, nice_increment: 5 },
+        LaneConfig { thread_name: "log-maintain", thread_count: 3, nice_increment: 5 },
+    ],
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LogOptions {
@@ -43,8 +59,8 @@ pub async fn run_log_server(options: LogOptions) -> anyhow::Result<()> {
     let describe_directory = || format!("cannot use the data directory {}", options.data_dir.display());
     let job_completed = Arc::new(Notify::new());
     let notifier = job_completed.clone();
-    let disk =
-        DirectoryDisk::open(&options.data_dir, move || notifier.notify_one()).with_context(describe_directory)?;
+    let disk = DirectoryDisk::open(&options.data_dir, DIRECTORY_CONFIG, move || notifier.notify_one())
+        .with_context(describe_directory)?;
     let mut registry = Registry::default();
     let server = LogServer::open(config, disk, LogMetrics::register(&mut registry), &mut rand::rng());
     let mut runtime = NodeRuntime::new(&options.node, Role::Log, server.with_context(describe_directory)?, registry)?;

@@ -30,8 +30,11 @@ export function createTable(columns, rows, emptyMessage) {
   return createElement("table", {}, createElement("thead", {}, header), createElement("tbody", {}, body));
 }
 
-/** Replaces the children of an element, unless that would remove text that the user has selected. */
+/** Replaces the children of an element, unless that would remove text that the user has selected. It then says so. */
 export function replaceContent(id, ...children) {
   const [element, selection] = [document.getElementById(id), getSelection()];
-  if (selection.isCollapsed || !element.contains(selection.anchorNode)) element.replaceChildren(...children.flat());
+  const isPaused = !selection.isCollapsed && element.contains(selection.anchorNode);
+  element.toggleAttribute("data-paused", isPaused);
+  if (!isPaused) element.replaceChildren(...children.flat());
+  document.getElementById("pause-notice").hidden = !document.querySelector("[data-paused]");
 }

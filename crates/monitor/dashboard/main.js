@@ -61,6 +61,8 @@ async function pollCluster(token, signal) {
 }
 
 function signIn(token) {
+  // `fetch` throws for some other characters, which would look like a node that is down.
+  if (/[^ -~]/.test(token)) return signOut("This token has a non-ASCII character, such as a typographic quote.");
   session.abort();
   session = new AbortController();
   sessionStorage.setItem(TOKEN_KEY, token);

@@ -9,6 +9,7 @@ import {
   formatDuration,
   formatIdentifier,
   formatQuantity,
+  formatUptime,
   formatVersion,
 } from "./format.js";
 
@@ -69,6 +70,7 @@ replaceContent(
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const createName = (name) => createElement("code", {}, name);
 const createMuted = (text) => createElement("span", { class: "muted" }, text);
+const createEventCount = (count) => (count > 0 ? createElement("b", {}, formatCount(count)) : createMuted("0"));
 const createNumericColumn = (title, render) => ({ title, render, isNumeric: true });
 
 function getLagClass(lagMs) {
@@ -166,7 +168,7 @@ function renderQueries({ queries }) {
 
 function renderResets({ reset_counts, frontier_violation_count }) {
   const resets = Object.entries(reset_counts).map(([reason, count]) => [`Resets: ${formatIdentifier(reason)}`, count]);
-  const renderCount = ([, count]) => (count > 0 ? createElement("b", {}, formatCount(count)) : createMuted("0"));
+  const renderCount = ([, count]) => createEventCount(count);
   const columns = [{ title: "Event", render: ([name]) => name }, createNumericColumn("Count", renderCount)];
   replaceContent("resets", createTable(columns, [["Frontier violations", frontier_violation_count], ...resets]));
 }
@@ -189,7 +191,8 @@ export function renderNodes({ nodes }, filterText) {
     const text = formatIdentifier([name, role, mode, machine, state].join(" ")).toLowerCase();
     return words.every((word) => text.includes(formatIdentifier(word)));
   };
-  const isHealthy = (node) => node.state === "ready" && !(node.lag_ms >= LAG_THRESHOLDS_MS[1]);
+  const isHealthy = (node) =>
+    node.state === "ready" && node.restart_count === 0 && !(node.lag_ms >= LAG_THRESHOLDS_MS[1]);
   const rows = nodes.filter(isMatch).sort((left, right) => isHealthy(left) - isHealthy(right));
   const columns = [
     { title: "Node", render: ({ name }) => createName(name) },
@@ -200,6 +203,8 @@ export function renderNodes({ nodes }, filterText) {
     },
     { title: "Machine", render: ({ machine, address }) => [machine, " ", createMuted(address)] },
     { title: "Release", render: ({ release }) => release ?? "–" },
+    createNumericColumn("Uptime", (node) => formatUptime(node.uptime_ms)),
+    createNumericColumn("Restarts, 5 min", (node) => createEventCount(node.restart_count)),
     createNumericColumn("Version", (node) => formatVersion(node.version)),
     createNumericColumn("Lag", (node) => createLag(node.lag_ms)),
     createNumericColumn("Cores", (node) => formatCores(node.cpu_cores)),

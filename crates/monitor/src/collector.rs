@@ -14,6 +14,9 @@ const HISTORY_COUNT_MAX: usize = 300;
 /// A node stays listed for this long after it has left the member list.
 const STOPPED_NODE_DURATION: Duration = Duration::from_secs(60);
 
+/// The time for which a restart is counted.
+pub const RESTART_WINDOW: Duration = Duration::from_secs(300);
+
 const ROLE_ORDER: [&str; 4] = ["log", "primary", "engine", "gateway"];
 
 /// The answers of all members to one request each.
@@ -22,6 +25,15 @@ pub struct Round {
     pub finished_at: Instant,
     pub unix_time_ms: u64,
     pub answers: Vec<Answer>,
+    /// By name. It includes nodes that have left the member list.
+    pub starts: BTreeMap<String, NodeStarts>,
+}
+
+pub struct NodeStarts {
+    /// The start of the newest process, by the node's own clock.
+    pub start_unix_time_ms: u64,
+    /// Within `RESTART_WINDOW`.
+    pub restart_count: usize,
 }
 
 struct KnownNode {
@@ -61,12 +73,12 @@ impl Collector {
     }
 
     /// Returns `None` for the first round, since rates need two.
-    pub fn add_round(&mut self, round: Round) -> Option<Snapshot> {
+    pub fn add_round(&mut self, mut round: Round) -> Option<Snapshot> {
         let now = round.started_at;
-        round.answers.into_iter().for_each(|answer| self.add_answer(answer, now));
+        round.answers.drain(..).for_each(|answer| self.add_answer(answer, now));
         self.nodes.retain(|_, node| now < node.listed_at + STOPPED_NODE_DURATION);
         let reports = Reports(self.nodes.iter().filter_map(|(name, node)| node.get_sample(name, now)).collect());
-        let mut nodes: Vec<_> = self.nodes.iter().map(|(name, node)| self.summarize_node(name, node, now)).collect();
+        let mut nodes: Vec<_> = self.nodes.iter().map(|(name, node)| self.summarize_node(name, node, &round)).collect();
         // Comparing lengths first puts `engine-2` before `engine-10`.
         nodes.sort_by_key(|node| (ROLE_ORDER.iter().position(|role| *role == node.role), node.name.len()));
 
@@ -90,7 +102,7 @@ impl Collector {
             reset_counts: reports.count_resets(),
             frontier_violation_count: reports.count_frontier_violations(),
         };
-        snapshot.problems = find_problems(&snapshot, &reports, &self.log_servers);
+        snapshot.problems = find_problems(&snapshot, &reports, &self.log_servers, &round.starts);
         Some(snapshot)
     }
 
@@ -104,7 +116,9 @@ impl Collector {
         self.nodes.insert(name, node);
     }
 
-    fn summarize_node(&self, name: &str, node: &KnownNode, now: Instant) -> NodeSummary {
+    fn summarize_node(&self, name: &str, node: &KnownNode, round: &Round) -> NodeSummary {
+        let now = round.started_at;
+        let starts = round.starts.get(name);
         let sample = node.get_sample(name, now);
         let report = sample.as_ref().map(|sample| sample.report);
         let status = report.map(|report| &report.status);
@@ -128,6 +142,8 @@ impl Collector {
             mode: status.and_then(|status| status.state.clone().or(status.is_leader.then(|| "leader".to_owned()))),
             error: node.error.clone(),
             release: report.map(|report| report.release.clone()),
+            uptime_ms: report.and(starts).map(|starts| round.unix_time_ms.saturating_sub(starts.start_unix_time_ms)),
+            restart_count: starts.map_or(0, |starts| starts.restart_count),
             version,
             lag_ms: report.and_then(compute_lag_ms),
             cpu_cores: sample.as_ref().map(|sample| sample.compute_rate("process_cpu_seconds_total")),

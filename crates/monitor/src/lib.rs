@@ -1,6 +1,6 @@
 //! The operator's view: turns the reports of all nodes into one snapshot, for the dashboard and `livejoin status`.
 //!
-//! No I/O and no clock: `livejoin-cluster` fetches the reports and serves the result.
+//! No I/O and no clock: `livejoin-runtime` fetches the reports and serves the result.
 
 mod collector;
 mod metrics;
@@ -9,7 +9,7 @@ mod report;
 mod snapshot;
 mod summary;
 
-pub use collector::{Collector, Round};
+pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round};
 pub use problems::LAG_WARNING_MS;
 pub use report::{Answer, NodeReport};
 pub use snapshot::{

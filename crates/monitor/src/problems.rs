@@ -1,10 +1,14 @@
 //! Decides what needs an operator's attention. The number of problems does not grow with the number of nodes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use crate::summary::Reports;
-use crate::{NodeState, NodeSummary, Problem, Severity, Snapshot};
+use crate::{NodeStarts, NodeState, NodeSummary, Problem, RESTART_WINDOW, Severity, Snapshot};
 
 /// A node, a stream or a query that lags by this much is reported.
 pub const LAG_WARNING_MS: u64 = 1000;
+/// More than an upgrade and its rollback take.
+const CRASH_LOOP_RESTART_COUNT: usize = 3;
 const LISTED_NAME_COUNT_MAX: usize = 5;
 
 #[derive(Default)]
@@ -47,6 +51,9 @@ impl Problems {
         // A node that shuts down leaves the member list at once, and one that fails first misses some rounds.
         let failed_nodes = nodes.iter().filter(|node| node.state == NodeState::Stopped && node.error.is_some());
         self.add_list("Failed within the last minute", failed_nodes.map(|node| &node.name));
+        let samples = reports.list_samples("engine").chain(reports.list_samples("gateway"));
+        let full_nodes = samples.filter(|sample| sample.report.status.is_memory_exhausted);
+        self.add_list("At the memory budget, and admitting nothing new", full_nodes.map(|sample| sample.name));
         let lagging_nodes = nodes.iter().filter(|node| node.lag_ms >= Some(LAG_WARNING_MS));
         self.add_list(&format!("Frontier lag of {LAG_WARNING_MS} ms or more"), lagging_nodes.map(|node| &node.name));
         for sample in reports.list_samples("primary") {
@@ -57,6 +64,12 @@ impl Problems {
         }
     }
 
+    fn check_restarts(&mut self, starts: &BTreeMap<String, NodeStarts>) {
+        let looping_nodes = starts.iter().filter(|(_, starts)| starts.restart_count >= CRASH_LOOP_RESTART_COUNT);
+        let descriptions = looping_nodes.map(|(name, starts)| format!("{name} ({} times)", starts.restart_count));
+        self.add_list(&format!("Restarted repeatedly within {} minutes", RESTART_WINDOW.as_secs() / 60), descriptions);
+    }
+
     fn check_log(&mut self, reports: &Reports<'_>, log_servers: &[String]) {
         let is_absent = |index| reports.list_samples("log").all(|it| it.report.status.server_index != Some(index));
         let absent_servers = log_servers.iter().enumerate().filter(|(index, _)| is_absent(*index));
@@ -64,6 +77,25 @@ impl Problems {
         self.add_list("Log servers without a report", absent_servers);
         let copying_servers = reports.list_samples("log").filter(|sample| sample.report.status.shard_gap_count > 0);
         self.add_list("Copying shards from peers", copying_servers.map(|sample| sample.name));
+    }
+
+    /// Merges the gateways that report the same cause.
+    fn check_staleness(&mut self, reports: &Reports<'_>) {
+        let mut connection_counts = BTreeMap::<&str, u64>::new();
+        for staleness in reports.list_samples("gateway").flat_map(|sample| &sample.report.status.staleness) {
+            *connection_counts.entry(&staleness.message).or_default() += staleness.connection_count;
+        }
+        for (cause, count) in connection_counts {
+            self.add_problem(Severity::Critical, format!("Results are stale, because {cause} (connections: {count})"));
+        }
+        let isolated_gateways = reports.list_samples("gateway").filter(|sample| sample.report.status.is_isolated);
+        self.add_list("Cut off from the engines or the log", isolated_gateways.map(|sample| sample.name));
+    }
+
+    fn check_tenants(&mut self, reports: &Reports<'_>) {
+        let tenants = reports.list_samples("engine").flat_map(|sample| &sample.report.status.busy_tenants);
+        let names: BTreeSet<_> = tenants.filter(|it| it.busy_ms >= LAG_WARNING_MS).map(|it| &it.name).collect();
+        self.add_list("Tenants above their share of an engine, whose own results wait", names.into_iter());
     }
 
     fn check_frontiers(&mut self, snapshot: &Snapshot) {
@@ -78,12 +110,20 @@ impl Problems {
     }
 }
 
-pub(crate) fn find_problems(snapshot: &Snapshot, reports: &Reports<'_>, log_servers: &[String]) -> Vec<Problem> {
+pub(crate) fn find_problems(
+    snapshot: &Snapshot,
+    reports: &Reports<'_>,
+    log_servers: &[String],
+    starts: &BTreeMap<String, NodeStarts>,
+) -> Vec<Problem> {
     let mut problems = Problems::default();
     problems.check_roles(&snapshot.nodes);
+    problems.check_staleness(reports);
     problems.check_log(reports, log_servers);
     problems.check_frontiers(snapshot);
+    problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
+    problems.check_restarts(starts);
     problems.0.sort_by_key(|problem| problem.severity);
     problems.0
 }

@@ -53,6 +53,25 @@ pub(crate) struct RoleStatus {
     pub queries: Vec<QueryStatus>,
     pub shard_lag_ms: BTreeMap<u32, u64>,
     pub stalled_streams: Vec<StalledStream>,
+    pub is_memory_exhausted: bool,
+    pub busy_tenants: Vec<BusyTenant>,
+    /// Whether a gateway is cut off from the cluster.
+    pub is_isolated: bool,
+    pub staleness: Vec<Staleness>,
+}
+
+/// A tenant whose views have needed more than their share of an engine for `busy_ms`.
+#[derive(Deserialize)]
+pub(crate) struct BusyTenant {
+    pub name: String,
+    pub busy_ms: u64,
+}
+
+/// One cause for which a gateway's results are stale.
+#[derive(Deserialize)]
+pub(crate) struct Staleness {
+    pub message: String,
+    pub connection_count: u64,
 }
 
 #[derive(Default, Deserialize)]

@@ -87,6 +87,10 @@ pub struct NodeSummary {
     pub mode: Option<String>,
     pub error: Option<String>,
     pub release: Option<String>,
+    /// It compares two machines' wall clocks.
+    pub uptime_ms: Option<u64>,
+    /// Within the last 5 minutes, as far as the collecting node has seen them.
+    pub restart_count: usize,
     pub version: Option<Version>,
     /// The time by which the node trails the log. For an engine, also the delay of its most delayed view.
     pub lag_ms: Option<u64>,

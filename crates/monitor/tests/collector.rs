@@ -30,7 +30,14 @@ impl Driver {
         };
         self.now += Duration::from_secs(1);
         let answers = reports.into_iter().map(|(name, report)| create_answer(name.into(), report)).collect();
-        self.collector.add_round(Round { started_at: self.now, finished_at: self.now, unix_time_ms: 0, answers })
+        let starts = Default::default();
+        self.collector.add_round(Round {
+            started_at: self.now,
+            finished_at: self.now,
+            unix_time_ms: 0,
+            answers,
+            starts,
+        })
     }
 }
 
@@ -112,4 +119,31 @@ fn summarize_the_failure_of_hundreds_of_nodes_and_then_forget_them() {
     assert_eq!(snapshots[0].nodes[299].state, NodeState::Stopped);
     assert!(snapshots[0].problems[5].message.starts_with("Failed within the last minute: engine-0"));
     assert!(snapshots[59].nodes.is_empty());
+}
+
+#[test]
+fn report_each_cause_of_staleness_once_for_all_gateways() {
+    let report = |connection_count: u64, is_isolated: bool| {
+        let staleness = json!([{"message": "no writer is active", "connection_count": connection_count}]);
+        create_report(json!({"staleness": staleness, "is_isolated": is_isolated}), "")
+    };
+    let reports = || [("gateway-0", report(3, false)), ("gateway-1", report(4, true))];
+    let mut driver = Driver::new();
+    driver.add_round(reports());
+    let problems = driver.add_round(reports()).unwrap().problems;
+    let messages: Vec<_> = problems.iter().map(|problem| problem.message.as_str()).collect();
+    assert!(messages.contains(&"Results are stale, because no writer is active (connections: 7)"), "{messages:?}");
+    assert!(messages.contains(&"Cut off from the engines or the log: gateway-1"), "{messages:?}");
+}
+
+#[test]
+fn name_each_tenant_that_stays_above_its_share_once() {
+    let tenants = json!([{"name": "team_id=7", "busy_ms": 1500}, {"name": "team_id=8", "busy_ms": 500}]);
+    let reports = || ["engine-0", "engine-1"].map(|name| (name, create_report(json!({"busy_tenants": tenants}), "")));
+    let mut driver = Driver::new();
+    driver.add_round(reports());
+    let problems = driver.add_round(reports()).unwrap().problems;
+    let messages: Vec<_> = problems.iter().map(|problem| problem.message.as_str()).collect();
+    let expected_message = "Tenants above their share of an engine, whose own results wait: team_id=7";
+    assert!(messages.contains(&expected_message), "{messages:?}");
 }

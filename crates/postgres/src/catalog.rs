@@ -1,55 +1,91 @@
 //! PostgreSQL's description of its tables, as `catalog.sql` returns it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{DataType, EnumType};
+use livejoin_data::{DataType, EnumType, Names, ObjectName};
+use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 
+use crate::collation::TextCatalog;
+use crate::column_swaps::mark_reused_names;
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::Generation;
+use crate::settings::{UpstreamSettings, read_settings};
 use crate::setup::SlotName;
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Catalog {
+    pub database: String,
+    /// Every commit that the catalog reflects ends at or below this LSN.
+    pub lsn: u64,
     pub publication: Option<Publication>,
     pub tables: Vec<CatalogTable>,
+    #[serde(skip)]
+    pub settings: UpstreamSettings,
+    #[serde(skip)]
+    pub text: TextCatalog,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Publication {
+    pub id: u32,
     pub name: String,
     /// Whether it sends every change, unfiltered, and under the id of the partition that holds the row.
     pub is_complete: bool,
-    pub relation_ids: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct CatalogTable {
     pub id: u32,
+    /// The table's `Table::name`, which includes the schema if the table is not visible on the search path.
     pub name: String,
+    pub sql_name: SqlName,
     /// Quoted for use in SQL.
     pub qualified_name: String,
     /// Whether it is partitioned or has had children, and the event trigger is missing or disabled.
     pub lacks_event_trigger: bool,
     pub has_inheritance: bool,
+    /// Whether the table or one of its partitions has row level security enabled.
     pub has_row_security: bool,
+    /// Whether the table's policies apply to the source's role.
+    pub is_row_security_active: bool,
+    pub is_schema_usable: bool,
     pub estimated_row_count: u64,
     /// The table and its partitions at every level.
     pub relations: Vec<Relation>,
     /// Column numbers. `None` also for a deferrable key, which is no replica identity.
     pub primary_key: Option<Vec<usize>>,
+    /// What a checkpoint of format 2 has hashed: `dependency_revision`, and the revisions of `relations`.
     pub revision: String,
+    /// Of the primary key constraint, the publication and the event trigger.
+    pub dependency_revision: String,
+    /// Whether the publication includes future partitions too.
+    pub is_root_published: bool,
     pub columns: Vec<CatalogColumn>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct SqlName {
+    pub schema: String,
+    pub name: String,
+    pub is_visible: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Relation {
     pub id: u32,
     pub name: String,
-    pub has_storage: bool,
+    /// The transaction that made it a partition.
+    pub attachment_xid: Option<String>,
+    pub revision: String,
+    /// `None` for a partitioned table. A rewrite or a truncation changes it.
+    pub file_id: Option<u32>,
+    /// By column number minus 1. `None` for a dropped column.
+    pub column_names: Vec<Option<String>>,
+    pub is_published: bool,
     pub is_logged: bool,
     /// Whether the replica identity includes the primary key, and no column that PostgreSQL refuses to publish.
     pub has_usable_identity: bool,
@@ -61,9 +97,13 @@ pub(crate) struct CatalogColumn {
     pub number: usize,
     pub name: String,
     pub is_nullable: bool,
+    pub collation: Option<String>,
     pub is_readable: bool,
     pub generation: Option<Generation>,
     pub revision: String,
+    /// Whether another column may recently have had its name.
+    #[serde(skip)]
+    pub is_name_reused: bool,
     pub data_type: CatalogType,
 }
 
@@ -72,6 +112,7 @@ pub(crate) struct CatalogColumn {
 pub(crate) struct CatalogType {
     pub id: u32,
     pub name: String,
+    pub enum_name: Option<SqlName>,
     pub is_array: bool,
     /// Whether a value's text form is independent of other catalog rows, whose changes the stream does not report.
     pub has_stable_text: bool,
@@ -83,6 +124,7 @@ pub(crate) struct CatalogType {
 /// Replaces the placeholders `:event_trigger` and `:publication` in `sql`, and those named after an SQL file.
 pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
     sql.replace(":relation_revision", include_str!("relation_revision.sql"))
+        .replace(":search_path", include_str!("search_path.sql"))
         .replace(":generation", include_str!("generation.sql"))
         .replace(":event_trigger_revision", include_str!("event_trigger_revision.sql"))
         .replace(":event_trigger", &quote_literal(TRIGGER_NAME))
@@ -90,14 +132,55 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 }
 
 impl Catalog {
-    pub async fn read(connection: &mut Connection, publication: &SlotName) -> Result<Self> {
-        connection.query_json(&expand_sql(include_str!("catalog.sql"), publication)).await
+    pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
+        let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
+        let sql =
+            expand_sql(include_str!("catalog.sql"), publication).replace(":qualified_names", &quote_literal(&names));
+        let mut catalog: Self = connection.query_json(&sql).await?;
+        mark_reused_names(connection, &mut catalog.tables).await?;
+        catalog.settings = read_settings(connection, &catalog, source).await?;
+        catalog.text = TextCatalog::read(connection, &source.list_collation_names()).await?;
+        Ok(catalog)
+    }
+
+    pub fn build_names(&self) -> Names {
+        let types = self.tables.iter().flat_map(|table| &table.columns).map(|column| &column.data_type);
+        let enum_names: BTreeMap<_, _> = types.filter_map(|it| Some((&it.name, it.enum_name.as_ref()?))).collect();
+        Names {
+            database: Some(self.database.clone()),
+            tables: self.tables.iter().map(|table| table.sql_name.build_object_name(&table.name)).collect(),
+            types: enum_names.into_iter().map(|(key, name)| name.build_object_name(key)).collect(),
+        }
+    }
+}
+
+impl SqlName {
+    fn build_object_name(&self, key: &str) -> ObjectName {
+        let Self { schema, name, is_visible } = self.clone();
+        ObjectName { schema: Some(schema), name, is_visible, key: key.to_owned() }
+    }
+
+    /// Returns the key of the table that declares this one in `schema.sql`. A name without a schema is searched.
+    pub fn find_declaration<'a>(&self, declarations: &'a Application) -> Option<&'a str> {
+        let is_match = |declared: &&ObjectName| {
+            declared.name == self.name && declared.schema.as_ref().map_or(self.is_visible, |it| *it == self.schema)
+        };
+        Some(&declarations.get_schema().names.as_ref()?.tables.iter().find(is_match)?.key)
     }
 }
 
 impl CatalogTable {
     pub fn list_storage_relations(&self) -> impl Iterator<Item = &Relation> {
-        self.relations.iter().filter(|relation| relation.has_storage)
+        self.relations.iter().filter(|relation| relation.file_id.is_some())
+    }
+
+    pub fn is_in_publication(&self) -> bool {
+        self.list_storage_relations().all(|relation| relation.is_published)
+    }
+
+    /// Returns whether the replication stream has every change of the table, given a complete publication.
+    pub fn is_published(&self) -> bool {
+        self.is_in_publication() && !self.lacks_event_trigger
     }
 
     pub fn get_column(&self, index: usize) -> &CatalogColumn {

@@ -1,33 +1,54 @@
--- Describes the tables on the search path and the publication named :publication, as one JSON value.
+-- Describes the tables on the search path, those among the JSON array of [schema, name], and the
+-- publication named :publication, as one JSON value.
 --
--- A `revision` changes whenever rows may have changed without a replication message. It is built from object ids and
--- the `xmin` of catalog rows, so that a change is noticed even after it has been reverted.
+-- Revisions are built from object ids and the `xmin` of catalog rows, so that a change is noticed even after it has been
+-- reverted. `revision.rs` compares them.
 WITH publication AS (
     SELECT p.xmin, p.* FROM pg_publication p WHERE pubname = :publication
+), published (oid) AS (
+    -- `pg_get_publication_tables` would wait for the locks on the tables.
+    SELECT c.oid FROM pg_class c, publication p
+    WHERE c.relkind IN ('r', 'p') AND (puballtables
+        OR c.oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM publication))
+        OR c.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = (SELECT oid FROM publication)))
+), visible (oid) AS (
+    SELECT DISTINCT ON (relname) c.oid FROM :search_path path
+    JOIN pg_namespace n ON nspname = path.name JOIN pg_class c ON relnamespace = n.oid
+    WHERE has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE ORDER BY relname, rank
 ), event_trigger (revision) AS (
     :event_trigger_revision
 )
 SELECT json_build_object(
+    'database', current_database(),
+    'lsn', pg_current_wal_insert_lsn() - '0/0',
     'publication', (
         SELECT json_build_object(
+            'id', oid::bigint,
             'name', pubname,
             'is_complete', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND NOT EXISTS (
-                SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL)),
-            'relation_ids', ARRAY(SELECT relid::bigint FROM pg_get_publication_tables(pubname::text)))
+                SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL)))
         FROM publication p),
     'tables', ARRAY(
         SELECT json_build_object(
             'id', c.oid::bigint,
-            'name', c.relname,
+            -- Unique, since a name with a dot is quoted.
+            'name', CASE WHEN c.oid NOT IN (TABLE visible) THEN format('%I.%I', n.nspname, c.relname)
+                WHEN c.relname ~ '[."]' THEN quote_ident(c.relname) ELSE c.relname END,
+            'sql_name', json_build_object('schema', n.nspname, 'name', c.relname, 'is_visible', c.oid IN (TABLE visible)),
             'qualified_name', format('%I.%I', n.nspname, c.relname),
             'lacks_event_trigger', needs_event_trigger AND NOT EXISTS (TABLE event_trigger),
             'has_inheritance', c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
-            'has_row_security', row_security_active(c.oid),
+            'has_row_security', tree.has_row_security,
+            'is_row_security_active', row_security_active(c.oid),
+            'is_schema_usable', has_schema_privilege(n.oid, 'USAGE'),
             'estimated_row_count', tree.estimated_row_count,
             'relations', tree.relations,
             'primary_key', CASE WHEN NOT k.condeferrable THEN k.conkey END,
             'revision', concat_ws(' ', k.oid, tree.revision, (SELECT concat_ws(' ', oid, xmin) FROM publication),
                 (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
+            'dependency_revision', concat_ws(' ', k.oid, (SELECT concat_ws(' ', oid, xmin) FROM publication),
+                (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
+            'is_root_published', c.oid IN (TABLE published),
             'columns', ARRAY(
                 SELECT json_build_object(
                     'number', a.attnum,
@@ -36,6 +57,11 @@ SELECT json_build_object(
                     'is_nullable', NOT a.attnotnull OR EXISTS (
                         SELECT FROM pg_constraint
                         WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated AND a.attnum = ANY(conkey)),
+                    -- NULL for the default collation.
+                    'collation', (
+                        SELECT CASE WHEN pg_collation_is_visible(l.oid) THEN collname::text
+                            ELSE (SELECT nspname FROM pg_namespace WHERE oid = collnamespace) || '.' || collname END
+                        FROM pg_collation l WHERE l.oid = a.attcollation AND collprovider <> 'd'),
                     'is_readable', has_column_privilege(c.oid, a.attnum, 'SELECT'),
                     'generation', CASE WHEN d.oid IS NOT NULL THEN :generation END,
                     'revision', concat_ws(' ', a.xmin, d.oid, copies.revision),
@@ -51,7 +77,12 @@ SELECT json_build_object(
                             WHERE typtype = 'd' OR (typcategory = 'A' AND NOT is_array))
                         SELECT json_build_object(
                             'id', oid::bigint,
-                            'name', CASE typtype WHEN 'e' THEN typname::text ELSE format_type(oid, modifier) END,
+                            'name', CASE WHEN typtype = 'e' AND pg_type_is_visible(oid) AND typname !~ '[."]'
+                                THEN typname::text ELSE format_type(oid, modifier) END,
+                            'enum_name', CASE typtype WHEN 'e' THEN json_build_object(
+                                'schema', (SELECT nspname FROM pg_namespace WHERE oid = typnamespace),
+                                'name', typname,
+                                'is_visible', pg_type_is_visible(oid)) END,
                             'is_array', is_array,
                             'has_stable_text', CASE WHEN typnamespace = 'pg_catalog'::regnamespace
                                 THEN typtype <> 'c' AND typname !~ '^(reg|aclitem$)'
@@ -79,27 +110,37 @@ SELECT json_build_object(
         LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
         CROSS JOIN LATERAL (SELECT c.relkind = 'p' OR c.relhassubclass AS needs_event_trigger) requirement
         CROSS JOIN LATERAL (
-            WITH RECURSIVE member (oid, attachment_xid) AS (
-                SELECT c.oid, NULL::xid
+            WITH RECURSIVE member (oid, attachment_xid, is_published) AS (
+                SELECT c.oid, NULL::xid, c.oid IN (TABLE published)
                 UNION ALL
-                SELECT inhrelid, i.xmin FROM member JOIN pg_inherits i ON inhparent = member.oid
+                SELECT inhrelid, i.xmin, is_published OR inhrelid IN (TABLE published)
+                FROM member JOIN pg_inherits i ON inhparent = member.oid
                 -- Queries omit a partition from the first commit of a concurrent detach on.
                 WHERE NOT inhdetachpending)
             SELECT
                 json_agg(json_build_object(
                     'id', m.oid::bigint,
                     'name', m.oid::regclass,
-                    'has_storage', relkind <> 'p',
+                    'attachment_xid', attachment_xid,
+                    'revision', :relation_revision,
+                    'file_id', CASE WHEN relkind <> 'p' THEN relfilenode::bigint END,
+                    'column_names', ARRAY(
+                        SELECT CASE WHEN NOT attisdropped THEN attname END FROM pg_attribute
+                        WHERE attrelid = m.oid AND attnum > 0 ORDER BY attnum),
+                    'is_published', is_published,
                     'is_logged', relpersistence = 'p' AND relkind <> 'f',
                     -- From PostgreSQL 18 on, updates fail if the identity has a generated column that is not published.
                     'has_usable_identity', relreplident = 'd' OR relreplident = 'f' AND NOT (
                         current_setting('server_version_num')::int >= 180000 AND EXISTS (
                             SELECT FROM pg_attribute WHERE attrelid = m.oid AND attgenerated <> '' AND NOT attisdropped)))
                     ORDER BY m.oid) AS relations,
+                bool_or(relrowsecurity) AS has_row_security,
                 array_agg(m.oid) FILTER (WHERE m.relispartition) AS partition_ids,
                 string_agg(concat_ws(' ', attachment_xid, :relation_revision), ' ' ORDER BY m.oid) AS revision,
                 coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count
             FROM member JOIN pg_class m ON m.oid = member.oid) tree
-        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
+        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition
+            AND (c.oid IN (TABLE visible) OR (n.nspname, c.relname) IN (
+                SELECT (pair ->> 0)::name, (pair ->> 1)::name FROM json_array_elements(:qualified_names) pair))
             AND n.nspname NOT IN ('pg_catalog', 'information_schema')
-        ORDER BY c.relname))
+        ORDER BY c.relname, n.nspname))

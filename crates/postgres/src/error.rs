@@ -3,12 +3,16 @@
 use livejoin_sql::CompileError;
 use pg_walstream::ReplicationError;
 
+use crate::connection::ServerError;
+
 pub(crate) type Result<T, E = SourceError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SourceError {
     #[error("{0}")]
-    Upstream(ReplicationError),
+    Server(ServerError),
+    #[error("the connection to PostgreSQL failed: {0}")]
+    Connection(#[from] std::io::Error),
     /// A setting, privilege, table or value that an operator has to change.
     #[error("{0}")]
     Setup(String),
@@ -18,15 +22,23 @@ pub(crate) enum SourceError {
     Reload(Reload),
     #[error("the definition of a replicated table has changed")]
     CatalogChanged,
+    #[error("a statement waits for an exclusive lock on the table, so the copy is abandoned")]
+    LockRequested,
     #[error("a new connection has another server or other settings: {0}")]
     TargetChanged(String),
     #[error("this source is no longer active")]
     Deactivated,
 }
 
+impl SourceError {
+    pub fn get_sql_state(&self) -> Option<&str> {
+        if let Self::Server(error) = self { Some(&error.sql_state) } else { None }
+    }
+}
+
 impl From<ReplicationError> for SourceError {
     fn from(error: ReplicationError) -> Self {
-        Self::Upstream(error)
+        Self::Response(error.to_string())
     }
 }
 
@@ -48,6 +60,13 @@ pub(crate) struct Reload {
     pub message: String,
     /// The commits at or below this LSN are known to be in the database still.
     pub surviving_lsn: u64,
+}
+
+/// Within a stream, the cause of a reload discards the rows of one table only.
+impl From<Reload> for String {
+    fn from(reload: Reload) -> Self {
+        reload.message
+    }
 }
 
 impl Reload {

@@ -7,16 +7,10 @@ use livejoin_sql::{Application, Node, Operator, Variable};
 use serde::Deserialize;
 
 use crate::catalog::CatalogTable;
-use crate::connection::quote_identifier;
 
 const CASE_FUNCTIONS: [&str; 5] = ["lower", "upper", "initcap", "texticlike", "texticnlike"];
 /// The ends of the names of the calls that order their arguments.
 const ORDER_SUFFIXES: [&str; 5] = ["_lt", "_le", "_gt", "_ge", "MINMAXEXPR"];
-/// The functions that depend on the bytes of a character.
-const BYTE_FUNCTIONS: [&str; 4] = ["ascii", "chr", "md5", "octet_length"];
-/// The functions that depend on where a character ends.
-const CHARACTER_FUNCTIONS: &str = "btrim char_length character_length left length lpad ltrim position reverse right rpad \
-    rtrim string_to_array strpos substr substring textlike textnlike translate";
 
 /// A generation expression, as `generation.sql` describes it.
 #[derive(Clone, Debug, Deserialize)]
@@ -24,7 +18,6 @@ pub(crate) struct Generation {
     expression: String,
     /// From PostgreSQL 16 on, they can differ from `expression`.
     partition_expressions: Vec<String>,
-    encoding: String,
     calls: Vec<Call>,
 }
 
@@ -38,9 +31,14 @@ struct Call {
 }
 
 impl Generation {
-    /// Returns why PostgreSQL's value could differ from ours, which uses built-in functions, collation `C` and UTF-8.
+    pub fn get_expression(&self) -> &str {
+        &self.expression
+    }
+
+    /// Returns why PostgreSQL's value could differ from ours, which uses built-in functions and collation `C`.
+    /// The binder refuses what depends on the encoding.
     fn find_problem(&self) -> Option<String> {
-        let Self { expression, partition_expressions, encoding, calls } = self;
+        let Self { expression, partition_expressions, calls } = self;
         if let Some(other) = partition_expressions.iter().find(|other| *other != expression) {
             return Some(format!("a partition has another expression, {other}, than {expression}"));
         }
@@ -48,13 +46,10 @@ impl Generation {
             let name = call.name.as_str();
             let is_ordering = ORDER_SUFFIXES.iter().any(|suffix| name.ends_with(suffix));
             let is_collated = is_ordering || CASE_FUNCTIONS.contains(&name) || !call.has_deterministic_collation;
-            let splits_characters = encoding == "SQL_ASCII" && CHARACTER_FUNCTIONS.split(' ').any(|it| it == name);
             if !call.is_built_in {
                 Some(format!("{expression} calls {name}, a user-defined function or operator"))
             } else if is_collated && !call.has_c_collation {
                 Some(format!("{expression} may depend on a collation other than C"))
-            } else if splits_characters || encoding != "UTF8" && BYTE_FUNCTIONS.contains(&name) {
-                Some(format!("{expression} depends on the encoding, which is {encoding} instead of UTF8"))
             } else {
                 None
             }
@@ -71,7 +66,7 @@ pub(crate) fn compile_generation_expression(
 ) -> Result<Expr<usize>, String> {
     generation.find_problem().map_or(Ok(()), Err)?;
     let sql = &generation.expression;
-    let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", quote_identifier(&table.name));
+    let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", upstream.qualified_name);
     let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.to_string())?;
     let plan = &application.list_queries()[0].plan;
     let expression = resolve_variable(&plan.root, plan.output[0], table);

@@ -4,7 +4,6 @@
 json_build_object(
     'expression', pg_get_expr(d.adbin, d.adrelid),
     'partition_expressions', coalesce(copies.expressions, '{}'),
-    'encoding', current_setting('server_encoding'),
     'calls', ARRAY(
         SELECT json_build_object(
             'name', name,

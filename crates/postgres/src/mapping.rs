@@ -1,23 +1,33 @@
 //! Compiles an application against PostgreSQL's catalog, and decides what is replicated.
 //!
 //! Only the tables and columns that queries read are replicated; stored rows hold NULL elsewhere. A migration that
-//! touches none of them therefore needs no reload.
+//! touches none of them therefore needs no copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use livejoin_data::{Column, DataType, Expr, Schema, Table, TableId, UnsupportedObject};
-use livejoin_sql::{Application, ApplicationSource};
+use livejoin_data::{
+    Column, DataType, Expr, PartitionId, Row, Schema, StreamId, Table, TableId, UnsupportedObject, get_partition,
+};
+use livejoin_sql::{Application, ApplicationSource, find_row_security_problem};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::{Catalog, CatalogColumn, CatalogTable, Publication};
+use crate::collation::TextCatalog;
+use crate::connection::quote_identifier;
 use crate::error::{Result, SourceError};
 use crate::generated::compile_generation_expression;
+use crate::indexed_columns::list_key_columns;
+use crate::settings::UpstreamSettings;
 
 pub(crate) struct Mapping {
     pub application: Arc<Application>,
-    pub tables: Vec<TableMapping>,
+    /// The tables that queries read.
+    pub tables: Vec<Arc<TableMapping>>,
+    /// Every commit that the catalog reflects ends at or below this LSN.
+    pub catalog_lsn: u64,
     pub publication: Option<Publication>,
+    pub settings: UpstreamSettings,
 }
 
 pub(crate) struct TableMapping {
@@ -26,36 +36,106 @@ pub(crate) struct TableMapping {
     /// The ascending indexes of the columns that are read from PostgreSQL.
     pub copied_columns: Vec<usize>,
     pub generated_columns: Vec<(usize, Expr<usize>)>,
+    pub stream_count: u32,
+    /// Why the table cannot be replicated until an operator acts.
+    pub problem: Option<String>,
+    pub key_columns: BTreeSet<usize>,
 }
 
 impl Mapping {
-    /// A table keeps the id that it has in `previous`. The others get ids from `previous.next_table_id` on.
+    /// As `build_partial`, but fails unless every query compiles and every table can be replicated.
     pub fn build(catalog: Catalog, source: &ApplicationSource, previous: &Schema) -> Result<Self> {
-        let mut schema = build_schema(&catalog, source, previous)?;
-        let application = Application::compile_queries(schema.clone(), &source.queries_sql)?;
+        let mapping = Self::build_partial(catalog, source, previous)?;
+        mapping.check_complete(source).map(|()| mapping)
+    }
+
+    /// Fails with every query that does not compile, and every table that cannot be replicated.
+    pub fn check_complete(&self, source: &ApplicationSource) -> Result<()> {
+        let mut errors: Vec<_> = self.list_errors().collect();
+        // A guard's error is also that of the queries that it guards.
+        let mut seen_errors = BTreeSet::new();
+        errors.retain(|error| seen_errors.insert(error.clone()));
+        let tables = &self.application.get_schema().tables;
+        if let (Some(name), _) = source.parse_partitioning()?
+            && tables.iter().all(|table| find_partition_column(table, &name).is_none())
+        {
+            errors.push(format!("no table with a primary key has the partition column \"{name}\""));
+        }
+        if errors.is_empty() { Ok(()) } else { Err(SourceError::Setup(errors.join("\n"))) }
+    }
+
+    /// A query that does not compile fails alone, and a table that cannot be replicated waits.
+    ///
+    /// A table keeps the id that it has in `previous`. The others get ids from `previous.next_table_id` on.
+    pub fn build_partial(catalog: Catalog, source: &ApplicationSource, previous: &Schema) -> Result<Self> {
+        let declarations = ApplicationSource { schema_sql: source.schema_sql.clone(), ..ApplicationSource::default() };
+        let declarations = Application::compile(&declarations, None)?;
+        let mut schema = build_schema(&catalog, source, &declarations, previous)?;
+        let application = Application::compile_each_query(Arc::new(schema.clone()), &source.queries_sql)?;
         let queries = application.list_queries().iter();
         let used_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
         // A standby follows every stream of the schema, so an unused table gets only one.
         for table in schema.tables.iter_mut().filter(|table| !used_ids.contains(&table.id)) {
             table.partition_column = None;
         }
-        let application = Arc::new(Application::compile_queries(schema, &source.queries_sql)?);
+        let application = Arc::new(Application::compile_each_query(Arc::new(schema), &source.queries_sql)?);
         let map_table = |&id: &TableId| {
             let table = application.get_schema().get_table(id).expect("a query reads the table");
             let upstream = catalog.tables.iter().find(|upstream| upstream.name == table.name);
-            TableMapping::build(&application, table, upstream.expect("the schema was built from the catalog"))
+            let upstream = upstream.expect("the schema was built from the catalog");
+            let declared_name = upstream.sql_name.find_declaration(&declarations);
+            let mut mapping = TableMapping::build(&application, table, upstream);
+            if (upstream.has_row_security || declared_name.is_some_and(|name| declarations.declares_row_security(name)))
+                && let Some(problem) = find_row_security_problem(source, application.get_schema(), &table.name)?
+            {
+                let earlier_problem = mapping.problem.map(|earlier| earlier + "\n").unwrap_or_default();
+                mapping.problem =
+                    Some(format!("{earlier_problem}cannot replicate table \"{}\": {problem}", table.name));
+            }
+            Ok(Arc::new(mapping))
         };
         let tables = used_ids.iter().map(map_table).collect::<Result<_>>()?;
-        Ok(Self { application, tables, publication: catalog.publication })
+        Ok(Self {
+            application,
+            tables,
+            publication: catalog.publication,
+            settings: catalog.settings,
+            catalog_lsn: catalog.lsn,
+        })
     }
 
-    /// Returns one hash per replicated column, of everything that its stored values depend on.
+    /// Returns the first query that does not compile, or table that cannot be replicated.
+    pub fn find_error(&self) -> Option<String> {
+        self.list_errors().next()
+    }
+
+    fn list_errors(&self) -> impl Iterator<Item = String> {
+        let query_errors = self.application.list_refused_queries().iter().map(|refused| refused.cause.to_string());
+        query_errors.chain(self.tables.iter().filter_map(|table| table.problem.clone()))
+    }
+
+    /// Compiles the queries against `schema`, which differs from their own in table ids, wait reasons and `NOT NULL`.
+    pub fn compile_application(&self, schema: Schema) -> Application {
+        Application::compile_each_query(Arc::new(schema), self.application.get_queries_sql())
+            .expect("the queries were split before")
+    }
+
+    pub fn find_table(&self, name: &str) -> Option<&Arc<TableMapping>> {
+        self.tables.iter().find(|mapping| mapping.table.name == name)
+    }
+
+    pub fn list_replicable_tables(&self) -> impl Iterator<Item = &Arc<TableMapping>> {
+        self.tables.iter().filter(|mapping| mapping.problem.is_none())
+    }
+
+    /// Returns the hashes by which a checkpoint of format 2 describes the stored columns.
     ///
     /// Rows that were stored under one mapping are valid for another whose checksums are a subset.
     pub fn compute_column_checksums(&self) -> BTreeSet<u64> {
         let partition_count = self.application.get_schema().partition_count;
         let mut checksums = BTreeSet::new();
-        for mapping @ TableMapping { table, upstream, .. } in &self.tables {
+        for mapping in &self.tables {
+            let TableMapping { table, upstream, .. } = &**mapping;
             let partitioning = table.partition_column.map(|index| (index, partition_count));
             for index in mapping.list_stored_columns() {
                 let CatalogColumn { revision, data_type, .. } = upstream.get_column(index);
@@ -67,59 +147,73 @@ impl Mapping {
         checksums
     }
 
-    /// Returns the tables that the publication lacks.
-    pub fn list_unpublished_tables(&self) -> impl Iterator<Item = &CatalogTable> {
-        self.tables.iter().map(|mapping| &mapping.upstream).filter(|table| {
-            self.publication.as_ref().is_none_or(|publication| {
-                table.list_storage_relations().any(|relation| !publication.relation_ids.contains(&relation.id))
-            })
-        })
-    }
-
-    /// Returns the index in `tables` of the table that is the relation `id`, or has it as a partition.
-    pub fn find_table_index(&self, id: u32) -> Option<usize> {
-        self.tables.iter().position(|mapping| mapping.upstream.relations.iter().any(|relation| relation.id == id))
-    }
-
-    pub fn find_table_without_event_trigger(&self) -> Option<&CatalogTable> {
-        self.tables.iter().map(|mapping| &mapping.upstream).find(|table| table.lacks_event_trigger)
-    }
-
-    /// Returns whether the replication stream has every change of the tables.
+    /// Returns whether the replication stream has every change of the tables that can be replicated.
     pub fn is_published(&self) -> bool {
         self.publication.as_ref().is_some_and(|publication| publication.is_complete)
-            && self.list_unpublished_tables().next().is_none()
-            && self.find_table_without_event_trigger().is_none()
+            && self.list_replicable_tables().all(|mapping| mapping.upstream.is_published())
     }
 }
 
 impl TableMapping {
-    fn build(application: &Application, table: &Table, upstream: &CatalogTable) -> Result<Self> {
+    fn build(application: &Application, table: &Table, upstream: &CatalogTable) -> Self {
         let keys = table.primary_key.iter().copied().chain(table.partition_column);
         let used_columns: BTreeSet<usize> = application.get_used_columns(table.id).into_iter().chain(keys).collect();
         let (mut copied_columns, mut generated_columns) = (BTreeSet::new(), Vec::new());
+        let mut problem = None;
         for index in used_columns {
             let CatalogColumn { name, generation: Some(generation), .. } = upstream.get_column(index) else {
                 copied_columns.insert(index);
                 continue;
             };
-            let expression = compile_generation_expression(
-                application.get_schema(),
-                (table, upstream),
-                index,
-                generation,
-            )
-            .map_err(|cause| {
-                SourceError::Setup(format!("cannot compute generated column \"{name}\" of \"{}\": {cause}", table.name))
-            })?;
-            expression.visit_columns(&mut |&index, _| _ = copied_columns.insert(index));
-            generated_columns.push((index, expression));
+            match compile_generation_expression(application.get_schema(), (table, upstream), index, generation) {
+                Ok(expression) => {
+                    expression.visit_columns(&mut |&index, _| _ = copied_columns.insert(index));
+                    generated_columns.push((index, expression));
+                }
+                Err(cause) => {
+                    problem.get_or_insert(format!(
+                        "cannot compute generated column \"{name}\" of \"{}\": {cause}",
+                        table.name
+                    ));
+                }
+            }
         }
         let copied_columns = Vec::from_iter(copied_columns);
-        match find_table_problem(upstream, &copied_columns) {
-            Some(problem) => Err(SourceError::Setup(format!("cannot replicate table \"{}\": {problem}", table.name))),
-            None => Ok(Self { table: table.clone(), upstream: upstream.clone(), copied_columns, generated_columns }),
+        let describe_problem = |problem| format!("cannot replicate table \"{}\": {problem}", table.name);
+        Self {
+            problem: problem.or_else(|| find_table_problem(upstream, &copied_columns).map(describe_problem)),
+            stream_count: application.get_schema().list_streams(table).count() as u32,
+            key_columns: list_key_columns(application, table),
+            table: table.clone(),
+            upstream: upstream.clone(),
+            copied_columns,
+            generated_columns,
         }
+    }
+
+    /// Fails unless the replication stream can keep the table's rows exact.
+    pub fn check_replicable(&self) -> Result<(), String> {
+        match &self.problem {
+            Some(problem) => Err(problem.clone()),
+            None if !self.upstream.is_in_publication() => Err("it is not in the publication".to_owned()),
+            None if self.upstream.lacks_event_trigger => Err("it needs the event trigger".to_owned()),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the wait reason of the table while none of its rows are stored.
+    pub fn describe_missing_rows(&self) -> &'static str {
+        if self.problem.is_some() { "it cannot be replicated" } else { "it is being copied" }
+    }
+
+    pub fn get_partition(&self, row: &[u8]) -> PartitionId {
+        let value = self.table.partition_column.map(|index| Row::new(row).get(index));
+        value.map_or(PartitionId(0), |value| get_partition(value, self.stream_count))
+    }
+
+    /// Returns the streams of a copy of the table that has `id`.
+    pub fn list_streams(&self, id: TableId) -> impl Iterator<Item = StreamId> + use<> {
+        (0..self.stream_count).map(move |partition| StreamId { table: id, partition: PartitionId(partition) })
     }
 
     pub fn list_stored_columns(&self) -> impl Iterator<Item = usize> {
@@ -128,54 +222,87 @@ impl TableMapping {
 }
 
 fn find_table_problem(table: &CatalogTable, copied_columns: &[usize]) -> Option<String> {
+    let mut problems = Vec::new();
     let mut columns = copied_columns.iter().map(|&index| table.get_column(index));
-    if let Some(column) = columns.find(|column| !column.is_readable) {
-        Some(format!("column \"{}\" is not readable; run GRANT SELECT ON {} TO ...", column.name, table.qualified_name))
-    } else if table.has_row_security {
-        Some("row level security would hide rows from the snapshot; run ALTER ROLE ... BYPASSRLS".to_owned())
-    } else if table.has_inheritance {
-        Some("it has inheritance children; only declarative partitioning is supported".to_owned())
-    } else if let Some(relation) = table.list_storage_relations().find(|relation| !relation.is_logged) {
-        Some(format!("{} is unlogged or foreign, so its changes are not in the WAL", relation.name))
-    } else {
-        let name = &table.list_storage_relations().find(|relation| !relation.has_usable_identity)?.name;
-        Some(format!(
-            "its replica identity lacks the primary key or has a generated column; \
-             run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"
-        ))
+    if let Some(CatalogColumn { name, .. }) = columns.find(|column| !column.is_readable) {
+        problems
+            .push(format!("column \"{name}\" is not readable; run GRANT SELECT ON {} TO ...", table.qualified_name));
     }
+    if !table.is_schema_usable {
+        let name = quote_identifier(&table.sql_name.schema);
+        problems.push(format!("its schema is not accessible; run GRANT USAGE ON SCHEMA {name} TO ..."));
+    }
+    if table.is_row_security_active {
+        problems.push("row level security would hide rows from the snapshot; run ALTER ROLE ... BYPASSRLS".to_owned());
+    }
+    if table.has_inheritance {
+        problems.push("it has inheritance children; only declarative partitioning is supported".to_owned());
+    }
+    if let Some(relation) = table.list_storage_relations().find(|relation| !relation.is_logged) {
+        problems.push(format!("{} is unlogged or foreign, so its changes are not in the WAL", relation.name));
+    }
+    if let Some(relation) = table.list_storage_relations().find(|relation| !relation.has_usable_identity) {
+        problems.push(format!(
+            "its replica identity lacks the primary key or has a generated column; \
+             run ALTER TABLE {} REPLICA IDENTITY DEFAULT",
+            relation.name
+        ));
+    }
+    (!problems.is_empty()).then(|| problems.join("\n  and "))
 }
 
 /// With a `schema.sql`, only the tables and columns that it declares are visible. Types and keys are the catalog's.
-fn build_schema(catalog: &Catalog, source: &ApplicationSource, previous: &Schema) -> Result<Schema> {
-    let declarations = ApplicationSource { schema_sql: source.schema_sql.clone(), ..ApplicationSource::default() };
-    let declarations = Application::compile(&declarations, None)?;
-    let (partition_column_name, partition_count) = source.parse_partitioning()?.unzip();
+fn build_schema(
+    catalog: &Catalog,
+    source: &ApplicationSource,
+    declarations: &Application,
+    previous: &Schema,
+) -> Result<Schema> {
+    let (partition_column_name, partition_count) = source.parse_partitioning()?;
     let (mut tables, mut next_table_id) = (BTreeMap::new(), previous.next_table_id);
-    let mut unsupported = declarations.get_schema().unsupported.clone();
+    let mut unsupported = Vec::new();
     for upstream in &catalog.tables {
-        let declared = declarations.get_schema().find_table(&upstream.name);
+        let declared_name = upstream.sql_name.find_declaration(declarations);
+        for object in &declarations.get_schema().unsupported {
+            let mut object = object.clone();
+            let (UnsupportedObject::Table { table, .. } | UnsupportedObject::Column { table, .. }) = &mut object;
+            if declared_name == Some(table) {
+                table.clone_from(&upstream.name);
+                unsupported.push(object);
+            }
+        }
+        let declared = declared_name.and_then(|name| declarations.get_schema().find_table(name));
         if declared.is_none() && !source.schema_sql.is_empty() {
             continue;
         }
-        let Some(mut table) = build_table(upstream, declared, &mut unsupported) else { continue };
+        let Some(mut table) = build_table(upstream, declared, &catalog.text, &mut unsupported) else { continue };
         table.id = previous.find_table(&table.name).map_or(next_table_id, |table| table.id);
         next_table_id = next_table_id.max(TableId(table.id.0 + 1));
-        let partition_column = partition_column_name.as_deref().and_then(|name| table.find_column(name));
-        table.partition_column =
-            partition_column.filter(|(_, it)| it.data_type.is_comparable()).map(|(index, _)| index);
+        table.partition_column = partition_column_name.as_deref().and_then(|name| find_partition_column(&table, name));
         tables.insert(table.id, table);
     }
-    if let Some(name) = partition_column_name.filter(|_| tables.values().all(|it| it.partition_column.is_none())) {
-        return Err(SourceError::Setup(format!("no table with a primary key has the partition column \"{name}\"")));
-    }
-    let (tables, partition_count) = (tables.into_values().collect(), partition_count.unwrap_or(1));
-    Ok(Schema { tables, next_table_id, partition_count, unsupported })
+    Ok(Schema {
+        tables: tables.into_values().collect(),
+        routings: Vec::new(),
+        replicated_routes: Vec::new(),
+        next_table_id,
+        partition_count,
+        unsupported,
+        collations: catalog.text.collations.clone(),
+        names: Some(catalog.build_names()),
+        settings: catalog.settings.settings.clone(),
+        complete_position: 0,
+    })
+}
+
+fn find_partition_column(table: &Table, name: &str) -> Option<usize> {
+    table.find_column(name).filter(|(_, column)| column.data_type.is_comparable()).map(|(index, _)| index)
 }
 
 fn build_table(
     upstream: &CatalogTable,
     declared: Option<&Table>,
+    text: &TextCatalog,
     unsupported: &mut Vec<UnsupportedObject>,
 ) -> Option<Table> {
     let name = &upstream.name;
@@ -189,8 +316,13 @@ fn build_table(
             .filter(|it| **it == DataType::Text && column.data_type.has_stable_text)
             .cloned();
         if let Some(data_type) = column.data_type.resolve_type().or(text_type) {
-            columns[column.number - 1] =
-                Column { is_nullable: column.is_nullable, ..Column::new(&column.name, data_type) };
+            let is_foreign = column.data_type.resolve_type().is_none();
+            columns[column.number - 1] = Column {
+                is_nullable: column.is_nullable,
+                collation: column.collation.clone(),
+                foreign_type: is_foreign.then(|| text.describe_foreign_type(&column.data_type)),
+                ..Column::new(&column.name, data_type)
+            };
         } else {
             let type_name = &column.data_type.name;
             let cause = if column.data_type.has_stable_text {
@@ -213,5 +345,14 @@ fn build_table(
         unsupported.push(UnsupportedObject::Table { table: name.clone(), cause: cause.to_owned() });
         return None;
     }
-    Some(Table { id: TableId(0), name: name.clone(), columns, primary_key, partition_column: None })
+    Some(Table {
+        id: TableId(0),
+        name: name.clone(),
+        columns,
+        primary_key,
+        partition_column: None,
+        wait_reason: None,
+        original_id: None,
+        has_unreadable_values: false,
+    })
 }

@@ -11,7 +11,10 @@ pub(crate) struct SourceMetrics {
     pub changes: Counter,
     pub snapshot_rows: Counter,
     pub reloads: Counter,
+    pub table_copies: Counter,
     pub session_errors: Counter,
+    pub waiting_tables: Gauge,
+    pub failed_queries: Gauge,
     pub is_active: Gauge,
     pub is_streaming: Gauge,
     pub committed_position: Gauge,
@@ -26,7 +29,8 @@ impl SourceMetrics {
             ("transactions", "Transactions read from the replication stream", &self.transactions),
             ("changes", "Net row changes of those transactions", &self.changes),
             ("snapshot_rows", "Rows read by snapshots", &self.snapshot_rows),
-            ("reloads", "Snapshots that were started", &self.reloads),
+            ("reloads", "Snapshots of all tables that were started", &self.reloads),
+            ("table_copies", "Copies of one table that were started beside the stream", &self.table_copies),
             ("session_errors", "Sessions with PostgreSQL that ended with an error", &self.session_errors),
         ] {
             registry.register(name, help, counter.clone());
@@ -34,6 +38,8 @@ impl SourceMetrics {
         for (name, help, gauge) in [
             ("is_active", "1 while this source holds the writer epoch", &self.is_active),
             ("is_streaming", "1 while this source follows the replication stream", &self.is_streaming),
+            ("waiting_tables", "Tables whose queries wait, as of this source's last deploy", &self.waiting_tables),
+            ("failed_queries", "Queries that do not compile, as of this source's last deploy", &self.failed_queries),
             ("committed_position", "Position of the newest known commit", &self.committed_position),
         ] {
             registry.register(name, help, gauge.clone());

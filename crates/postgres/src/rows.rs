@@ -1,6 +1,9 @@
 //! Encodes PostgreSQL's text values as rows and keys. The snapshot and the stream share it, so their rows are equal.
+//!
+//! A value that cannot be parsed or held is stored as *unreadable*, which fails only the views that read it.
 
-use livejoin_data::{Bump, Datum, Row, append_datum, append_key, parse_text};
+use livejoin_data::{Bump, DataType, Datum, EncodedValue, Row, append_datum, append_key, build_unreadable, parse_text};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::error::Reload;
 use crate::mapping::TableMapping;
@@ -14,7 +17,27 @@ pub(crate) enum Cell<'a> {
     Unchanged,
 }
 
-/// An error asks for a reload, which succeeds once the offending value has been changed in PostgreSQL.
+#[derive(Clone, Copy)]
+enum StoredValue<'a> {
+    Readable(Datum<'a>),
+    Unreadable(EncodedValue<'a>),
+}
+
+impl<'a> StoredValue<'a> {
+    fn get_datum(self) -> Datum<'a> {
+        if let Self::Readable(datum) = self { datum } else { Datum::Null }
+    }
+
+    /// `append` is `append_datum` or `append_key`.
+    fn append_to(self, output: &mut Vec<u8>, append: impl Fn(&mut Vec<u8>, Datum<'_>)) {
+        match self {
+            Self::Readable(datum) => append(output, datum),
+            Self::Unreadable(value) => output.extend_from_slice(value.as_bytes()),
+        }
+    }
+}
+
+/// After an error, the table has to be copied again.
 impl TableMapping {
     /// `get_cell` takes an index into `copied_columns`. `old_row` supplies the unchanged values.
     pub fn encode_row<'a>(
@@ -24,19 +47,30 @@ impl TableMapping {
         arena: &'a Bump,
     ) -> Result<Vec<u8>, Reload> {
         let value_count = self.list_stored_columns().max().map_or(0, |index| index + 1);
-        let datums = arena.alloc_slice_fill_copy(value_count, Datum::Null);
+        let values = arena.alloc_slice_fill_copy(value_count, StoredValue::Readable(Datum::Null));
         let mut capacity = value_count;
         for (cell_index, &index) in self.copied_columns.iter().enumerate() {
             let cell = get_cell(cell_index);
-            capacity += if let Cell::Text(text) = cell { text.len() + 1 } else { 0 };
-            datums[index] = self.parse_cell(index, cell, old_row, arena)?;
+            values[index] = self.parse_cell(index, cell, old_row, arena)?;
+            if let (Cell::Text(text), StoredValue::Readable(_)) = (cell, values[index]) {
+                capacity += text.len() + 1;
+            }
         }
         for (index, expression) in &self.generated_columns {
-            let datum = expression.evaluate(&|&input| datums[input], arena);
-            datums[*index] = datum.map_err(|error| self.create_error(*index, &error))?;
+            let mut has_unreadable_input = false;
+            expression.visit_columns(&mut |&input, _| {
+                has_unreadable_input |= matches!(values[input], StoredValue::Unreadable(_));
+            });
+            values[*index] = match expression.evaluate(&|&input| values[input].get_datum(), arena) {
+                _ if has_unreadable_input => {
+                    self.mark_unreadable(*index, b"", "it is generated from an unreadable value", arena)?
+                }
+                Ok(datum) => StoredValue::Readable(datum),
+                Err(error) => self.mark_unreadable(*index, b"", &error.to_string(), arena)?,
+            };
         }
         let mut row = Vec::with_capacity(capacity);
-        datums.iter().for_each(|datum| append_datum(&mut row, *datum));
+        values.iter().for_each(|value| value.append_to(&mut row, append_datum));
         Ok(row)
     }
 
@@ -44,7 +78,7 @@ impl TableMapping {
         let mut key = Vec::new();
         for &index in &self.table.primary_key {
             let cell_index = self.copied_columns.binary_search(&index).expect("key columns are copied");
-            append_key(&mut key, self.parse_cell(index, get_cell(cell_index), None, arena)?);
+            self.parse_cell(index, get_cell(cell_index), None, arena)?.append_to(&mut key, append_key);
         }
         Ok(key)
     }
@@ -61,21 +95,57 @@ impl TableMapping {
         cell: Cell<'a>,
         old_row: Option<Row<'a>>,
         arena: &'a Bump,
-    ) -> Result<Datum<'a>, Reload> {
+    ) -> Result<StoredValue<'a>, Reload> {
         match cell {
-            Cell::Null => Ok(Datum::Null),
+            Cell::Null => Ok(StoredValue::Readable(Datum::Null)),
             Cell::Text(bytes) => {
-                let text = str::from_utf8(bytes).map_err(|error| self.create_error(index, &error))?;
-                parse_text(text, &self.table.columns[index].data_type, arena)
-                    .map_err(|error| self.create_error(index, &error))
+                let Ok(text) = str::from_utf8(bytes) else {
+                    return self.mark_unreadable(index, bytes, "it does not convert to UTF-8", arena);
+                };
+                let data_type = &self.table.columns[index].data_type;
+                match parse_text(text, data_type, arena) {
+                    Ok(datum) => Ok(StoredValue::Readable(datum)),
+                    Err(error) => self.mark_unreadable(index, bytes, &error.to_string(), arena),
+                }
             }
-            Cell::Unchanged => old_row
-                .map(|row| row.get(index))
-                .ok_or_else(|| self.create_error(index, &"it is marked as unchanged, and the previous row is unknown")),
+            Cell::Unchanged => match old_row.map(|row| row.get_encoded(index)) {
+                Some(value) if value.is_unreadable() => Ok(StoredValue::Unreadable(value)),
+                Some(value) => Ok(StoredValue::Readable(value.decode())),
+                None => Err(self.create_error(index, "it is marked as unchanged, and the previous row is unknown")),
+            },
         }
     }
 
-    fn create_error(&self, index: usize, cause: &dyn std::fmt::Display) -> Reload {
+    /// Fails for a value that a lookup would have to find, since an index holds an unreadable value where it holds NULL.
+    fn mark_unreadable<'a>(
+        &self,
+        index: usize,
+        text: &[u8],
+        cause: &str,
+        arena: &'a Bump,
+    ) -> Result<StoredValue<'a>, Reload> {
+        // Tabs see the cause, so it must not quote the value.
+        let cause = cause.split(": \"").next().unwrap_or(cause);
+        if self.requires_readable_values(index) {
+            return Err(self.create_error(index, cause));
+        }
+        Ok(StoredValue::Unreadable(build_unreadable(cause, xxh3_128(text), arena)))
+    }
+
+    /// Returns whether a query could miss a row that has an unreadable value in the column at `index`.
+    pub fn requires_readable_values(&self, index: usize) -> bool {
+        self.key_columns.contains(&index) && self.may_equal_readable_value(index)
+    }
+
+    /// A number with too many digits may only have trailing zeros, and a value that was not computed can be any.
+    /// Every other unreadable value differs from all readable ones in its size, shape, range or characters.
+    fn may_equal_readable_value(&self, index: usize) -> bool {
+        let data_type = &self.table.columns[index].data_type;
+        matches!(data_type.get_element_type().unwrap_or(data_type), DataType::Numeric(_) | DataType::Jsonb)
+            || self.generated_columns.iter().any(|(generated_index, _)| *generated_index == index)
+    }
+
+    fn create_error(&self, index: usize, cause: &str) -> Reload {
         let (column_name, table_name) = (&self.table.columns[index].name, &self.table.name);
         Reload::new(format!("cannot read a value of column \"{column_name}\" of \"{table_name}\": {cause}"))
     }

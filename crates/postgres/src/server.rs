@@ -1,25 +1,31 @@
 //! The source's I/O shell. The state machine has one thread, and the session with PostgreSQL has another.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
-use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, build_error_response};
+use bytesize::ByteSize;
+use livejoin_cluster::Role;
+use livejoin_runtime::{NodeOptions, NodeRuntime, RemoteHandle, Secret, build_error_response};
 use livejoin_sql::ApplicationSource;
+use livejoin_writer::{ReplicaWorkers, RowFile, RowFileConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::json;
+use tokio::sync::Notify;
 
 use crate::connection::PostgresUrl;
 use crate::metrics::SourceMetrics;
 use crate::session::{SessionConfig, run_sessions};
 use crate::setup::SlotName;
 use crate::source::{Source, SourceConfig};
+use crate::standby_check::StandbyCheck;
 
 /// Passes the URL to a source without showing its password in the process list.
 pub const URL_VARIABLE: &str = "LIVEJOIN_POSTGRES_URL";
@@ -27,9 +33,15 @@ pub const URL_VARIABLE: &str = "LIVEJOIN_POSTGRES_URL";
 /// A record is one unit in the memory of log servers and engines, and a log server buffers at most 1 GiB.
 const TRANSACTION_BYTES_LIMIT: u64 = 256 << 20;
 
+const STEP_DURATION: Duration = Duration::from_millis(20);
+
+const ROW_DIRECTORY_NAME: &str = "source-rows";
+
+const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct SourceOptions {
-    /// Application directory, with queries.sql; the active source deploys its own
+    /// Application directory, with queries.sql; it is deployed when it has been edited
     #[arg(long, env = "LIVEJOIN_APP", value_name = "DIR")]
     pub app: PathBuf,
 
@@ -41,6 +53,20 @@ pub struct SourceOptions {
     #[arg(long, env = "LIVEJOIN_POSTGRES_SLOT", value_name = "NAME", default_value = SlotName::DEFAULT)]
     pub postgres_slot: SlotName,
 
+    /// Directory for the source's copy of the rows, which is only a cache; by default in the temporary directory
+    #[arg(long, env = "LIVEJOIN_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+
+    /// Memory for the rows that were recently read or changed
+    #[arg(long, env = "LIVEJOIN_CACHE_BYTES", value_name = "SIZE", default_value = "128MiB")]
+    pub cache_bytes: ByteSize,
+
+    /// Keep all rows in memory, and use no disk
+    // No commit waits for a disk read, but memory then follows the stored rows, so it is off by default. Turn it on for a
+    // machine without a local disk. See journal/source-store.md.
+    #[arg(long, env = "LIVEJOIN_IN_MEMORY")]
+    pub in_memory: bool,
+
     /// Minimum time between commit records, each of which also costs one catalog query in PostgreSQL
     #[arg(long, env = "LIVEJOIN_COMMIT_INTERVAL", value_name = "DURATION", default_value = "3ms")]
     pub commit_interval: humantime::Duration,
@@ -49,10 +75,14 @@ pub struct SourceOptions {
     #[arg(long, env = "LIVEJOIN_STANDBY_DELAY", value_name = "DURATION", default_value = "0s")]
     pub standby_delay: humantime::Duration,
 
-    /// Memory for the net changes of one transaction; a larger one is followed by a reload
+    /// Memory for the net changes of open transactions; the tables of a larger one wait while it is applied
     #[arg(long, env = "LIVEJOIN_TRANSACTION_BYTES_MAX", value_name = "BYTES", default_value_t = 64 << 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1 << 10..=TRANSACTION_BYTES_LIMIT))]
     pub transaction_bytes_max: u64,
+
+    /// Bearer token that allows only GET /v1/status, for backends that read their own writes
+    #[arg(long, env = "LIVEJOIN_STATUS_TOKEN", value_name = "SECRET", hide_env_values = true)]
+    pub status_token: Option<Secret>,
 
     #[command(flatten)]
     pub node: NodeOptions,
@@ -60,40 +90,141 @@ pub struct SourceOptions {
 
 /// Runs a source until SIGTERM or SIGINT.
 pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
+    let directory =
+        ApplicationSource::read_with_optional_schema(&options.app).context("invalid application directory")?;
     let session_config = SessionConfig {
         url: options.postgres,
         slot_name: options.postgres_slot,
-        source: ApplicationSource::read_with_optional_schema(&options.app).context("invalid application directory")?,
         commit_interval: options.commit_interval.into(),
     };
+    let standby_check = StandbyCheck {
+        url: session_config.url.clone(),
+        slot_name: session_config.slot_name.clone(),
+        source: directory.clone(),
+    };
+    let temporary_directory;
+    let row_directory = match &options.data_dir {
+        _ if options.in_memory => None,
+        Some(directory) => Some(directory.join(ROW_DIRECTORY_NAME)),
+        None => {
+            temporary_directory = tempfile::TempDir::with_prefix("livejoin-source-")?;
+            Some(temporary_directory.path().to_owned())
+        }
+    };
+    let (metrics, mut registry) = (SourceMetrics::default(), Registry::default());
+    metrics.register(&mut registry);
+    let file_config = RowFileConfig { cache_bytes: options.cache_bytes.0 as usize, ..RowFileConfig::default() };
+    file_config.metrics.register(&mut registry);
+    let job_completed = Arc::new(Notify::new());
+    let row_file = row_directory.map(|path| create_row_file(&path, file_config, job_completed.clone())).transpose()?;
     let config = SourceConfig {
         name: options.node.name.clone(),
         log_servers: options.node.log_servers.clone(),
         seed: rand::random(),
         standby_delay: options.standby_delay.into(),
         transaction_bytes_max: options.transaction_bytes_max as usize,
+        step_duration: STEP_DURATION,
+        row_file,
+        directory,
     };
-    let (metrics, mut registry) = (SourceMetrics::default(), Registry::default());
-    metrics.register(&mut registry);
-    let mut runtime = NodeRuntime::new(&options.node, Role::Primary, Source::new(config, metrics), registry)?;
-    let service = Service { source: runtime.get_remote_handle(), admin_token: options.node.admin_token.clone() };
-    runtime.add_routes(Router::new().route("/v1/status", get(serve_status)).with_state(Arc::new(service)));
+    let mut source = Source::new(config, metrics);
+    source.set_workers(ReplicaWorkers::start(ReplicaWorkers::choose_thread_count()?)?);
+    let mut runtime = NodeRuntime::new(&options.node, Role::Primary, source, registry)?;
+    let service = Service {
+        source: runtime.get_remote_handle(),
+        admin_token: options.node.admin_token.clone(),
+        status_token: options.status_token,
+    };
+    let routes = Router::new().route("/v1/status", get(serve_status)).route("/v1/admin/deploy", post(serve_deploy));
+    runtime.add_routes(routes.with_state(Arc::new(service)));
 
-    // On a multi-threaded runtime, `pg_walstream` reads its sockets in the calling task instead of in further threads.
+    // The sessions have their own thread, so that reading PostgreSQL overlaps with the state machine.
     let session_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("postgres").enable_all().build()?;
     let sessions = session_runtime.spawn(run_sessions(runtime.get_remote_handle(), session_config));
+    let checks = session_runtime.spawn(standby_check.repeat_checks(runtime.get_remote_handle()));
+    let handle = runtime.get_local_handle();
+    let poll_after_jobs = async {
+        loop {
+            job_completed.notified().await;
+            handle.request_poll();
+        }
+    };
     let result = tokio::select! {
+        result = poll_after_jobs => result,
         result = runtime.run() => result,
         Err(error) = sessions => Err(error).context("the session with PostgreSQL panicked"),
+        Err(error) = checks => Err(error).context("the standby check panicked"),
     };
     session_runtime.shutdown_background();
     result
 }
 
+fn create_row_file(directory: &Path, config: RowFileConfig, job_completed: Arc<Notify>) -> anyhow::Result<RowFile> {
+    RowFile::create_in_directory(directory, config, move || job_completed.notify_one())
+        .with_context(|| format!("cannot use the data directory {}", directory.display()))
+}
+
 struct Service {
     source: RemoteHandle<Source>,
     admin_token: Option<Secret>,
+    status_token: Option<Secret>,
+}
+
+impl Service {
+    fn refuse_unauthorized(&self, headers: &HeaderMap) -> Option<Response> {
+        let is_authorized = self.admin_token.as_ref().is_some_and(|token| token.is_bearer_token_in(headers));
+        let message = "the admin token is missing or wrong";
+        (!is_authorized).then(|| build_error_response(StatusCode::UNAUTHORIZED, "unauthorized", message))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeployRequest {
+    schema: Option<String>,
+    queries: String,
+    configuration: Option<String>,
+    /// Ignored, since PostgreSQL keeps whatever the log drops.
+    #[serde(default, rename = "drop")]
+    _drop: Vec<String>,
+}
+
+/// Answers once the files are deployed, which includes the copy of every table that lacks a column for them.
+async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, body: bytes::Bytes) -> Response {
+    if let Some(refusal) = service.refuse_unauthorized(&headers) {
+        return refusal;
+    }
+    let DeployRequest { schema, queries, configuration, .. } = match serde_json::from_slice(&body) {
+        Ok(request) => request,
+        Err(error) => return build_error_response(StatusCode::BAD_REQUEST, "invalid_request", &error.to_string()),
+    };
+    let files =
+        ApplicationSource { schema_sql: schema.unwrap_or_default(), queries_sql: queries, config_toml: configuration };
+    let request = service.source.call(move |source, environment| {
+        let generation = source.get_generation()?;
+        Some((generation, source.get_ingest(environment, generation)?.request_deploy(files)))
+    });
+    let Ok(Some((generation, id))) = request.await else {
+        return build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", "this source is a standby");
+    };
+    loop {
+        tokio::time::sleep(DEPLOY_POLL_INTERVAL).await;
+        let poll = service.source.call(move |source, environment| {
+            source.get_ingest(environment, generation).map(|mut ingest| ingest.take_deploy_outcome(id))
+        });
+        match poll.await {
+            Ok(Some(None)) => {}
+            Ok(Some(Some(Ok(version)))) => return Json(json!({"version": version})).into_response(),
+            Ok(Some(Some(Err(message)))) => {
+                return build_error_response(StatusCode::BAD_REQUEST, "invalid_application", &message);
+            }
+            Ok(None) | Err(_) => {
+                let message = "this source became a standby, and the deploy may not have happened; repeat it";
+                return build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message);
+            }
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -107,8 +238,9 @@ async fn serve_status(
     headers: HeaderMap,
     Query(parameters): Query<StatusParameters>,
 ) -> Response {
-    if !service.admin_token.as_ref().is_some_and(|token| token.is_bearer_token_in(&headers)) {
-        return build_error_response(StatusCode::UNAUTHORIZED, "unauthorized", "the admin token is missing or wrong");
+    let has_status_token = service.status_token.as_ref().is_some_and(|token| token.is_bearer_token_in(&headers));
+    if !has_status_token && let Some(refusal) = service.refuse_unauthorized(&headers) {
+        return refusal;
     }
     let Ok(lsn) = parameters.lsn.as_deref().map(pg_walstream::parse_lsn).transpose() else {
         return build_error_response(
@@ -122,7 +254,12 @@ async fn serve_status(
         let (version, forks) = (state.head.version, state.timelines.get_forks());
         let position = lsn.map(|lsn| lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position));
         let sync_version = position.map(|position| (version.timeline, position));
-        Some(json!({"version": version, "forks": forks, "lsn_offset": snapshot.lsn_offset, "sync_version": sync_version}))
+        let status = json!({"version": version, "forks": forks, "lsn_offset": snapshot.lsn_offset, "sync_version": sync_version});
+        // The LSN may lie after a page header or an unflushed record, which only a further commit passes.
+        if position > Some(version.position) {
+            source.request_marker();
+        }
+        Some(status)
     });
     match status.await {
         Ok(Some(status)) => Json(status).into_response(),

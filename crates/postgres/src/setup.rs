@@ -3,17 +3,19 @@
 
 use std::str::FromStr;
 
-use livejoin_data::Schema;
-use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 
-use crate::catalog::Catalog;
-use crate::connection::{Connection, PostgresUrl, quote_identifier};
+use crate::catalog::CatalogTable;
+use crate::connection::{Connection, quote_identifier};
 use crate::error::{Result, SourceError};
 use crate::event_trigger::INSTALL_SQL;
 use crate::mapping::Mapping;
 
 const SERVER_VERSION_MIN: i32 = 150_000;
+/// Publishing locks the tables one by one. While it waits for one, DDL on another queues behind it, and writes behind
+/// that DDL.
+const LOCK_TIMEOUT_MS: u32 = 200;
+pub(crate) const LOCK_NOT_AVAILABLE: &str = "55P03";
 const NAME_BYTES_MAX: usize = 63;
 
 /// The name of the replication slot and of the publication. It needs no escaping in SQL.
@@ -57,25 +59,29 @@ struct ServerSettings {
     wal_level: String,
     is_in_recovery: bool,
     free_slot_count: i64,
-    synchronous_standby_names: String,
     slot: Option<Slot>,
 }
 
-/// Checks the server's settings, and returns the slot if it exists.
-pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotName) -> Result<Option<Slot>> {
-    let (version, name) = (connection.client.server_version(), slot_name.as_str());
+pub(crate) async fn check_version(connection: &mut Connection) -> Result<()> {
+    let version: i32 = connection.query_json("SHOW server_version_num").await?;
     if version < SERVER_VERSION_MIN {
         return Err(SourceError::Setup(format!(
             "the server is PostgreSQL {}; 15 or newer is required",
             version / 10_000
         )));
     }
+    Ok(())
+}
+
+/// Checks the server's settings, and returns the slot if it exists.
+pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotName) -> Result<Option<Slot>> {
+    check_version(connection).await?;
+    let name = slot_name.as_str();
     let sql = format!(
         "SELECT json_build_object(
             'wal_level', current_setting('wal_level'),
             'is_in_recovery', pg_is_in_recovery(),
             'free_slot_count', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
-            'synchronous_standby_names', current_setting('synchronous_standby_names'),
             'slot', (
                 SELECT json_build_object(
                     'confirmed_lsn', CASE WHEN wal_status <> 'lost' THEN confirmed_flush_lsn - '0/0' END,
@@ -85,28 +91,55 @@ pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotNa
                 FROM pg_replication_slots WHERE slot_name = '{name}'))"
     );
     let settings: ServerSettings = connection.query_json(&sql).await?;
-    let message = if settings.wal_level != "logical" {
-        format!("wal_level is {}; run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL", settings.wal_level)
-    } else if settings.is_in_recovery {
-        "the server is a standby or is recovering; the URL must name the primary".to_owned()
-    } else if settings.slot.is_none() && settings.free_slot_count <= 0 {
-        "no replication slot is free; raise max_replication_slots, and restart PostgreSQL".to_owned()
-    } else if settings.slot.as_ref().is_some_and(|slot| !slot.is_compatible) {
-        format!("slot \"{name}\" belongs to another database or plugin; choose another --postgres-slot")
-    } else if settings.synchronous_standby_names.contains('*') {
-        "synchronous_standby_names contains *, so commits could wait for this source, which always leaves the newest \
-         commit unconfirmed; list the standbys by name"
-            .to_owned()
-    } else {
-        return Ok(settings.slot);
-    };
-    Err(SourceError::Setup(message))
+    let mut problems = Vec::new();
+    if settings.wal_level != "logical" {
+        let level = settings.wal_level;
+        problems
+            .push(format!("wal_level is {level}; run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL"));
+    }
+    if settings.is_in_recovery {
+        problems.push("the server is a standby or is recovering; the URL must name the primary".to_owned());
+    }
+    if settings.slot.is_none() && settings.free_slot_count <= 0 {
+        problems.push("no replication slot is free; raise max_replication_slots, and restart PostgreSQL".to_owned());
+    }
+    if settings.slot.as_ref().is_some_and(|slot| !slot.is_compatible) {
+        problems.push(format!("slot \"{name}\" belongs to another database or plugin; choose another --postgres-slot"));
+    }
+    if problems.is_empty() { Ok(settings.slot) } else { Err(SourceError::Setup(problems.join("\n"))) }
 }
 
 /// Makes `Mapping::is_published` true for the next reading of the catalog.
 pub(crate) async fn publish_tables(connection: &mut Connection, mapping: &Mapping, name: &SlotName) -> Result<()> {
-    extend_publication(connection, mapping, name).await?;
-    let Some(table) = mapping.find_table_without_event_trigger() else { return Ok(()) };
+    let tables: Vec<_> = mapping.list_replicable_tables().map(|mapping| &mapping.upstream).collect();
+    publish_listed_tables(connection, mapping, &tables, name).await
+}
+
+pub(crate) async fn publish_listed_tables(
+    connection: &mut Connection,
+    mapping: &Mapping,
+    tables: &[&CatalogTable],
+    name: &SlotName,
+) -> Result<()> {
+    if mapping.publication.as_ref().is_some_and(|publication| !publication.is_complete) {
+        return Err(SourceError::Setup(format!(
+            "publication {} must publish insert, update, delete and truncate, with no row filter, column list \
+             or publish_via_partition_root; drop it, or choose another --postgres-slot",
+            quote_identifier(name.as_str())
+        )));
+    }
+    extend_publication(connection, tables, name, mapping.publication.is_some()).await?;
+    install_event_trigger(connection, tables).await
+}
+
+/// Makes `table.is_published()` true for the next reading of the catalog. The publication must exist.
+pub(crate) async fn publish_table(connection: &mut Connection, table: &CatalogTable, name: &SlotName) -> Result<()> {
+    extend_publication(connection, &[table], name, true).await?;
+    install_event_trigger(connection, &[table]).await
+}
+
+async fn install_event_trigger(connection: &mut Connection, tables: &[&CatalogTable]) -> Result<()> {
+    let Some(table) = tables.iter().find(|table| table.lacks_event_trigger) else { return Ok(()) };
     connection.execute(INSTALL_SQL).await.map(drop).map_err(|error| {
         SourceError::Setup(format!(
             "table \"{}\" is partitioned or has had children, which requires an event trigger: {error}\n\
@@ -116,23 +149,27 @@ pub(crate) async fn publish_tables(connection: &mut Connection, mapping: &Mappin
     })
 }
 
-/// Creates the publication, or adds the tables that it lacks. It is never narrowed.
-async fn extend_publication(connection: &mut Connection, mapping: &Mapping, name: &SlotName) -> Result<()> {
+/// Creates the publication, or adds the tables that it lacks.
+async fn extend_publication(
+    connection: &mut Connection,
+    tables: &[&CatalogTable],
+    name: &SlotName,
+    has_publication: bool,
+) -> Result<()> {
     let name = quote_identifier(name.as_str());
-    let tables: Vec<_> = mapping.list_unpublished_tables().map(|table| table.qualified_name.as_str()).collect();
-    let sql = match (&mapping.publication, tables.join(", ")) {
-        (Some(publication), _) if !publication.is_complete => {
-            return Err(SourceError::Setup(format!(
-                "publication {name} must publish insert, update, delete and truncate, with no row filter, column list \
-                 or publish_via_partition_root; drop it, or choose another --postgres-slot"
-            )));
-        }
-        (Some(_), tables) if tables.is_empty() => return Ok(()),
-        (Some(_), tables) => format!("ALTER PUBLICATION {name} ADD TABLE {tables}"),
-        (None, tables) if tables.is_empty() => format!("CREATE PUBLICATION {name}"),
-        (None, tables) => format!("CREATE PUBLICATION {name} FOR TABLE {tables}"),
+    let unpublished_tables = tables.iter().filter(|table| !has_publication || !table.is_in_publication());
+    let tables: Vec<_> = unpublished_tables.map(|table| table.qualified_name.as_str()).collect();
+    let sql = match (has_publication, tables.join(", ")) {
+        (true, tables) if tables.is_empty() => return Ok(()),
+        (true, tables) => format!("ALTER PUBLICATION {name} ADD TABLE {tables}"),
+        (false, tables) if tables.is_empty() => format!("CREATE PUBLICATION {name}"),
+        (false, tables) => format!("CREATE PUBLICATION {name} FOR TABLE {tables}"),
     };
-    connection.execute(&sql).await.map(drop).map_err(|error| {
+    let result = connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await;
+    result.map(drop).map_err(|error| {
+        if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) {
+            return SourceError::Setup(format!("another session has locked a table, so this must be retried: {sql};"));
+        }
         SourceError::Setup(format!(
             "cannot publish the tables: {error}\n\
              As a role that owns them and has CREATE on the database, run: {sql};"
@@ -140,36 +177,10 @@ async fn extend_publication(connection: &mut Connection, mapping: &Mapping, name
     })
 }
 
-pub struct CheckReport {
-    pub application: Application,
-    pub replicated_table_names: Vec<String>,
-    pub warnings: Vec<String>,
-}
-
-/// Tests everything that a source needs from the database at `url`, and leaves no change behind.
-pub async fn check_database(
-    url: &PostgresUrl,
-    slot_name: &SlotName,
-    source: &ApplicationSource,
-) -> anyhow::Result<CheckReport> {
-    const APPLICATION_NAME: &str = "livejoin-check";
-    let mut connection = Connection::open_for_queries(url, APPLICATION_NAME).await?;
-    let slot = check_server(&mut connection, slot_name).await?;
-    Connection::open_for_replication(url, APPLICATION_NAME).await?;
-    let mapping = Mapping::build(Catalog::read(&mut connection, slot_name).await?, source, &Schema::default())?;
-    connection.execute("BEGIN").await?;
-    publish_tables(&mut connection, &mapping, slot_name).await?;
-    connection.execute("ROLLBACK").await?;
-
-    let replicated_table_names: Vec<_> = mapping.tables.iter().map(|mapping| mapping.table.name.clone()).collect();
-    let mut warnings = Vec::new();
-    if let Some(pid) = slot.and_then(|slot| slot.active_pid) {
-        warnings.push(format!("slot \"{}\" is in use by backend {pid}", slot_name.as_str()));
-    }
-    if connection.query_text("SHOW max_slot_wal_keep_size").await? == "-1" {
-        warnings.push(
-            "max_slot_wal_keep_size is not set, so the slot keeps WAL without limit while no source runs".to_owned(),
-        );
-    }
-    Ok(CheckReport { application: Application::clone(&mapping.application), replicated_table_names, warnings })
+pub(crate) async fn unpublish_table(connection: &mut Connection, qualified_name: &str, name: &SlotName) -> Result<()> {
+    let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {qualified_name}", quote_identifier(name.as_str()));
+    let result = connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await;
+    result.map_err(|error| SourceError::Setup(format!("{error}\nAs the publication's owner, run: {sql};")))?;
+    tracing::info!(table = qualified_name, "removed a table from the publication");
+    Ok(())
 }

@@ -5,6 +5,7 @@
 //! primary first read the log. So an edit applies, a restart does not undo a deploy, and a long-running standby does
 //! not undo another primary's newer directory.
 
+use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationSource};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -53,7 +54,7 @@ impl Directory {
 
     /// Returns the successor of `current`, or logs why the directory is not a valid one.
     pub fn compile_application(&mut self, current: Option<&Application>) -> Option<Application> {
-        match compile_source(&self.source, current) {
+        match compile_source(&self.source, &[], current) {
             Ok(mut application) => {
                 application.directory_checksum = self.checksum;
                 Some(application)
@@ -67,13 +68,44 @@ impl Directory {
     }
 }
 
-/// Compiles the successor of `current`, which keeps its directory checksum.
+/// Compiles the successor of `current`, which keeps its directory checksum. Fails if it lacks a stored table or column
+/// that `allowed_drops` does not name.
 pub(crate) fn compile_source(
     source: &ApplicationSource,
+    allowed_drops: &[String],
     current: Option<&Application>,
 ) -> Result<Application, ApiError> {
     let mut application =
         Application::compile(source, current).map_err(|error| ApiError::InvalidApplication(error.to_string()))?;
     application.directory_checksum = current.map_or(0, |current| current.directory_checksum);
+    if let Some(current) = current {
+        let mut names = list_dropped_objects(current.get_schema(), application.get_schema());
+        names.retain(|name| !allowed_drops.contains(name));
+        if !names.is_empty() {
+            return Err(ApiError::InvalidApplication(format!(
+                "schema.sql lacks {}, whose stored values would be lost; restore the definitions, or run \
+                 `livejoin deploy` with --drop={}",
+                names.join(", "),
+                names.join(" --drop=")
+            )));
+        }
+    }
+    for warning in application.list_warnings() {
+        tracing::warn!("schema.sql:{}: {}", warning.line, warning.message);
+    }
     Ok(application)
+}
+
+/// Returns the tables and columns of `previous` that `next` lacks, as `TABLE` or `TABLE.COLUMN`.
+pub fn list_dropped_objects(previous: &Schema, next: &Schema) -> Vec<String> {
+    let mut names = Vec::new();
+    for table in &previous.tables {
+        let Some(next_table) = next.get_table(table.id) else {
+            names.push(table.name.clone());
+            continue;
+        };
+        let columns = table.list_columns().filter(|(index, _)| next_table.columns[*index].is_dropped);
+        names.extend(columns.map(|(_, column)| format!("{}.{}", table.name, column.name)));
+    }
+    names
 }

@@ -26,6 +26,8 @@ pub enum ApiError {
     DuplicateKey { table: String, key: String },
     #[error("table \"{table}\" has no row with key {key}")]
     MissingKey { table: String, key: String },
+    #[error("the commit at version {version} has used this idempotency key with other operations")]
+    IdempotencyKeyReused { version: Version },
     #[error("timeline {timeline} is not current: the log is at version {version}")]
     TimelineNotCurrent { timeline: u32, version: Version },
     #[error("position {position} is not retained: the log is at version {version}")]
@@ -60,6 +62,7 @@ impl ApiError {
             Self::Unauthorized => (401, "unauthorized"),
             Self::DuplicateKey { .. } => (409, "duplicate_key"),
             Self::MissingKey { .. } => (409, "missing_key"),
+            Self::IdempotencyKeyReused { .. } => (409, "idempotency_key_reused"),
             Self::TimelineNotCurrent { .. } => (409, "timeline_not_current"),
             Self::PositionNotRetained { .. } => (409, "position_not_retained"),
             Self::TooLarge { .. } => (413, "too_large"),

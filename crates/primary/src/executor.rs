@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use livejoin_data::{Change, Schema};
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, RowAccess, RowStore, UndoLog, prefetch_memory};
+use livejoin_writer::{LogWriter, Router, RowStore, UndoLog, advance_clock};
 
-use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotencyKey, append_version};
+use crate::idempotency::{Buckets, EXPIRED_KEYS_PER_COMMIT, IdempotentRequest};
 use crate::transaction::{NetChange, Operations, WriteSet};
 use crate::{ApiError, Transaction};
 
@@ -30,6 +30,8 @@ enum Progress {
     Applying {
         key_index: usize,
     },
+    /// All changes are in the store, and the router has moved some of the descendants of the changed rows.
+    Routing,
 }
 
 pub(crate) enum Execution {
@@ -56,7 +58,10 @@ pub(crate) struct Context<'a> {
     pub store: &'a mut RowStore,
     pub undo_log: &'a mut UndoLog,
     pub writer: &'a mut LogWriter,
+    pub router: &'a mut Router,
     pub now: Instant,
+    /// The Unix time in microseconds that the next commit sets, if any.
+    pub commit_time: Option<i64>,
 }
 
 impl Executor {
@@ -75,8 +80,8 @@ impl Executor {
         required_timeline: Option<u32>,
     ) -> Execution {
         let prepared = transaction.get_prepared(context.schema);
-        if let Some(version) = prepared.idempotency_key.and_then(|key| key.find_version(context.store)) {
-            return Execution::Replayed(version);
+        if let Some(outcome) = prepared.idempotency_key.and_then(|request| request.find_outcome(context.store)) {
+            return outcome.map_or_else(Execution::Rejected, Execution::Replayed);
         }
         let version = context.writer.get_version();
         if let Some(timeline) = required_timeline.filter(|&timeline| timeline != version.timeline) {
@@ -92,11 +97,12 @@ impl Executor {
         &mut self,
         context: &mut Context<'_>,
         operations: &Operations,
-        idempotency_key: Option<IdempotencyKey>,
+        idempotency_key: Option<IdempotentRequest>,
     ) -> Execution {
         let get_slice = |start: usize, count: usize| start..count.min(start + SLICE_ROW_COUNT);
         let key_index = match self.suspended.take().unwrap_or(Progress::Validating { operation_index: 0 }) {
             Progress::Applying { key_index } => key_index,
+            Progress::Routing => self.write_set.get_key_count(),
             Progress::Validating { operation_index } => {
                 let slice = get_slice(operation_index, operations.get_count());
                 if let Err(error) =
@@ -109,6 +115,9 @@ impl Executor {
                     return Execution::Suspended;
                 }
                 context.writer.add_commit(context.writer.get_version().position + 1);
+                if let Some(time) = context.commit_time.take() {
+                    advance_clock(context.store, context.undo_log, context.writer, time);
+                }
                 0
             }
         };
@@ -116,6 +125,9 @@ impl Executor {
         self.suspended =
             (keys.end < self.write_set.get_key_count()).then_some(Progress::Applying { key_index: keys.end });
         self.apply_write_set(context, operations, keys);
+        if !self.is_suspended() && !resolve_routes(context) {
+            self.suspended = Some(Progress::Routing);
+        }
         context.writer.set_commit_incomplete(self.is_suspended());
         if self.is_suspended() {
             return Execution::Suspended;
@@ -124,12 +136,12 @@ impl Executor {
         Execution::Applied { version: context.writer.get_version(), operation_count: operations.get_count() }
     }
 
-    fn update_idempotency_keys(&mut self, context: &mut Context<'_>, idempotency_key: Option<IdempotencyKey>) {
-        if let Some(key) = idempotency_key {
+    fn update_idempotency_keys(&mut self, context: &mut Context<'_>, idempotency_key: Option<IdempotentRequest>) {
+        if let Some(request) = idempotency_key {
             let stream = self.buckets.choose_stream(context.store, context.now);
             self.version_row.clear();
-            append_version(&mut self.version_row, context.writer.get_version());
-            let change = NetChange { stream, key: &key.0, row: Some(&self.version_row), compressed_row: None };
+            request.append_row(&mut self.version_row, context.writer.get_version());
+            let change = NetChange { stream, key: &request.key.0, row: Some(&self.version_row), compressed_row: None };
             apply_change(context, change);
         }
         for _ in 0..EXPIRED_KEYS_PER_COMMIT {
@@ -145,22 +157,25 @@ impl Executor {
             let keys = start..slice.end.min(start + RowStore::PREFETCH_ROW_COUNT);
             // The memory of a large transaction's first rows has left the cache again.
             if self.write_set.get_key_count() > RowStore::PREFETCH_ROW_COUNT {
-                let mut accesses = Vec::with_capacity(keys.len());
-                self.write_set.visit_changes(operations, keys.clone(), |change| {
-                    change.row.into_iter().chain(change.compressed_row).for_each(prefetch_memory);
-                    accesses.push(RowAccess::new(change.stream, change.key));
-                });
-                context.store.prefetch_rows(accesses.into_iter());
+                self.write_set.prefetch_changes(context.store, operations, keys.clone());
+                self.write_set.restore_updated_rows(context.schema, context.store, operations, keys.clone());
             }
             self.write_set.visit_changes(operations, keys, |change| apply_change(context, change));
         }
     }
 }
 
+/// Adds a slice of the changes of routings to the writer's newest commit. Returns whether it was the last.
+fn resolve_routes(Context { store, writer, router, .. }: &mut Context<'_>) -> bool {
+    let position = writer.get_version().position;
+    router.resolve_commit(store, position, SLICE_ROW_COUNT, |stream, change| writer.add_change(stream, change))
+}
+
 /// Adds a change to the writer's newest commit.
 fn apply_change(context: &mut Context<'_>, net_change: NetChange<'_>) {
     let NetChange { stream, key, row, compressed_row } = net_change;
     let change = Change { position: context.writer.get_version().position, key, row };
+    context.router.observe_change(context.store, stream.table, key, row);
     context.undo_log.apply_change(context.store, stream, change, compressed_row);
     context.writer.add_change(stream, change);
 }

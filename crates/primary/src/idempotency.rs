@@ -1,7 +1,8 @@
 //! Idempotency keys, stored as rows of the system table, so that they commit and rewind with their transactions.
 //!
-//! A row maps the 128-bit hash of a key to a version. The keys of about two seconds share one stream (a bucket), and
-//! each commit deletes a few keys of one expired bucket, so a commit record names about two streams more.
+//! A row maps the 128-bit hash of a key to a version and a hash of the operations. The keys of about two seconds share
+//! one stream (a bucket), and each commit deletes a few keys of one expired bucket, so a commit record names about two
+//! streams more.
 //!
 //! Age is measured on the monotonic clock, from the last write to a bucket or from this primary's activation. A clock
 //! jump or a failover can therefore only extend the life of a key.
@@ -39,18 +40,37 @@ impl IdempotencyKey {
         check_limit("the length of the idempotency key in bytes", text.len(), KEY_BYTES_MAX)?;
         Ok(Self(xxh3_128(text).to_le_bytes()))
     }
-
-    /// Returns the version of the commit that used this key.
-    pub fn find_version(self, store: &RowStore) -> Option<Version> {
-        let stored = store.get_row(SYSTEM_TABLE, &self.0)?;
-        let row = Row::new(&stored.row);
-        Some(Version::new(row.get(0).as_integer()? as u32, row.get(1).as_integer()? as u64))
-    }
 }
 
-pub(crate) fn append_version(row: &mut Vec<u8>, version: Version) {
-    append_datum(row, Datum::Integer(version.timeline.into()));
-    append_datum(row, Datum::Integer(version.position as i64));
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IdempotentRequest {
+    pub key: IdempotencyKey,
+    /// `None` for a request without operations, which only asks for the version of an earlier commit.
+    pub operations_hash: Option<u64>,
+}
+
+impl IdempotentRequest {
+    /// Until its operations are parsed, the request matches no commit.
+    pub fn new(key: IdempotencyKey) -> Self {
+        Self { key, operations_hash: Some(u64::MAX) }
+    }
+
+    /// Returns the version of the commit that used the key, or an error if that commit had other operations.
+    pub fn find_outcome(self, store: &RowStore) -> Option<Result<Version, ApiError>> {
+        let stored = store.get_row(SYSTEM_TABLE, &self.key.0)?;
+        let row = Row::new(&stored.row);
+        let version = Version::new(row.get(0).as_integer()? as u32, row.get(1).as_integer()? as u64);
+        // The rows of the first release have no hash.
+        let hashes = row.get(2).as_integer().zip(self.operations_hash);
+        let is_reused = hashes.is_some_and(|(stored_hash, hash)| stored_hash as u64 != hash);
+        Some(if is_reused { Err(ApiError::IdempotencyKeyReused { version }) } else { Ok(version) })
+    }
+
+    pub fn append_row(self, row: &mut Vec<u8>, version: Version) {
+        append_datum(row, Datum::Integer(version.timeline.into()));
+        append_datum(row, Datum::Integer(version.position as i64));
+        append_datum(row, Datum::Integer(self.operations_hash.unwrap_or(0) as i64));
+    }
 }
 
 pub(crate) struct Buckets {
@@ -91,7 +111,8 @@ impl Buckets {
         if self.expired_keys.is_empty() && now >= self.next_scan_at {
             let buckets = (0..self.last_write_times.len()).filter(|&bucket| is_expired(bucket));
             let keys = buckets.flat_map(|bucket| store.iterate_keys(get_stream(bucket)));
-            self.expired_keys.extend(keys.flat_map(<[u8; 16]>::try_from).map(IdempotencyKey).take(EXPIRY_BATCH_COUNT));
+            self.expired_keys
+                .extend(keys.flat_map(|key| <[u8; 16]>::try_from(&*key)).map(IdempotencyKey).take(EXPIRY_BATCH_COUNT));
             let accesses = self.expired_keys.iter().map(|key| &key.0[..]);
             store.prefetch_rows(accesses.map(|key| RowAccess { table: SYSTEM_TABLE, key, insert_partition: None }));
             if self.expired_keys.len() < EXPIRY_BATCH_COUNT {

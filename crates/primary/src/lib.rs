@@ -12,6 +12,7 @@ mod request;
 mod server;
 mod transaction;
 
+pub use directory::list_dropped_objects;
 pub use error::ApiError;
 pub use metrics::PrimaryMetrics;
 pub use primary::{Primary, PrimaryConfig};

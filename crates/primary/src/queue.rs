@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, RowStore, prefetch_memory};
+use livejoin_writer::{LogWriter, Router, RowStore, prefetch_memory};
 use prometheus_client::metrics::counter::Counter;
 
 use crate::{ApiError, Outcome, Request, Response, Transaction};
@@ -54,6 +54,8 @@ struct HeldResponse<Caller> {
 
 pub(crate) struct RequestQueue<Caller> {
     pub requests: VecDeque<QueuedRequest<Caller>>,
+    /// A deploy that waits for the backfill of its routings, while later requests pass it.
+    pub postponed_deploy: Option<QueuedRequest<Caller>>,
     held_responses: VecDeque<HeldResponse<Caller>>,
     pub responses: VecDeque<Completion<Caller>>,
     /// Increases whenever the queued requests are dropped.
@@ -64,7 +66,7 @@ pub(crate) struct RequestQueue<Caller> {
 impl<Caller> RequestQueue<Caller> {
     pub fn new(unavailable_responses: Counter) -> Self {
         let (requests, held_responses, responses) = Default::default();
-        Self { requests, held_responses, responses, generation: 0, unavailable_responses }
+        Self { requests, postponed_deploy: None, held_responses, responses, generation: 0, unavailable_responses }
     }
 
     pub fn get_held_count(&self) -> usize {
@@ -83,7 +85,7 @@ impl<Caller> RequestQueue<Caller> {
     ///
     /// Other cores have written the transactions, and loading one takes two dependent misses. So the two following
     /// batches each take one of those steps now.
-    pub fn prefetch_transactions(&self, store: &RowStore) -> usize {
+    pub fn prefetch_transactions(&self, store: &RowStore, router: &Router) -> usize {
         let mut transactions = Vec::with_capacity(3 * PREFETCH_TRANSACTION_COUNT);
         let requests = self.requests.iter().take(3 * PREFETCH_TRANSACTION_COUNT);
         for transaction in
@@ -97,6 +99,7 @@ impl<Caller> RequestQueue<Caller> {
         batch.iter().for_each(|transaction| transaction.prefetch_operations());
         store.prefetch_rows(batch.iter().flat_map(|transaction| transaction.iterate_accesses()));
         next_batch.iter().for_each(|transaction| transaction.prefetch_operations());
+        router.prefetch_lookups(store, batch.iter().flat_map(|transaction| transaction.iterate_changes()));
         batch.len()
     }
 
@@ -129,9 +132,16 @@ impl<Caller> RequestQueue<Caller> {
         self.responses.push_back(Completion::new(caller, Err(ApiError::Unavailable(cause))));
     }
 
+    pub fn refuse_postponed_deploy(&mut self, cause: &'static str) {
+        if let Some(queued) = self.postponed_deploy.take() {
+            self.refuse_request(queued.caller, cause);
+        }
+    }
+
     /// Answers every request with `ApiError::Unavailable`. Those that were executed may still commit.
     pub fn fail_requests(&mut self, cause: &'static str) {
         self.generation += 1;
+        self.refuse_postponed_deploy(cause);
         let held_callers = std::mem::take(&mut self.held_responses).into_iter().map(|held| held.completion.caller);
         let queued_callers = std::mem::take(&mut self.requests).into_iter().map(|queued| queued.caller);
         held_callers.chain(queued_callers).for_each(|caller| self.refuse_request(caller, cause));

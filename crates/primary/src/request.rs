@@ -11,8 +11,9 @@ pub enum Request {
     Commit { transactions: Vec<Transaction>, precondition: Precondition },
     /// Answered by `Reply::Status`.
     GetStatus,
-    /// Answered by `Reply::Version`, as are the requests below.
-    Deploy(ApplicationSource),
+    /// Answered by `Reply::Version`, as are the requests below. `allowed_drops` names the stored tables and columns
+    /// that `source` may lack, as `TABLE` or `TABLE.COLUMN`.
+    Deploy { source: ApplicationSource, allowed_drops: Vec<String> },
     /// Discards the commits above `position`.
     Rewind { timeline: u32, position: u64 },
     /// Discards the newest `lag` positions, and then steps down so that a standby takes over.

@@ -68,11 +68,38 @@ async fn refuse_a_wrong_token_and_an_oversized_request() {
     }
     // The declared length is refused before any of the body is sent.
     let mut stream = TcpStream::connect(&primary.address).await.unwrap();
-    let head = format!("POST /v1/load HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 100000000\r\n\r\n");
+    let head = format!("POST /v1/load HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 600000000\r\n\r\n");
     stream.write_all(head.as_bytes()).await.unwrap();
     let mut status_line = [0; 12];
     stream.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 413");
+}
+
+#[tokio::test]
+async fn refuse_an_oversized_message_with_status_413() {
+    let primary = TestPrimary::start(1, "").await;
+    let mut socket = primary.open_stream("").await;
+    // The header of a masked text frame with a 64-bit length.
+    let header = [&[0x81, 0xff][..], &600_000_000_u64.to_be_bytes(), &[0; 4]].concat();
+    socket.get_mut().write_all(&header).await.unwrap();
+    let result = &receive_json(&mut socket).await["results"][0];
+    assert_eq!([&result["status"], &result["error"]["code"]], [&json!(413), &json!("too_large")]);
+}
+
+#[tokio::test]
+async fn commit_a_large_body_without_a_declared_length() {
+    let primary = TestPrimary::start(1, "").await;
+    let body = format!("{}{}", " ".repeat(20 << 20), create_insert(1));
+    let request = format!(
+        "POST /v1/transactions HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nTransfer-Encoding: chunked\r\n\r\n\
+         {:x}\r\n{body}\r\n0\r\n\r\n",
+        body.len()
+    );
+    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
 }
 
 #[tokio::test]

@@ -83,6 +83,11 @@ impl<Input: Copy + Eq + Hash, Update> FrontierTracker<Input, Update> {
         Some(&mut queue[index].update)
     }
 
+    /// Returns the outstanding updates of `input`, oldest first.
+    pub fn iter_updates(&self, input: Input) -> impl Iterator<Item = &Update> {
+        self.outstanding.get(&input).into_iter().flatten().map(|outstanding| &outstanding.update)
+    }
+
     /// Takes the oldest outstanding update of `input` if `is_complete` holds for it, which advances its frontier.
     pub fn take_update(&mut self, input: Input, is_complete: impl Fn(&Update) -> bool) -> Option<Outstanding<Update>> {
         let queue = self.outstanding.get_mut(&input)?;

@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use livejoin_progress::Version;
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+pub use crate::params::Params;
 use crate::view::{Handle, ResetReason};
 
 /// The error codes of the gateway itself. A query that fails at run time adds the codes of the engine.
@@ -26,13 +29,20 @@ pub mod error_code {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(remote = "Self", tag = "type", rename_all = "snake_case")]
 pub enum ClientMessage {
     Hello {
         token: String,
         /// Whether the client understands `SubscriptionResult::difference`.
         #[serde(default)]
         reset_differences: bool,
+        /// Whether the client understands `ServerMessage::Suspended`.
+        #[serde(default)]
+        suspension: bool,
+    },
+    /// Asks for a message at least every `interval_ms`, or with 0 for no heartbeats.
+    Heartbeat {
+        interval_ms: u32,
     },
     /// Replaces the connection's token.
     Refresh {
@@ -52,13 +62,40 @@ pub enum ClientMessage {
     Unknown,
 }
 
+impl Serialize for ClientMessage {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// The derived parser of a tagged enum buffers the members as a tree, which cannot hold the text of [`Params`].
+impl<'de> Deserialize<'de> for ClientMessage {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(expecting = "an object with \"type\"")]
+        struct Tag {
+            r#type: String,
+        }
+        #[derive(Deserialize)]
+        struct Subscribe {
+            subscriptions: Vec<SubscriptionRequest>,
+        }
+        let json = <&RawValue>::deserialize(deserializer)?;
+        let message = Tag::deserialize(json).and_then(|tag| match tag.r#type.as_str() {
+            "subscribe" => Subscribe::deserialize(json).map(|it| Self::Subscribe { subscriptions: it.subscriptions }),
+            _ => Self::deserialize(json),
+        });
+        message.map_err(D::Error::custom)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionRequest {
     pub id: u64,
     pub query: String,
     /// An object, or null for none. Any other value ends this subscription only.
     #[serde(default)]
-    pub params: Value,
+    pub params: Params,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resume: Option<ResumeToken>,
 }
@@ -74,7 +111,7 @@ pub struct ResumeToken {
 pub struct QueryRequest {
     pub query: String,
     #[serde(default)]
-    pub params: Value,
+    pub params: Params,
     /// The answer's version is at least this, which gives read-your-writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub minimum_version: Option<Version>,
@@ -96,6 +133,22 @@ pub enum ServerMessage {
     Rewound {
         version: Version,
     },
+    /// The connection is more than `STALENESS_THRESHOLD` behind the upstream. Repeated only if the cause changes.
+    Stale(Staleness),
+    /// Ends `Stale`.
+    Current,
+    /// The subscription is no longer moved by `Update`, or no longer part of its `Subscribe`. It rejoins by a
+    /// `Subscribed`, as if it had been sent with the resume token that the client now holds.
+    Suspended {
+        id: u64,
+        #[serde(flatten)]
+        staleness: Staleness,
+    },
+    Heartbeat {
+        /// The size of the messages that follow at once, if they are large.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        next_bytes: Option<usize>,
+    },
     Refreshed {
         /// The new token's `exp` claim.
         expires_at: u64,
@@ -106,6 +159,64 @@ pub enum ServerMessage {
         code: String,
         message: String,
     },
+}
+
+/// Why results are behind the upstream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staleness {
+    pub cause: StaleCause,
+    pub message: String,
+}
+
+/// The stages between the upstream and a result, in that order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StaleCause {
+    UpstreamDisconnected,
+    UpstreamLoading,
+    UpstreamBehind,
+    NoWriter,
+    Log,
+    NoEngine,
+    Table,
+    Query,
+}
+
+impl StaleCause {
+    pub const ALL: [Self; 8] = [
+        Self::UpstreamDisconnected,
+        Self::UpstreamLoading,
+        Self::UpstreamBehind,
+        Self::NoWriter,
+        Self::Log,
+        Self::NoEngine,
+        Self::Table,
+        Self::Query,
+    ];
+
+    /// Returns the name in messages.
+    pub fn get_name(self) -> String {
+        serde_json::json!(self).as_str().expect("a unit variant is a string").to_owned()
+    }
+
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::UpstreamDisconnected => "the source is not connected to the upstream database",
+            Self::UpstreamLoading => "the writer is loading rows",
+            Self::UpstreamBehind => "the source is behind the upstream database",
+            Self::NoWriter => "no writer is active",
+            Self::Log => "commits do not reach the engines through the log",
+            Self::NoEngine => "the gateway reaches no engine",
+            Self::Table => "a table is unavailable",
+            Self::Query => "the engine of a query, or one of its inputs, is behind",
+        }
+    }
+}
+
+impl From<StaleCause> for Staleness {
+    fn from(cause: StaleCause) -> Self {
+        Self { cause, message: cause.get_description().to_owned() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

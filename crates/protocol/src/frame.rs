@@ -2,25 +2,18 @@
 //!
 //! A frame is the payload length (`u32`), the sequence number (`u32`), both little-endian, and a postcard payload.
 //! Encoding and decoding each copy a `Bytes` field once, so a decoded message never keeps a receive buffer alive.
-//!
-//! If the length has `COMPRESSED_FLAG`, the payload is the length of the postcard encoding (`u32`) and its LZ4 block.
 
 use std::convert::Infallible;
 
 use crate::Message;
 
 /// Nodes with different versions refuse each other's links. Increment it with every change to a message.
-pub const PROTOCOL_VERSION: u32 = 7;
+pub const PROTOCOL_VERSION: u32 = 8;
 
 pub const FRAME_HEADER_BYTES: usize = 8;
 
 /// The largest payload of a frame.
 pub const PAYLOAD_BYTES_MAX: usize = 128 << 20;
-
-const COMPRESSED_FLAG: u32 = 1 << 28;
-
-/// A smaller payload is not worth compressing.
-const COMPRESSED_PAYLOAD_BYTES_MIN: usize = 4 << 10;
 
 /// After any of these errors the link must be closed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,15 +30,9 @@ pub enum FrameError {
 #[derive(Clone, Debug, Default)]
 pub struct FrameEncoder {
     next_sequence_number: u32,
-    is_compressing: bool,
 }
 
 impl FrameEncoder {
-    /// Compresses the large payloads of later frames.
-    pub fn enable_compression(&mut self) {
-        self.is_compressing = true;
-    }
-
     /// Appends one frame to `output`, which is unchanged after an error.
     pub fn append_frame(&mut self, message: &Message, output: &mut Vec<u8>) -> Result<(), FrameError> {
         let start = output.len();
@@ -57,16 +44,7 @@ impl FrameEncoder {
             output.truncate(start);
             return Err(FrameError::PayloadTooLarge { payload_bytes });
         }
-        let mut length_field = payload_bytes as u32;
-        if self.is_compressing && payload_bytes >= COMPRESSED_PAYLOAD_BYTES_MIN {
-            let compressed = lz4_flex::block::compress_prepend_size(&output[start + FRAME_HEADER_BYTES..]);
-            if compressed.len() < payload_bytes {
-                output.truncate(start + FRAME_HEADER_BYTES);
-                output.extend_from_slice(&compressed);
-                length_field = compressed.len() as u32 | COMPRESSED_FLAG;
-            }
-        }
-        output[start..start + 4].copy_from_slice(&length_field.to_le_bytes());
+        output[start..start + 4].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
         self.next_sequence_number = self.next_sequence_number.wrapping_add(1);
         Ok(())
     }
@@ -92,8 +70,7 @@ impl FrameDecoder {
         else {
             return Ok(None);
         };
-        let length_field = u32::from_le_bytes([l0, l1, l2, l3]);
-        let payload_bytes = (length_field & !COMPRESSED_FLAG) as usize;
+        let payload_bytes = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
         if payload_bytes > PAYLOAD_BYTES_MAX {
             return Err(FrameError::PayloadTooLarge { payload_bytes });
         }
@@ -105,28 +82,14 @@ impl FrameDecoder {
         match received.wrapping_sub(expected).cast_signed() {
             ..0 => Ok(Some(DecodedFrame::Duplicate)),
             0 => {
-                let decompressed =
-                    (length_field & COMPRESSED_FLAG != 0).then(|| decompress_payload(payload)).transpose()?;
-                let message = postcard::from_bytes_exact(decompressed.as_deref().unwrap_or(payload))
-                    .map_err(describe_malformation)?;
+                let message = postcard::from_bytes_exact(payload)
+                    .map_err(|error| FrameError::MalformedPayload { reason: error.to_string() })?;
                 self.expected_sequence_number = expected.wrapping_add(1);
                 Ok(Some(DecodedFrame::Message(message)))
             }
             1.. => Err(FrameError::SequenceGap { expected, received }),
         }
     }
-}
-
-fn describe_malformation(error: impl ToString) -> FrameError {
-    FrameError::MalformedPayload { reason: error.to_string() }
-}
-
-fn decompress_payload(payload: &[u8]) -> Result<Vec<u8>, FrameError> {
-    let (payload_bytes, block) = lz4_flex::block::uncompressed_size(payload).map_err(describe_malformation)?;
-    if payload_bytes > PAYLOAD_BYTES_MAX {
-        return Err(FrameError::PayloadTooLarge { payload_bytes });
-    }
-    lz4_flex::block::decompress(block, payload_bytes).map_err(describe_malformation)
 }
 
 /// Appends the postcard encoding of `value`.
@@ -163,7 +126,6 @@ impl postcard::ser_flavors::Flavor for AppendingFlavor<'_> {
 mod tests {
     use super::*;
     use crate::reader::ReaderRequest;
-    use crate::writer::WriterRequest;
 
     fn build_message(request_id: u64) -> Message {
         ReaderRequest::ConfirmHead { request_id }.into()
@@ -171,28 +133,13 @@ mod tests {
 
     /// Encodes three frames from `first_number`, delivers those at `indexes`, and returns the last outcome.
     fn decode_frames(first_number: u32, indexes: &[usize]) -> Result<Option<DecodedFrame>, FrameError> {
-        let mut encoder = FrameEncoder { next_sequence_number: first_number, is_compressing: false };
+        let mut encoder = FrameEncoder { next_sequence_number: first_number };
         let mut decoder = FrameDecoder { expected_sequence_number: first_number };
         let mut frames = vec![Vec::new(); 3];
         for (request_id, frame) in (0..).zip(&mut frames) {
             encoder.append_frame(&build_message(request_id), frame).unwrap();
         }
         indexes.iter().try_fold(None, |_, &index| decoder.decode_frame(&mut frames[index].as_slice()))
-    }
-
-    #[test]
-    fn restore_a_compressed_payload_and_refuse_a_wrong_length() {
-        let message = Message::from(WriterRequest::AcquireEpoch { writer_name: "primary".repeat(1000) });
-        let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
-        encoder.enable_compression();
-        encoder.append_frame(&message, &mut frame).unwrap();
-        assert!(frame.len() < 100, "{}", frame.len());
-        let decode_frame = |frame: &[u8]| FrameDecoder::default().decode_frame(&mut &*frame);
-        assert_eq!(decode_frame(&frame), Ok(Some(DecodedFrame::Message(message))));
-        for payload_bytes in [100, u32::MAX] {
-            frame[FRAME_HEADER_BYTES..][..4].copy_from_slice(&payload_bytes.to_le_bytes());
-            assert!(matches!(decode_frame(&frame), Err(FrameError::MalformedPayload { .. })));
-        }
     }
 
     #[test]

@@ -3,8 +3,12 @@
 //! Nodes talk over links: ordered connections that either deliver every message once or close. The node that opens a
 //! link sends the `*Request` messages, and the node that accepts it sends the `*Response` messages.
 
+pub mod attestation;
+pub mod change;
 pub mod client;
 pub mod frame;
+mod params;
+pub mod part_batch;
 pub mod reader;
 pub mod record;
 pub mod replication;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use livejoin_data::StreamId;
-use livejoin_progress::Version;
+use livejoin_progress::{EpochHistory, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::Attestation;
 use crate::record::{LogId, LogState, Part, PartId, RecordBody, RecordPoint};
 
 /// A server sends a `ReaderResponse::Batch` at least this often on every link on which it has received a request.
@@ -46,6 +47,24 @@ pub enum ReaderRequest {
     /// Reports that the log has lost a version of `timeline`. The writer forks to a higher timeline, unless it is
     /// already on one. May be lost; not answered.
     RequestFork { timeline: u32 },
+    /// As `LoadStreams`, for a reader that holds each stream at an earlier version in the history of `as_of`. Answered
+    /// by `SnapshotChanges` with the changes since, or else by `ChangesMerged`, and then by one `LoadEnded`. A stream
+    /// that has not changed needs no message, however old that version is.
+    LoadChanges { request_id: u64, streams: Vec<(StreamId, HeldPoint)>, as_of: Version, record_index: u64 },
+    /// While `is_paused` holds, the server sends nothing for this link's loads.
+    PauseLoads { is_paused: bool },
+    /// The reader no longer needs this load, and ignores whatever still arrives for it.
+    CancelLoad { request_id: u64 },
+    /// Asks for the feed's progress without pacing, until it has reached `version`.
+    AwaitVersion { version: Version },
+}
+
+/// The version at which a reader holds a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldPoint {
+    pub position: u64,
+    /// At or below the index of the record that ends at that version.
+    pub record_index_min: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,7 +82,7 @@ pub enum ReaderResponse {
         unavailable: Vec<PartId>,
         expired: Vec<PartId>,
     },
-    /// A stream may span several chunks. A stream that never had a change may have none.
+    /// A stream may span several chunks, some of them empty. A stream that never had a change may have none.
     Snapshots {
         request_id: u64,
         chunks: Vec<SnapshotChunk>,
@@ -82,6 +101,16 @@ pub enum ReaderResponse {
         stream: StreamId,
         changes: Bytes,
     },
+    /// Some of the changes that `LoadChanges` asked for exist only as part of the stream's snapshot.
+    ChangesMerged {
+        request_id: u64,
+        stream: StreamId,
+    },
+    /// Follows `FeedOpened`, and precedes every batch with the first record of a writer epoch.
+    Epochs(EpochHistory),
+    /// The server has so many readers that it delays this feed's progress, unless a record names a followed stream or
+    /// `AwaitVersion` asks for it. Sent once per feed.
+    ProgressPaced,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,7 +124,7 @@ pub enum FeedStart {
     Diverged { state: LogState },
 }
 
-/// One message per link and round of applied records.
+/// At most one message per link and round of applied records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     /// Present on a feed.
@@ -105,6 +134,10 @@ pub struct Batch {
     pub applied_index: u64,
     /// Whether the server leads with a quorum or has recently heard from the leader.
     pub is_in_contact: bool,
+    /// Readers prefer the other servers, since the leader has the most traffic.
+    pub is_leader: bool,
+    /// The newest attestation of the active writer. Absent without `is_in_contact`, since that writer may be deposed.
+    pub attestation: Option<Attestation>,
 }
 
 /// All records in `(previous, through]`, filtered to the followed streams. Empty in a heartbeat.
@@ -129,8 +162,8 @@ pub struct FilteredRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SnapshotChunk {
     pub stream: StreamId,
-    /// At or above the position of the stream's newest change that is visible at `as_of`, deletes included, and at
-    /// or below `as_of.position`. The rows are valid at every position from here to `as_of`.
+    /// The maximum over a stream's chunks is at or above the position of its newest change that is visible at `as_of`,
+    /// deletes included, and at or below `as_of.position`. The rows are valid at every position from there to `as_of`.
     pub last_change_position: u64,
     /// Puts encoded by `livejoin_data::append_change`; their positions carry no meaning. A key occurs once per stream.
     pub rows: Bytes,

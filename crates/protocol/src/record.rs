@@ -56,6 +56,17 @@ pub enum RecordBody {
     Deploy(Bytes),
 }
 
+impl RecordBody {
+    /// Applies the record at `version` to the two fields of [`LogState`] that record bodies define.
+    pub fn apply_to_state(&self, version: Version, timelines: &mut TimelineHistory, application: &mut Option<Bytes>) {
+        match self {
+            Self::Commits(_) => {}
+            Self::Fork => timelines.add_fork(version),
+            Self::Deploy(deployed) => *application = Some(deployed.clone()),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartEntry {
     pub stream: StreamId,
@@ -124,6 +135,16 @@ impl LogTopology {
         (0..server_count.min(REPLICA_COUNT)).map(move |offset| (shard as usize + offset) % server_count)
     }
 
+    /// Returns the lowest shard that has the same replicas as that of `stream`.
+    pub fn get_replica_set(&self, stream: StreamId) -> u32 {
+        if self.is_fully_replicated() { 0 } else { self.get_shard(stream) % self.servers.len() as u32 }
+    }
+
+    /// Returns whether every server votes and stores every shard.
+    pub fn is_fully_replicated(&self) -> bool {
+        self.servers.len() <= REPLICA_COUNT
+    }
+
     /// Returns on how many replicas a part must be durable before its record is appended.
     pub fn get_write_quorum(&self) -> usize {
         self.servers.len().min(REPLICA_COUNT) / 2 + 1
@@ -139,4 +160,12 @@ pub struct LogState {
     pub timelines: TimelineHistory,
     /// The newest `RecordBody::Deploy`, or `None` if the log has no records or a restore is incomplete.
     pub application: Option<Bytes>,
+}
+
+impl LogState {
+    /// Advances the state by the record that ends at `point`.
+    pub fn apply_record(&mut self, point: RecordPoint, body: &RecordBody) {
+        self.head = point;
+        body.apply_to_state(point.version, &mut self.timelines, &mut self.application);
+    }
 }

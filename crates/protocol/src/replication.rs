@@ -7,7 +7,7 @@ use bytes::Bytes;
 use livejoin_data::StreamId;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{LogId, Part, PartId};
+use crate::record::{LogId, LogTopology, Part, PartId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicationMessage {
@@ -42,7 +42,7 @@ pub enum ReplicationMessage {
         expired: Vec<PartId>,
         is_last: bool,
     },
-    /// Asks for the data that fills `gap`, for some of the shard's streams above `after_stream` in ascending order.
+    /// Asks for the data that fills `gap`, for some of its streams above `after_stream` in ascending order.
     /// An empty `gap` asks for the snapshots that cover later records, which an incomplete replica can send too.
     /// Answered by any number of `CopyFragment`, which concatenate to one data file, and one `CopyEnded`.
     CopyShard {
@@ -63,11 +63,18 @@ pub enum ReplicationMessage {
         record_index: u64,
         digest: u64,
     },
+    /// Asks for the next data file of a copy that ended with `CopyOutcome::Paused`. Answered as `CopyShard` is.
+    ContinueCopy {
+        request_id: u64,
+    },
+    /// The leader of the entry's term reports that its log is durable up to that entry. May be lost; not answered.
+    EntryDurable(EntryId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairProgress {
-    /// The server has applied every record up to this index, and none of them is in a `Gap`.
+    /// The server has applied every record up to this index, and none of them is in a `Gap` over a whole shard. A gap
+    /// of one stream is filled from blocks, so no record is retained for it.
     pub gapless_index: u64,
     /// It also holds every part of the records up to this index.
     pub complete_index: u64,
@@ -121,8 +128,26 @@ pub enum CatchUp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     pub shard: u32,
+    /// The only stream that lacks data, if the cause is a corrupt block.
+    pub stream: Option<StreamId>,
     pub after_index: u64,
     pub through_index: u64,
+}
+
+impl Gap {
+    /// Returns a gap over all streams of `shard`.
+    pub fn for_shard(shard: u32, after_index: u64, through_index: u64) -> Self {
+        Self { shard, stream: None, after_index, through_index }
+    }
+
+    pub fn contains_stream(self, stream: StreamId, topology: &LogTopology) -> bool {
+        self.stream.map_or_else(|| topology.get_shard(stream) == self.shard, |own_stream| own_stream == stream)
+    }
+
+    /// Returns whether the two ranges have a record in common, whatever their streams.
+    pub fn overlaps_records(self, other: Self) -> bool {
+        self.after_index.max(other.after_index) < self.through_index.min(other.through_index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,7 +156,9 @@ pub enum CopyOutcome {
     Partial {
         last_stream: StreamId,
     },
+    /// The fragments end inside a stream. Only `ContinueCopy` on the same link gets the rest of it.
+    Paused,
     Complete,
-    /// The server lacks some of the gap's data too.
+    /// The server lacks some of the gap's data too, in the next stream or in all.
     Unavailable,
 }

@@ -4,6 +4,7 @@
 //! which yields the whole result or the difference from a resume point. First results, client resumes, slow readers
 //! and engine failover all attach this way, so gateways hold no result rows.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +12,23 @@ use livejoin_data::PartitionId;
 use livejoin_progress::{Frontier, TimelineHistory, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::Attestation;
+use crate::change::ChangeBody;
+pub use crate::change::ResultChange;
+
 /// An engine sends a `ViewResponse::Batch` at least this often on every link, once it has sent `Context`.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// See [`AvailabilityReport::partition_loads`].
+pub const PARTITION_LOAD_MAX: usize = 8;
 
 /// Chosen by the gateway, and never reused on a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId(pub u64);
+
+/// The views of one query and partition advance independently if their lanes differ. A view keeps its lane while it is
+/// open on a link.
+pub type Lane = u8;
 
 /// Identifies the result that a client holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +53,8 @@ pub enum ViewRequest {
     AwaitFrontier(Version),
     /// Asks for a version above this one on a silent log, which a reset needs. May be lost; repeat it.
     AdvanceLog(Version),
+    /// Asks the engine to load a partition that it does not own, and to keep it for a while. May be ignored; repeat it.
+    LeasePartition(PartitionId),
     /// Names a version that another engine has reported, and which the log may have lost since. If the log does not
     /// reach it, the engine asks for a fork. Answered by `Context` once the engine is at or above `version`.
     VerifyVersion { log_tag: u32, version: Version },
@@ -58,24 +72,41 @@ pub struct Fetch {
     /// The answer's version is at least this, and at least the version in `resume` (except for `UnknownHistory`).
     pub minimum_version: Version,
     pub resume: Option<(Handle, Version)>,
+    /// Names those who pay for the view's work, as a claim and its value. It affects only scheduling.
+    pub tenant: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ViewResponse {
     /// Sent first, and again before the first batch that follows a fork or a deploy.
     Context(LogContext),
+    /// The first events of a batch that is too large for one message. They are applied at once.
+    BatchPart(BatchPart),
     Batch(Batch),
     /// Sent before `Context`, and again after a change. It only guides routing: an engine accepts any fetch.
-    Partitions(PartitionReport),
+    Availability(AvailabilityReport),
 }
 
-/// The partitions whose streams an engine has in memory, in ascending order. A partition in neither list is not loaded,
-/// or has lacked a part for so long that another engine should serve it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PartitionReport {
-    pub current: Vec<PartitionId>,
+/// Whether an engine can serve an input without waiting for the log, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Availability {
+    Current,
     /// A part has been missing briefly. When a shard fails, all engines pass through this state, so no view moves.
-    pub delayed: Vec<PartitionId>,
+    Delayed,
+    /// The input is not loaded, or has lacked a part for so long that another engine should serve it.
+    Unavailable,
+}
+
+/// A view has the worse availability of its partition, if it reads a stream, and of its query.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AvailabilityReport {
+    /// The worst availability among the streams of each partition. An absent partition is unavailable.
+    pub partitions: BTreeMap<PartitionId, Availability>,
+    /// By fingerprint, the worst availability among the whole tables that a query reads. An absent query is current.
+    pub queries: BTreeMap<u64, Availability>,
+    /// The number of the engine's views that read a stream of each partition, in units of which `PARTITION_LOAD_MAX` are
+    /// as many as one engine should serve. A partition with less than one unit is absent.
+    pub partition_loads: BTreeMap<PartitionId, usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,19 +118,34 @@ pub struct LogContext {
     pub application: Bytes,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchPart {
+    /// As in the batch.
+    pub previous: Option<Frontier>,
+    /// The number of the batch's earlier parts.
+    pub index: u32,
+    pub events: Vec<ViewEvent>,
+}
+
 /// Applied as a whole: `frontier` and `exceptions` hold for the views that are open after `events`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     /// The `frontier` of the link's previous batch, or `None` in the first.
     pub previous: Option<Frontier>,
+    /// The number of `BatchPart` messages since the previous batch.
+    pub part_count: u32,
     pub events: Vec<ViewEvent>,
-    /// Every delta at or below this frontier has been sent, except for the views that `exceptions` match. Deltas
-    /// above it may have been sent too. A view is also complete through the version of its newest event.
+    /// Every delta at or below this frontier has been sent, except for withheld views and those that `exceptions` match.
+    /// Deltas above it may have been sent too. A view is also complete through the version of its newest event.
     pub frontier: Frontier,
     /// Replaces the previous list. If several entries match a view, the lowest frontier holds.
     pub exceptions: Vec<FrontierException>,
+    /// Promises a batch at the next advance of the frontier, so that `AwaitFrontier` is not needed until then.
+    pub is_streaming: bool,
     /// False while the engine has no feed that is in contact with the log's leader; the other replica may be ahead.
     pub is_following_log: bool,
+    /// The newest attestation that the engine has received. Its version may be above `frontier`.
+    pub attestation: Option<Attestation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +153,8 @@ pub struct FrontierException {
     pub query_fingerprint: u64,
     /// `None` matches every partition.
     pub partition: Option<PartitionId>,
+    /// `None` matches every lane. It is present only together with `partition`.
+    pub lane: Option<Lane>,
     pub frontier: Frontier,
 }
 
@@ -117,10 +165,48 @@ pub enum ViewEvent {
     /// The delta of a fork undoes the discarded changes, and the gateway decides which subscriptions that resets.
     /// `commit_unix_time_us` is the writer's wall clock at that record, for latency metrics only.
     Delta { view: ViewId, version: Version, commit_unix_time_us: u64, previous_checksum: u64, change: ResultChange },
+    /// The view has no result above `previous` and below `version`, which are on one timeline. It precedes the `Delta`
+    /// at `version`, if there is one, which then holds the difference from `previous`.
+    Skipped { view: ViewId, previous: Version, version: Version },
     /// Brings one subscription to `version`. The view's deltas above `version` follow.
-    Fetched { view: ViewId, request_id: u64, version: Version, kind: FetchKind, change: ResultChange },
+    Fetched { view: ViewId, request_id: u64, lane: Lane, version: Version, kind: FetchKind, change: ResultChange },
     /// The view is closed and its unanswered fetches are cancelled. Earlier batches' frontiers still hold for it.
     Ended { view: ViewId, cause: EndCause },
+    /// The view's next events wait behind a large one. No later frontier holds for the view until `Released`.
+    Withheld { view: ViewId },
+    /// The part at `offset` of the body of the view's next `Delta` or `Fetched`, which itself holds the last part.
+    Chunk { view: ViewId, offset: u32, body_bytes: u32, bytes: Bytes },
+    /// Every withheld event of the view has been sent.
+    Released { view: ViewId },
+}
+
+impl ViewEvent {
+    pub fn get_view(&self) -> ViewId {
+        let (Self::Delta { view, .. }
+        | Self::Skipped { view, .. }
+        | Self::Fetched { view, .. }
+        | Self::Ended { view, .. }
+        | Self::Withheld { view }
+        | Self::Chunk { view, .. }
+        | Self::Released { view }) = self;
+        *view
+    }
+
+    pub fn get_body_mut(&mut self) -> Option<&mut ChangeBody> {
+        match self {
+            Self::Delta { change, .. } | Self::Fetched { change, .. } => Some(&mut change.body),
+            _ => None,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        let payload_bytes = match self {
+            Self::Delta { change, .. } | Self::Fetched { change, .. } => change.body.get_size_bytes(),
+            Self::Chunk { bytes, .. } => bytes.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + payload_bytes
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,18 +240,4 @@ pub enum EndCause {
     QueryChanged,
     /// Evaluation failed at `version`, for example by division by zero or a limit. The subscriptions end.
     Failed { version: Version, code: String, message: String },
-}
-
-/// A change to a result in the client's format, encoded once by the engine.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ResultChange {
-    /// The handle after the change.
-    pub handle: Handle,
-    /// The number of rows after the change.
-    pub row_count: u32,
-    /// The non-empty JSON members among `insert`, `update`, `delete` and `index`, each preceded by a comma.
-    pub members: Bytes,
-    /// For an ordered result, the ascending indexes before the change of the deleted and moved rows. Merging two
-    /// changes needs them to renumber the first one's `index`.
-    pub removed_indexes: Vec<u32>,
 }

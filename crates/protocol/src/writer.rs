@@ -1,15 +1,18 @@
 //! Messages between a writer and a log server.
 //!
 //! A writer stores each part on the replicas of its shard, waits for a write quorum of each, and then appends the
-//! record at the leader. It may have several records in flight. All requests are idempotent, so after a leader change
-//! or a closed link the writer repeats those that were not acknowledged.
+//! record at the leader. If every server stores every shard, it may instead send the leader a record with its parts.
+//! It may have several records in flight. All requests are idempotent, so after a leader change or a closed link the
+//! writer repeats those that were not acknowledged.
 
 use std::time::Duration;
 
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{LogState, Part, Record, RecordPoint};
+use crate::attestation::Attestation;
+use crate::part_batch::PartBatch;
+use crate::record::{LogState, Record, RecordPoint};
 
 /// The active writer sends `Heartbeat` to every log server this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -18,18 +21,15 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// if its link has closed. It affects only liveness.
 pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
 
-/// Below every granted epoch.
-pub const NO_EPOCH: u64 = 0;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriterRequest {
     /// Sent to the leader. Answered by `EpochGranted`, `EpochRefused` or `NotLeader`. A writer whose `writer_name`
     /// holds the current epoch is not refused.
     AcquireEpoch { writer_name: String },
-    /// Answered by `Status` or `Fenced`. `NO_EPOCH`, on a link of the current epoch, ends that epoch's lease at once.
-    Heartbeat { epoch: u64 },
+    /// Answered by `Status` or `Fenced`.
+    Heartbeat(Attestation),
     /// Some or all parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
-    StoreParts { epoch: u64, batch_id: u64, parts: Vec<Part> },
+    StoreParts { epoch: u64, batch_id: u64, batches: Vec<PartBatch> },
     /// Sent to the leader. Answered by `Committed`, `Refused`, `Fenced` or `NotLeader`.
     Append(Record),
     /// Sent to the leader. Answered by `EpochConfirmed` once a quorum has confirmed, after this request was sent, that
@@ -38,6 +38,14 @@ pub enum WriterRequest {
     /// Sent to the leader with a record's parts. The leader may append the record as soon as their replicas have sent it
     /// `ReplicationMessage::PartsStored`. Only that success is answered, so `Append` must follow as usual.
     AppendWhenStored(Record),
+    /// Ends the lease of `epoch` at once, if that is the current epoch. Answered by `Fenced`.
+    ReleaseEpoch { epoch: u64 },
+    /// Asks a voter that follows `leader_index` to replace that leader, which is slow or unreachable for the sender.
+    /// A candidate has no `epoch`, and is ignored while the voter hears the active writer. Answered by `NotLeader`.
+    ReplaceLeader { epoch: Option<u64>, leader_index: usize },
+    /// As `Append`, for a record whose parts have not been stored. `parts` are all of them, in the order of its entries.
+    /// Requires `LogTopology::is_fully_replicated`.
+    AppendWithParts { record: Record, parts: PartBatch },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,11 +61,14 @@ pub enum WriterResponse {
     },
     Status {
         leader_index: Option<usize>,
+        /// The duration of the server's last journal write, or that of the write in flight once it is longer, or the
+        /// time since parts started to wait for a flush.
+        disk_delay: Duration,
     },
     PartsStored {
         batch_id: u64,
     },
-    /// Every record up to `head` is committed.
+    /// Every record up to `head` is committed. A follower may send it before the leader does.
     Committed {
         head: RecordPoint,
     },
@@ -80,6 +91,10 @@ pub enum WriterResponse {
     /// to a timeline above `timeline`, unless it is already above.
     ForkRequested {
         timeline: u32,
+    },
+    /// Sent to the active writer unrequested, so that it need not wait for its next `Status`.
+    LeaderChanged {
+        leader_index: usize,
     },
 }
 

@@ -22,6 +22,19 @@ pub enum ReaderEvent {
         version: Version,
         last_change_position: u64,
     },
+    /// The next of many changes since the held rows of an input with one stream, in order. `CaughtUp` has the rest, unless
+    /// `Rows` or `Loaded` follow after all. A retried load starts again with the first change.
+    HeldChanges {
+        input: InputId,
+        changes: Vec<Bytes>,
+    },
+    /// Replaces `Rows` and `Loaded` for an input whose held rows are in the log's history: `changes` bring them to
+    /// `version`. Order them with `livejoin_data::merge_changes`. A retried load repeats changes.
+    CaughtUp {
+        input: InputId,
+        version: Version,
+        changes: Vec<Bytes>,
+    },
     /// All parts of one record for a loaded input. Order several with `livejoin_data::merge_changes`.
     /// `previous` is the end of the log's preceding record.
     Changes {
@@ -68,16 +81,25 @@ pub enum ReaderEvent {
         input: InputId,
         changes: Bytes,
     },
-    /// One input of a snapshot is complete, or its version is below the retention window.
     SnapshotEnded {
         snapshot: SnapshotId,
         input: InputId,
-        is_expired: bool,
+        outcome: SnapshotOutcome,
     },
     HeadConfirmed {
         request_id: u64,
         head: RecordPoint,
     },
+}
+
+/// How one input of a snapshot has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotOutcome {
+    Complete,
+    /// No rows were read. The changes follow the consumer's held rows, and may precede the snapshot's version.
+    CaughtUp,
+    /// The snapshot's version is below the retention window.
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

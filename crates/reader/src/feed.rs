@@ -28,6 +28,11 @@ pub(crate) struct Feed {
     pub server_index: Option<usize>,
     is_open: bool,
     pub is_awaiting_fork: bool,
+    /// Whether the server has sent `ReaderResponse::ProgressPaced`.
+    pub is_paced: bool,
+    /// The highest version of `LogReader::await_version`, and the highest that the server has been sent.
+    pub awaited_version: Option<Version>,
+    requested_version: Option<Version>,
     /// The servers that no longer have the records after the reader's head.
     expired_servers: BTreeSet<usize>,
     /// Inputs to request. An entry whose input is no longer `Phase::Queued` is skipped.
@@ -54,7 +59,7 @@ impl LogReader {
         if self.feed.server_index.is_some() {
             return;
         }
-        let choose_any_server = || self.servers.choose_server(0..self.servers.get_count(), 0);
+        let choose_any_server = || self.servers.choose_follower(0..self.servers.get_count());
         let Some(server_index) = self.choose_unexpired_server().or_else(choose_any_server) else { return };
         let started_inputs = self.inputs.get_inputs().filter(|input| input.is_started());
         let streams = started_inputs.flat_map(|input| input.source.get_streams()).collect();
@@ -65,11 +70,13 @@ impl LogReader {
 
     fn choose_unexpired_server(&self) -> Option<usize> {
         let candidates = (0..self.servers.get_count()).filter(|index| !self.feed.expired_servers.contains(index));
-        self.servers.choose_server(candidates, 0)
+        self.servers.choose_follower(candidates)
     }
 
     pub(crate) fn handle_feed_lost(&mut self) {
         (self.feed.server_index, self.feed.is_open, self.feed.is_awaiting_fork) = (None, false, false);
+        self.feed.is_paced = false;
+        self.feed.requested_version = None;
         while let Some((request_id, inputs)) = self.feed.requests.pop_front() {
             for source in self.get_requested_sources(request_id, &inputs) {
                 self.inputs.reset_input(source, Phase::Queued, RecordPoint::ORIGIN);
@@ -116,6 +123,17 @@ impl LogReader {
         self.feed = Feed { server_index, is_open: keeps_links, ..Feed::default() };
         self.reset_state(state);
         self.events.push_back(ReaderEvent::Restarted(cause));
+    }
+
+    pub(crate) fn request_awaited_version(&mut self, environment: &mut dyn Environment) {
+        let head_version = self.state.as_ref().map(|state| state.head.version);
+        if let Some(server_index) = self.feed.get_open_server().filter(|_| self.feed.is_paced)
+            && let Some(version) = self.feed.awaited_version
+            && Some(version) > head_version.max(self.feed.requested_version)
+        {
+            self.feed.requested_version = Some(version);
+            self.servers.send_request(environment, server_index, ReaderRequest::AwaitVersion { version });
+        }
     }
 
     /// Updates the feed's filter and the pushes: removes released streams, and adds queued inputs.
@@ -185,13 +203,11 @@ impl LogReader {
 
     /// Loads an input that the filter includes as of the head, which is exactly where its records continue.
     pub(crate) fn start_loading(&mut self, source: InputSource) {
-        let head = self.state.as_ref().expect("the feed is open").head;
+        let state = self.state.as_ref().expect("the feed is open");
+        let (head, held) = (state.head, self.held_inputs.take_proven_point(source.input, state));
         self.inputs.reset_input(source, Phase::Loading, head);
-        self.loads.start_load(
-            source,
-            None,
-            LoadPoint { as_of: head.version, changes_through: None, record_index: head.index },
-        );
+        self.held_inputs.sample_head(head, true);
+        self.loads.start_load(source, None, LoadPoint::for_record(head), held);
     }
 
     /// Applies `range`, or returns an error if it does not continue the chain. The feed must then be reopened: the
@@ -207,6 +223,7 @@ impl LogReader {
         }
         self.inputs.tracker.advance_to(range.through.version).map_err(|error| error.to_string())?;
         self.state.as_mut().expect("the feed is open").head = range.through;
+        self.held_inputs.sample_head(range.through, false);
         self.match_unnamed_parts(range.through.index);
         Ok(())
     }
@@ -217,15 +234,11 @@ impl LogReader {
         self.record_times.add_record(RecordTime { version, unix_time_us, received_at: now });
         let state = self.state.as_mut().expect("the feed is open");
         // The hash is known only at the end of the range; loads that start at this record do not use it.
-        state.head = RecordPoint { index, version, hash: 0 };
+        state.apply_record(RecordPoint { index, version, hash: 0 }, &body);
         match body {
             RecordBody::Commits(entries) => self.apply_commits(index, version, &entries, now)?,
-            RecordBody::Fork => {
-                state.timelines.add_fork(version);
-                self.apply_fork(index, version)?;
-            }
+            RecordBody::Fork => self.apply_fork(index, version)?,
             RecordBody::Deploy(application) => {
-                state.application = Some(application.clone());
                 self.events.push_back(ReaderEvent::Deployed { version, application });
             }
         }

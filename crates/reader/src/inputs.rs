@@ -64,6 +64,8 @@ pub(crate) struct Input {
     /// At or above the position of the newest change in the loaded rows.
     last_loaded_position: u64,
     pending_bytes: usize,
+    /// The index of the last record whose parts are accepted, if the input is [throttled](crate::throttles).
+    window_end: Option<u64>,
 }
 
 impl Input {
@@ -89,6 +91,8 @@ pub(crate) struct RecordParts {
     announced_at: Option<Instant>,
     slots: SmallVec<[(PartId, Option<Bytes>); 1]>,
     missing_count: usize,
+    /// Of the parts that arrived beyond the window.
+    discarded_bytes: usize,
 }
 
 pub(crate) struct Inputs {
@@ -120,7 +124,15 @@ impl Inputs {
     pub fn reset_input(&mut self, source: InputSource, phase: Phase, start: RecordPoint) {
         self.remove_input(source.input);
         let last_loaded_position = start.version.position;
-        let input = Input { source, phase, start, newest_version: None, last_loaded_position, pending_bytes: 0 };
+        let input = Input {
+            source,
+            phase,
+            start,
+            newest_version: None,
+            last_loaded_position,
+            pending_bytes: 0,
+            window_end: None,
+        };
         self.inputs.insert(source.input, input);
     }
 
@@ -158,13 +170,65 @@ impl Inputs {
         self.find_empty_slot(input, id).is_some()
     }
 
-    /// Stores the part if `input` waits for it, and returns whether it did.
+    /// Returns whether `input` lacks the part and accepts it now.
+    pub fn is_part_awaited(&mut self, input: InputId, id: PartId) -> bool {
+        self.is_in_window(input, id) && self.is_part_missing(input, id)
+    }
+
+    pub fn is_throttled(&self, input: InputId) -> bool {
+        self.inputs[&input].window_end.is_some()
+    }
+
+    /// Returns whether `input` lacks the part. It is then stored, unless it lies beyond the window.
     pub fn store_part(&mut self, input: InputId, id: PartId, changes: &Bytes) -> bool {
+        let is_in_window = self.is_in_window(input, id);
         let Some((record, slot_index)) = self.find_empty_slot(input, id) else { return false };
-        record.slots[slot_index].1 = Some(changes.clone());
-        record.missing_count -= 1;
-        self.add_pending_bytes(input, changes.len());
+        if is_in_window {
+            record.slots[slot_index].1 = Some(changes.clone());
+            record.missing_count -= 1;
+            self.add_pending_bytes(input, changes.len());
+        } else {
+            record.discarded_bytes += changes.len();
+        }
         true
+    }
+
+    /// Ends the window of a live `input` after its outstanding records, unless it has one.
+    pub fn start_throttle(&mut self, input: InputId) {
+        if let Some(state) = self.inputs.get_mut(&input).filter(|it| it.phase == Phase::Live && it.window_end.is_none())
+        {
+            state.window_end = Some(self.tracker.iter_updates(input).last().map_or(0, |record| record.record_index));
+        }
+    }
+
+    /// Extends the window of `input` to its first outstanding records, at least one, and passes the parts that enter it
+    /// to `await_part`. Returns whether the input remains throttled.
+    pub fn advance_window(
+        &mut self,
+        input: InputId,
+        record_count_max: usize,
+        bytes_max: usize,
+        mut await_part: impl FnMut(PartId),
+    ) -> bool {
+        let Some(state) = self.inputs.get_mut(&input) else { return false };
+        let Some(window_end) = &mut state.window_end else { return false };
+        let mut window_bytes = 0;
+        for (record_count, record) in self.tracker.iter_updates(input).enumerate() {
+            if record_count >= record_count_max || window_bytes > bytes_max {
+                return true;
+            }
+            window_bytes += record.discarded_bytes;
+            if record.record_index > *window_end {
+                *window_end = record.record_index;
+                record.slots.iter().for_each(|(id, _)| await_part(*id));
+            }
+        }
+        state.window_end = None;
+        false
+    }
+
+    fn is_in_window(&self, input: InputId, id: PartId) -> bool {
+        self.inputs.get(&input).and_then(|state| state.window_end).is_none_or(|end| id.record_index <= end)
     }
 
     fn find_empty_slot(&mut self, input: InputId, id: PartId) -> Option<(&mut RecordParts, usize)> {
@@ -181,11 +245,30 @@ impl Inputs {
     }
 
     pub fn finish_load(&mut self, input: InputId, last_change_position: u64, events: &mut VecDeque<ReaderEvent>) {
+        let version = self.start_live_phase(input, last_change_position);
+        events.push_back(ReaderEvent::Loaded { input, version, last_change_position });
+        self.release_changes(input, events);
+    }
+
+    /// Ends the load of an input whose earlier rows the consumer holds.
+    pub fn finish_catch_up(
+        &mut self,
+        input: InputId,
+        last_change_position: u64,
+        changes: Vec<Bytes>,
+        events: &mut VecDeque<ReaderEvent>,
+    ) {
+        let version = self.start_live_phase(input, last_change_position);
+        events.push_back(ReaderEvent::CaughtUp { input, version, changes });
+        self.release_changes(input, events);
+    }
+
+    /// Returns the version of the load.
+    fn start_live_phase(&mut self, input: InputId, last_change_position: u64) -> Version {
         let state = self.inputs.get_mut(&input).expect("the load of a removed input is cancelled");
         state.phase = Phase::Live;
         state.last_loaded_position = last_change_position;
-        events.push_back(ReaderEvent::Loaded { input, version: state.start.version, last_change_position });
-        self.release_changes(input, events);
+        state.start.version
     }
 
     /// Emits the oldest records of a live input for as long as all their parts have arrived.

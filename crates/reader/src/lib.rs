@@ -6,6 +6,7 @@
 
 mod event;
 mod feed;
+mod held_rows;
 mod inputs;
 mod loads;
 mod metrics;
@@ -13,8 +14,10 @@ mod parts;
 mod reader;
 mod record_times;
 mod servers;
+mod throttles;
 
-pub use event::{InvalidationCause, ReaderEvent, RestartCause, SnapshotId, StalledInput};
+pub use event::{InvalidationCause, ReaderEvent, RestartCause, SnapshotId, SnapshotOutcome, StalledInput};
+pub use held_rows::HeldRows;
 pub use inputs::{InputSource, Priority};
 pub use metrics::ReaderMetrics;
 pub use reader::{LogReader, ReaderConfig};

@@ -1,13 +1,14 @@
-//! Reads the rows of inputs as of a version, from whichever replicas can serve them.
+//! Reads the rows of inputs as of a version, or their changes since an earlier one, from whichever replicas can serve them.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use livejoin_cluster::Environment;
-use livejoin_data::{InputId, StreamId};
+use livejoin_data::{ChangeReader, InputId, StreamId};
 use livejoin_progress::Version;
-use livejoin_protocol::reader::{LoadOutcome, ReaderRequest};
-use livejoin_protocol::record::LogTopology;
+use livejoin_protocol::reader::{HeldPoint, LoadOutcome, ReaderRequest};
+use livejoin_protocol::record::{LogTopology, RecordPoint};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -16,6 +17,10 @@ use crate::inputs::InputSource;
 use crate::servers::Servers;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The changes of several streams, and those of a snapshot, are sorted in memory. Beyond this, all rows are loaded instead.
+const SORTED_CHANGE_BYTES_MAX: usize = 32 << 20;
+/// Any other changes are passed on whenever they reach one part in this many of the limit for all.
+const CHANGE_BATCH_DIVISOR: usize = 64;
 
 /// Who receives the rows: a followed input, or one input of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,11 +38,31 @@ pub(crate) struct LoadPoint {
     pub record_index: u64,
 }
 
+impl LoadPoint {
+    pub fn for_record(point: RecordPoint) -> Self {
+        Self { as_of: point.version, changes_through: None, record_index: point.index }
+    }
+}
+
+/// One request serves the loads of one kind. Several targets may hold one stream, at different versions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKind {
+    Rows,
+    StreamChanges(Option<SnapshotId>),
+    TableChanges(Option<SnapshotId>),
+}
+
 struct Job {
     /// Distinguishes this job from a cancelled one with the same target, whose answers may still arrive.
     generation: u64,
+    source: InputSource,
+    point: LoadPoint,
+    is_changes_only: bool,
     remaining_stream_count: usize,
     last_change_position: u64,
+    /// For a load of changes only: those that have arrived, and their size.
+    changes: Vec<Bytes>,
+    change_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +71,18 @@ struct StreamLoad {
     generation: u64,
     stream: StreamId,
     point: LoadPoint,
+    held: Option<HeldPoint>,
     attempt_count: usize,
+}
+
+impl StreamLoad {
+    fn get_request_kind(&self) -> RequestKind {
+        match (self.held, self.target.input) {
+            (None, _) => RequestKind::Rows,
+            (Some(_), InputId::Stream(_)) => RequestKind::StreamChanges(self.target.snapshot),
+            (Some(_), InputId::Table(_)) => RequestKind::TableChanges(self.target.snapshot),
+        }
+    }
 }
 
 type LoadsByStream = FxHashMap<StreamId, SmallVec<[StreamLoad; 1]>>;
@@ -58,6 +94,7 @@ struct Request {
 
 pub(crate) enum LoadResult {
     Complete { last_change_position: u64 },
+    CaughtUp { last_change_position: u64, changes: Vec<Bytes> },
     Expired,
 }
 
@@ -68,20 +105,56 @@ pub(crate) struct Loads {
     delayed: Vec<StreamLoad>,
     retry_at: Option<Instant>,
     requests: BTreeMap<u64, Request>,
+    /// Whether a job has ended early since the requests were last checked for that.
+    has_cancelled_jobs: bool,
     next_id: u64,
 }
 
 impl Loads {
-    pub fn start_load(&mut self, source: InputSource, snapshot: Option<SnapshotId>, point: LoadPoint) {
+    /// Reads only the changes since `held`, if it is present. Replaces any load of the same target.
+    pub fn start_load(
+        &mut self,
+        source: InputSource,
+        snapshot: Option<SnapshotId>,
+        point: LoadPoint,
+        held: Option<HeldPoint>,
+    ) {
         self.next_id += 1;
         let (target, generation) = (LoadTarget { input: source.input, snapshot }, self.next_id);
         let streams = source.get_streams();
-        self.jobs.insert(target, Job { generation, remaining_stream_count: streams.len(), last_change_position: 0 });
-        self.unsent.extend(streams.map(|stream| StreamLoad { target, generation, stream, point, attempt_count: 0 }));
+        let job = Job {
+            generation,
+            source,
+            point,
+            is_changes_only: held.is_some(),
+            remaining_stream_count: streams.len(),
+            last_change_position: 0,
+            changes: Vec::new(),
+            change_bytes: 0,
+        };
+        self.has_cancelled_jobs |= self.jobs.insert(target, job).is_some();
+        self.unsent.extend(streams.map(|stream| StreamLoad {
+            target,
+            generation,
+            stream,
+            point,
+            held,
+            attempt_count: 0,
+        }));
+    }
+
+    /// Replaces a load of changes, of which the consumer has seen nothing yet, by one of all rows.
+    pub fn load_all_rows(&mut self, target: LoadTarget) {
+        let Job { source, point, .. } = self.jobs[&target];
+        self.start_load(source, target.snapshot, point, None);
+    }
+
+    pub fn is_changes_only(&self, target: LoadTarget) -> bool {
+        self.jobs[&target].is_changes_only
     }
 
     pub fn cancel_load(&mut self, target: LoadTarget) {
-        self.jobs.remove(&target);
+        self.has_cancelled_jobs |= self.jobs.remove(&target).is_some();
     }
 
     pub fn is_idle(&self) -> bool {
@@ -92,6 +165,17 @@ impl Loads {
     /// that an unreachable shard does not keep the others from loading.
     pub fn get_active_stream_count(&self) -> usize {
         self.unsent.len() + self.requests.values().map(|request| request.loads.len()).sum::<usize>()
+    }
+
+    /// Returns the snapshots that have such a stream, possibly with repetitions.
+    pub fn list_active_snapshots(&self) -> impl Iterator<Item = SnapshotId> {
+        let requested = self.requests.values().flat_map(|request| request.loads.values().flatten());
+        requested.chain(&self.unsent).filter_map(|load| load.target.snapshot)
+    }
+
+    pub fn cancel_snapshot(&mut self, snapshot: SnapshotId) {
+        self.jobs.retain(|target, _| target.snapshot != Some(snapshot));
+        self.has_cancelled_jobs = true;
     }
 
     /// Returns the unfinished streams of followed inputs. Those that wait for a retry come last.
@@ -119,11 +203,12 @@ impl Loads {
         topology: &LogTopology,
         withheld_streams: &FxHashSet<StreamId>,
     ) -> Option<Instant> {
+        self.cancel_unused_requests(environment, servers);
         let now = environment.get_time();
         if self.retry_at.take_if(|time| *time <= now).is_some() {
             self.unsent.append(&mut self.delayed);
         }
-        let mut groups: BTreeMap<(usize, LoadPoint), LoadsByStream> = BTreeMap::new();
+        let mut groups: BTreeMap<(usize, LoadPoint, RequestKind), LoadsByStream> = BTreeMap::new();
         for load in std::mem::take(&mut self.unsent) {
             if self.find_job(&load).is_none() {
                 continue;
@@ -131,17 +216,26 @@ impl Loads {
             let replicas = topology.get_replicas(topology.get_shard(load.stream));
             let server_index = servers.choose_server(replicas, load.attempt_count);
             match server_index.filter(|_| !withheld_streams.contains(&load.stream)) {
-                Some(index) => {
-                    groups.entry((index, load.point)).or_default().entry(load.stream).or_default().push(load)
-                }
+                Some(index) => groups
+                    .entry((index, load.point, load.get_request_kind()))
+                    .or_default()
+                    .entry(load.stream)
+                    .or_default()
+                    .push(load),
                 None => self.delayed.push(load),
             }
         }
-        for ((server_index, LoadPoint { as_of, changes_through, record_index }), loads) in groups {
+        for ((server_index, LoadPoint { as_of, changes_through, record_index }, kind), loads) in groups {
             self.next_id += 1;
-            let streams = loads.keys().copied().collect();
-            let request =
-                ReaderRequest::LoadStreams { request_id: self.next_id, streams, as_of, changes_through, record_index };
+            let request_id = self.next_id;
+            let request = if kind == RequestKind::Rows {
+                let streams = loads.keys().copied().collect();
+                ReaderRequest::LoadStreams { request_id, streams, as_of, changes_through, record_index }
+            } else {
+                let streams = loads.values().flatten().filter_map(|load| Some((load.stream, load.held?))).collect();
+                let as_of = Version::new(as_of.timeline, changes_through.unwrap_or(as_of.position));
+                ReaderRequest::LoadChanges { request_id, streams, as_of, record_index }
+            };
             servers.send_load_request(environment, server_index, request);
             self.requests.insert(self.next_id, Request { server_index, loads });
         }
@@ -162,6 +256,28 @@ impl Loads {
         loads.into_iter().flatten().filter_map(record_position).collect()
     }
 
+    /// Keeps `changes` for the end of the load of `target`, within `total_bytes_max` for all loads. If they are too many,
+    /// returns those so far, or else loads all rows instead.
+    pub fn add_changes(&mut self, target: LoadTarget, changes: Bytes, total_bytes_max: usize) -> Option<Vec<Bytes>> {
+        let total_bytes = changes.len() + self.jobs.values().map(|job| job.change_bytes).sum::<usize>();
+        let job = self.jobs.get_mut(&target).expect("a target of a chunk has a job");
+        let positions = ChangeReader::new(&changes).map(|change| change.position);
+        job.last_change_position = positions.fold(job.last_change_position, u64::max);
+        job.change_bytes += changes.len();
+        job.changes.push(changes);
+        if target.snapshot.is_some() || job.source.get_streams().len() > 1 {
+            if job.change_bytes > SORTED_CHANGE_BYTES_MAX || total_bytes > total_bytes_max {
+                self.load_all_rows(target);
+            }
+            return None;
+        }
+        if job.change_bytes <= total_bytes_max / CHANGE_BATCH_DIVISOR && total_bytes <= total_bytes_max {
+            return None;
+        }
+        job.change_bytes = 0;
+        Some(std::mem::take(&mut job.changes))
+    }
+
     /// Returns the targets that the end of this request finishes.
     pub fn handle_end(&mut self, request_id: u64, outcome: LoadOutcome) -> Vec<(LoadTarget, LoadResult)> {
         let mut results = Vec::new();
@@ -174,7 +290,13 @@ impl Loads {
                     job.remaining_stream_count -= 1;
                     continue;
                 }
-                LoadOutcome::Complete => LoadResult::Complete { last_change_position: job.last_change_position },
+                LoadOutcome::Complete => match load.held {
+                    None => LoadResult::Complete { last_change_position: job.last_change_position },
+                    Some(held) => LoadResult::CaughtUp {
+                        last_change_position: job.last_change_position.max(held.position),
+                        changes: std::mem::take(&mut job.changes),
+                    },
+                },
                 LoadOutcome::Unavailable => {
                     self.delayed.push(StreamLoad { attempt_count: load.attempt_count + 1, ..load });
                     continue;
@@ -185,6 +307,19 @@ impl Loads {
             results.push((load.target, result));
         }
         results
+    }
+
+    /// A server takes turns among the requests of a link, so those that no job needs would delay the others.
+    fn cancel_unused_requests(&mut self, environment: &mut dyn Environment, servers: &mut Servers) {
+        if !std::mem::take(&mut self.has_cancelled_jobs) {
+            return;
+        }
+        let is_needed =
+            |load: &StreamLoad| self.jobs.get(&load.target).is_some_and(|job| job.generation == load.generation);
+        let unused = self.requests.extract_if(.., |_, request| !request.loads.values().flatten().any(is_needed));
+        for (request_id, request) in unused {
+            servers.send_load_request(environment, request.server_index, ReaderRequest::CancelLoad { request_id });
+        }
     }
 
     fn find_job(&mut self, load: &StreamLoad) -> Option<&mut Job> {

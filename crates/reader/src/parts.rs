@@ -1,7 +1,8 @@
 //! Gets the parts that records name: by push from one replica per shard, and by fetch when a push did not come.
 //!
-//! A part that no followed input waits for is never dropped quietly. It is early (kept), outside every followed range
-//! (counted), a proven duplicate (counted), or a frontier violation (logged, counted, and the input is reloaded).
+//! A part that no followed input waits for is never dropped quietly. It is early (kept), beyond the window
+//! of a throttled input (fetched later), outside every followed range (counted), a proven duplicate (counted), or
+//! a frontier violation (logged, counted, and the input is reloaded).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ const THROUGHPUT_PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const THROUGHPUT_FETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// With this many recent fetches, the reader is itself behind, and asking every replica would multiply its input.
 const HEDGED_FETCH_COUNT_MAX: usize = 1024;
+/// A record has this many parts of one stream only if they are large. They are fetched from one replica.
+const LARGE_STREAM_PART_COUNT_MIN: usize = 3;
 /// Is added to `THROUGHPUT_FETCH_RETRY_INTERVAL` while more than `HEDGED_FETCH_COUNT_MAX` fetches are unanswered.
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
@@ -49,6 +52,8 @@ pub(crate) struct Parts {
     awaiting_fetch: VecDeque<(PartId, Instant)>,
     /// The unanswered fetches, with their server.
     fetches: FxHashSet<(usize, PartId)>,
+    /// When each server last answered a fetch with a part.
+    fetched_at: BTreeMap<usize, Instant>,
 }
 
 impl Parts {
@@ -71,9 +76,13 @@ impl Parts {
         let changes = self.early.remove(&id);
         match &changes {
             Some(changes) => self.early_bytes -= changes.len(),
-            None => self.awaiting_push.push((id, now)),
+            None => self.await_part(id, now),
         }
         changes
+    }
+
+    pub fn await_part(&mut self, id: PartId, now: Instant) {
+        self.awaiting_push.push((id, now));
     }
 
     fn was_named(&self, id: PartId) -> bool {
@@ -103,8 +112,9 @@ impl LogReader {
         self.handle_part(part.compute_id(), part, false);
     }
 
-    pub(crate) fn handle_fetched_part(&mut self, server_index: usize, part: Part) {
+    pub(crate) fn handle_fetched_part(&mut self, server_index: usize, part: Part, now: Instant) {
         let id = part.compute_id();
+        self.parts.fetched_at.insert(server_index, now);
         // Only parts that a record named are fetched, so a matching answer is proven to be one of them.
         let was_fetched = self.parts.fetches.remove(&(server_index, id));
         self.handle_part(id, part, was_fetched);
@@ -181,7 +191,7 @@ impl LogReader {
         for (shard, source) in (0..).zip(&mut self.parts.shard_sources).filter(|(_, source)| source.is_none()) {
             let replicas = state.topology.get_replicas(shard);
             let feed_replica = replicas.clone().find(|index| *index == feed_index);
-            *source = feed_replica.or_else(|| self.servers.choose_server(replicas, 0));
+            *source = feed_replica.or_else(|| self.servers.choose_follower(replicas));
             assigned_shards.extend(source.map(|_| shard));
         }
         if !assigned_shards.is_empty() {
@@ -205,7 +215,7 @@ impl LogReader {
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
-        let Parts { shard_sources, awaiting_push, awaiting_fetch, fetches, .. } = &mut self.parts;
+        let Parts { shard_sources, awaiting_push, awaiting_fetch, fetches, fetched_at, .. } = &mut self.parts;
         let (push_timeout, retry_interval) = match self.prefers_throughput {
             true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
             false => (PUSH_TIMEOUT, FETCH_RETRY_INTERVAL),
@@ -217,6 +227,12 @@ impl LogReader {
         };
         let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
         let first_attempt_count = due.len();
+        let get_origin = |id: PartId| (id.record_index, id.stream);
+        let groups = due.chunk_by(|left, right| get_origin(left.0) == get_origin(right.0));
+        let large_origins: FxHashSet<(u64, StreamId)> = groups
+            .filter(|group| group.len() >= LARGE_STREAM_PART_COUNT_MIN)
+            .map(|group| get_origin(group[0].0))
+            .collect();
         let has_backlog = self.prefers_throughput && fetches.len() > HEDGED_FETCH_COUNT_MAX;
         let retry_delay = if has_backlog { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
         let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
@@ -225,21 +241,36 @@ impl LogReader {
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, (id, _)) in due.into_iter().enumerate() {
             let inputs = self.inputs.find_inputs(id.stream, |_| true);
-            if !inputs.into_iter().any(|input| self.inputs.is_part_missing(input, id)) {
+            if !inputs.iter().any(|&input| self.inputs.is_part_awaited(input, id)) {
                 continue;
             }
             awaiting_fetch.push_back((id, now + retry_interval));
             if self.withheld_streams.contains(&id.stream) {
                 continue;
             }
-            self.metrics.fetched_parts.inc();
             let shard = topology.get_shard(id.stream);
+            // A server answers in order, so one that keeps answering will reach this part.
+            let is_in_progress = |server_index: usize| {
+                fetches.contains(&(server_index, id))
+                    && fetched_at.get(&server_index).is_some_and(|time| now < *time + retry_interval / 2)
+            };
+            if topology.get_replicas(shard).any(is_in_progress) {
+                continue;
+            }
+            self.metrics.fetched_parts.inc();
             let replicas =
                 topology.get_replicas(shard).filter(|&index| self.servers.get_applied_index(index).is_some());
             // The source has not pushed the part, so it lacks it or its link is congested.
-            let is_hedged = !self.prefers_throughput && awaiting_fetch.len() <= HEDGED_FETCH_COUNT_MAX;
+            let is_throttled = inputs.iter().any(|&input| self.inputs.is_throttled(input));
+            let is_hedged = !self.prefers_throughput && !is_throttled && awaiting_fetch.len() <= HEDGED_FETCH_COUNT_MAX;
             let only_replica = (replicas.clone().find(|&replica| Some(replica) != shard_sources[shard as usize]))
                 .filter(|_| !is_hedged && index < first_attempt_count);
+            // Or the part is large, and the source has left it to a fetch.
+            let pushing_source = shard_sources[shard as usize].filter(|&source| {
+                large_origins.contains(&get_origin(id))
+                    && self.servers.get_applied_index(source) >= Some(id.record_index)
+            });
+            let only_replica = pushing_source.or(only_replica);
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
                 if fetches.insert((server_index, id)) {
                     requests.entry(server_index).or_default().push(id);

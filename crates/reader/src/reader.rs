@@ -3,22 +3,26 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
-use livejoin_progress::{Frontier, Frontiers, Version};
+use livejoin_progress::{Frontier, Frontiers, Version, VersionProof};
 use livejoin_protocol::Address;
+use livejoin_protocol::attestation::{Attestation, AttestationRelay};
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse, SnapshotChunk};
 use livejoin_protocol::record::{LogState, RecordPoint};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, StalledInput};
+use crate::event::{InvalidationCause, ReaderEvent, SnapshotId, SnapshotOutcome, StalledInput};
 use crate::feed::Feed;
+use crate::held_rows::{HeldInputs, HeldRows};
 use crate::inputs::{InputSource, Inputs, Phase, Priority};
 use crate::loads::{LoadPoint, LoadResult, LoadTarget, Loads};
 use crate::metrics::ReaderMetrics;
 use crate::parts::Parts;
 use crate::record_times::RecordTimes;
 use crate::servers::Servers;
+use crate::throttles::ResumedInputs;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -36,7 +40,7 @@ pub struct ReaderConfig {
 /// Drive it with `handle_response`, `handle_link_closed` and `poll`, and drain `poll_event` before reading frontiers.
 /// Inputs can be followed after the first [`ReaderEvent::Restarted`].
 pub struct LogReader {
-    config: ReaderConfig,
+    pub(crate) config: ReaderConfig,
     pub(crate) is_undo_enabled: bool,
     pub(crate) prefers_throughput: bool,
     pub(crate) state: Option<LogState>,
@@ -45,10 +49,13 @@ pub struct LogReader {
     pub(crate) inputs: Inputs,
     pub(crate) parts: Parts,
     pub(crate) loads: Loads,
+    pub(crate) held_inputs: HeldInputs,
+    pub(crate) resumed_inputs: ResumedInputs,
     pub(crate) record_times: RecordTimes,
     pub(crate) withheld_streams: FxHashSet<StreamId>,
     pub(crate) events: VecDeque<ReaderEvent>,
     pub(crate) metrics: ReaderMetrics,
+    attestations: AttestationRelay,
     next_request_id: u64,
 }
 
@@ -61,10 +68,13 @@ impl LogReader {
             inputs: Inputs::new(Version::INITIAL),
             parts: Parts::default(),
             loads: Loads::default(),
+            held_inputs: HeldInputs::default(),
+            resumed_inputs: ResumedInputs::default(),
             record_times: RecordTimes::default(),
             withheld_streams: FxHashSet::default(),
             events: VecDeque::new(),
             metrics,
+            attestations: AttestationRelay::default(),
             next_request_id: 0,
             config,
             is_undo_enabled: false,
@@ -120,6 +130,11 @@ impl LogReader {
         Some(self.servers.get_address(server_index))
     }
 
+    /// Returns the writer's newest attestation that any server has sent, unless it has expired.
+    pub fn get_attestation(&self, now: Instant) -> Option<Attestation> {
+        self.attestations.get_attestation(now)
+    }
+
     /// Returns how many records the feed's server has applied beyond those that it has delivered.
     pub fn get_undelivered_record_count(&self) -> Option<u64> {
         let applied_index = self.servers.get_applied_index(self.feed.get_open_server()?)?;
@@ -151,6 +166,23 @@ impl LogReader {
             Priority::Urgent => self.feed.urgent_queue.push_back(source.input),
             Priority::Background => self.feed.background_queue.push_back(source.input),
         }
+    }
+
+    /// Declares rows that the consumer has kept from an earlier process. If the log's history still contains their version,
+    /// the next load of `input` reads only the changes since, and ends with [`ReaderEvent::CaughtUp`]. It falls back to
+    /// reading all rows if the log has merged some of those changes, or if an input of several streams has too many.
+    pub fn offer_held_rows(&mut self, input: InputId, rows: HeldRows) {
+        self.held_inputs.inputs.insert(input, rows);
+    }
+
+    /// Returns what a later process needs to offer rows as of `version`, the end of a record that the feed has passed.
+    pub fn create_proof(&self, version: Version) -> Option<VersionProof> {
+        self.held_inputs.create_proof(version)
+    }
+
+    /// Makes the servers hold back the rows of all loads and snapshots. Those in transit still arrive.
+    pub fn set_loads_paused(&mut self, environment: &mut dyn Environment, is_paused: bool) {
+        self.servers.set_loads_paused(environment, is_paused);
     }
 
     /// Stops following `input`. Events for it that are already queued remain.
@@ -195,12 +227,39 @@ impl LogReader {
         as_of: Version,
         changes_through: Option<u64>,
     ) -> SnapshotId {
+        self.read_snapshot_from_held_rows(sources.into_iter().map(|source| (source, None)), as_of, changes_through)
+    }
+
+    /// As `read_snapshot`, but reads only the later changes of an input with held rows, if the log has them. Those rows
+    /// must be valid at or below the position of `as_of`, and no fork may have discarded their version or the last one read.
+    pub fn read_snapshot_from_held_rows(
+        &mut self,
+        sources: impl IntoIterator<Item = (InputSource, Option<HeldRows>)>,
+        as_of: Version,
+        changes_through: Option<u64>,
+    ) -> SnapshotId {
         let snapshot = SnapshotId(self.create_request_id());
         let record_index = self.state.as_ref().map_or(0, |state| state.head.index);
-        for source in sources {
-            self.loads.start_load(source, Some(snapshot), LoadPoint { as_of, changes_through, record_index });
+        for (source, held) in sources {
+            let held = held.map(HeldRows::get_point);
+            if held.is_some_and(|held| held.position >= changes_through.unwrap_or(as_of.position)) {
+                let (input, outcome) = (source.input, SnapshotOutcome::CaughtUp);
+                self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, outcome });
+            } else {
+                self.loads.start_load(source, Some(snapshot), LoadPoint { as_of, changes_through, record_index }, held);
+            }
         }
         snapshot
+    }
+
+    /// Returns the snapshots that a server is reading. One that lacks only streams that no server can serve is absent.
+    pub fn list_active_snapshots(&self) -> FxHashSet<SnapshotId> {
+        self.loads.list_active_snapshots().collect()
+    }
+
+    /// Stops reading `snapshot`. Events for it that are already queued remain.
+    pub fn cancel_snapshot(&mut self, snapshot: SnapshotId) {
+        self.loads.cancel_snapshot(snapshot);
     }
 
     /// Asks for [`ReaderEvent::HeadConfirmed`] with the returned id. The request is lost if the feed fails.
@@ -208,6 +267,20 @@ impl LogReader {
         let request_id = self.create_request_id();
         self.send_to_feed(environment, ReaderRequest::ConfirmHead { request_id });
         request_id
+    }
+
+    /// Declares that the consumer waits for its frontier to reach `version`. A server with many readers otherwise
+    /// delays the progress of records that name no followed stream.
+    pub fn await_version(&mut self, version: Version) {
+        self.feed.awaited_version = self.feed.awaited_version.max(Some(version));
+    }
+
+    /// As `await_version`, for the record after the newest one. It sends its request without a `poll`.
+    pub fn await_next_record(&mut self, environment: &mut dyn Environment) {
+        if let Some(Version { timeline, position }) = self.state.as_ref().map(|state| state.head.version) {
+            self.await_version(Version::new(timeline, position + 1));
+            self.request_awaited_version(environment);
+        }
     }
 
     /// Asks the writer for a version above `version`. The request may be lost.
@@ -236,9 +309,13 @@ impl LogReader {
         self.servers.record_message(server_index, link, batch, now);
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
+            ReaderResponse::ProgressPaced => self.feed.is_paced = true,
             ReaderResponse::ForkAwaited => self.feed.is_awaiting_fork = true,
             ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
             ReaderResponse::Batch(batch) => {
+                if let Some(attestation) = batch.attestation {
+                    self.attestations.record_attestation(attestation, now);
+                }
                 batch.parts.into_iter().for_each(|part| self.handle_pushed_part(part));
                 if let Some(Err(error)) = batch.records.map(|range| self.handle_records(range, now)) {
                     tracing::error!(server = self.servers.get_address(server_index), error, "reopening the feed");
@@ -247,19 +324,21 @@ impl LogReader {
                 }
             }
             ReaderResponse::FetchedParts { parts, unavailable, expired } => {
-                parts.into_iter().for_each(|part| self.handle_fetched_part(server_index, part));
+                parts.into_iter().for_each(|part| self.handle_fetched_part(server_index, part, now));
                 self.handle_unserved_parts(server_index, &unavailable, &expired);
             }
             ReaderResponse::Snapshots { request_id, chunks } => {
                 chunks.into_iter().for_each(|chunk| self.handle_chunk(request_id, chunk));
             }
             ReaderResponse::SnapshotChanges { request_id, stream, changes } => {
-                for LoadTarget { input, snapshot } in self.loads.handle_chunk(request_id, stream, 0) {
-                    let create_event =
-                        |snapshot| ReaderEvent::SnapshotChanges { snapshot, input, changes: changes.clone() };
-                    self.events.extend(snapshot.map(create_event));
+                for target in self.loads.handle_chunk(request_id, stream, 0) {
+                    self.handle_changes(target, changes.clone());
                 }
             }
+            ReaderResponse::ChangesMerged { request_id, stream } => {
+                self.loads.handle_chunk(request_id, stream, 0).into_iter().for_each(|it| self.loads.load_all_rows(it));
+            }
+            ReaderResponse::Epochs(epochs) => self.held_inputs.epochs = epochs,
             ReaderResponse::LoadEnded { request_id, outcome } => self.handle_load_ended(request_id, outcome),
             ReaderResponse::HeadConfirmed { request_id, head } => {
                 self.events.push_back(ReaderEvent::HeadConfirmed { request_id, head });
@@ -280,6 +359,7 @@ impl LogReader {
         self.open_feed(environment);
         self.assign_shard_sources(environment);
         self.update_filter(environment);
+        self.request_awaited_version(environment);
         while self.inputs.pending_bytes > self.config.pending_bytes_max
             && let Some(input) = self.inputs.find_largest_backlog()
         {
@@ -287,6 +367,7 @@ impl LogReader {
         }
         self.metrics.pending_bytes.set(self.inputs.pending_bytes as i64);
         self.forget_named_parts();
+        self.advance_windows(environment.get_time());
         let deadlines = [self.fetch_missing_parts(environment), self.send_loads(environment)];
         deadlines.into_iter().flatten().fold(environment.get_time() + HEALTH_CHECK_INTERVAL, Instant::min)
     }
@@ -335,6 +416,7 @@ impl LogReader {
         self.inputs = Inputs::new(state.head.version);
         self.parts = Parts::new(&state.topology);
         self.loads = Loads::default();
+        self.held_inputs = HeldInputs::default();
         self.record_times = RecordTimes::default();
         self.events.clear();
         self.state = Some(state);
@@ -374,16 +456,39 @@ impl LogReader {
         }
     }
 
+    fn handle_changes(&mut self, target: LoadTarget, changes: Bytes) {
+        match target.snapshot.filter(|_| !self.loads.is_changes_only(target)) {
+            Some(snapshot) => {
+                self.events.push_back(ReaderEvent::SnapshotChanges { snapshot, input: target.input, changes })
+            }
+            None => {
+                let changes = self.loads.add_changes(target, changes, self.config.pending_bytes_max);
+                self.events.extend(changes.map(|changes| ReaderEvent::HeldChanges { input: target.input, changes }));
+            }
+        }
+    }
+
     fn handle_load_ended(&mut self, request_id: u64, outcome: LoadOutcome) {
         for (LoadTarget { input, snapshot }, result) in self.loads.handle_end(request_id, outcome) {
             match (snapshot, result) {
                 (None, LoadResult::Complete { last_change_position }) => {
                     self.inputs.finish_load(input, last_change_position, &mut self.events);
                 }
+                (None, LoadResult::CaughtUp { last_change_position, changes }) => {
+                    self.inputs.finish_catch_up(input, last_change_position, changes, &mut self.events);
+                }
                 (None, LoadResult::Expired) => self.reload_input(input, InvalidationCause::Lag),
                 (Some(snapshot), result) => {
-                    let is_expired = matches!(result, LoadResult::Expired);
-                    self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, is_expired });
+                    let outcome = match result {
+                        LoadResult::Complete { .. } => SnapshotOutcome::Complete,
+                        LoadResult::Expired => SnapshotOutcome::Expired,
+                        LoadResult::CaughtUp { changes, .. } => {
+                            let create_event = |changes| ReaderEvent::SnapshotChanges { snapshot, input, changes };
+                            self.events.extend(changes.into_iter().map(create_event));
+                            SnapshotOutcome::CaughtUp
+                        }
+                    };
+                    self.events.push_back(ReaderEvent::SnapshotEnded { snapshot, input, outcome });
                 }
             }
         }

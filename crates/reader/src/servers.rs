@@ -7,10 +7,17 @@ use livejoin_protocol::Address;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
+/// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
+/// `LogReader::prefer_throughput`, the timeout grows by one part in this many of the time for which the server has been loading.
+const LOAD_DURATION_DIVISOR: u32 = 10;
 /// A server that has not reached a record this long after another server reported it is behind.
 const LAG_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 /// Replaces `LAG_TIMEOUT` after `LogReader::prefer_throughput`.
 const THROUGHPUT_LAG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A server that was left for its lag or silence is chosen last for this long. On a new link it seems healthy at first.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// After an election the leader is healthy first. The followers report that with their next heartbeats.
+const FOLLOWER_REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(50));
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -23,6 +30,7 @@ struct Link {
 struct Report {
     applied_index: u64,
     is_in_contact: bool,
+    is_leader: bool,
 }
 
 #[derive(Default)]
@@ -32,24 +40,41 @@ struct Server {
     live_link: Option<Link>,
     /// Carries snapshots, so that parts never queue behind them. Open only while loads are in flight.
     load_link: Option<Link>,
+    /// When `load_link` was opened.
+    load_started_at: Option<Instant>,
+    /// Added to `SILENCE_TIMEOUT`.
+    silence_extension: Duration,
     /// The newest report on `live_link`.
     report: Option<Report>,
     /// A record index that another server has applied and this one has not, and when that was noticed.
     lag: Option<(u64, Instant)>,
     reconnect_at: Option<Instant>,
     is_healthy: bool,
+    /// Renewed while the server is silent, or behind by more than the lag timeout.
+    avoided_until: Option<Instant>,
 }
 
 pub(crate) struct Servers {
     servers: Vec<Server>,
     /// Spreads readers over the servers.
     rotation: usize,
+    are_loads_paused: bool,
+    /// When any server was first healthy.
+    first_healthy_at: Option<Instant>,
+    /// Whether that is less than `FOLLOWER_REPORT_TIMEOUT` ago.
+    is_awaiting_followers: bool,
 }
 
 impl Servers {
     pub fn new(addresses: &[Address], rotation: usize) -> Self {
         let servers = addresses.iter().map(|address| Server { address: address.clone(), ..Server::default() });
-        Self { servers: servers.collect(), rotation }
+        Self {
+            servers: servers.collect(),
+            rotation,
+            are_loads_paused: false,
+            first_healthy_at: None,
+            is_awaiting_followers: true,
+        }
     }
 
     pub fn get_count(&self) -> usize {
@@ -72,8 +97,8 @@ impl Servers {
         let server = &mut self.servers[index];
         if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.id == link) {
             live_link.heard_at = now;
-            if let Some(&Batch { applied_index, is_in_contact, .. }) = batch {
-                server.report = Some(Report { applied_index, is_in_contact });
+            if let Some(&Batch { applied_index, is_in_contact, is_leader, .. }) = batch {
+                server.report = Some(Report { applied_index, is_in_contact, is_leader });
             }
         } else if let Some(load_link) = &mut server.load_link {
             load_link.heard_at = now;
@@ -93,16 +118,29 @@ impl Servers {
                 environment.send_message(id, ReaderRequest::PushParts { streams: Vec::new(), after_index: 0 }.into());
                 server.live_link = Some(Link { id, heard_at: now });
             }
+            server.avoided_until.take_if(|time| *time <= now);
+            let load_duration = server.load_started_at.filter(|_| prefers_throughput).map(|time| now - time);
+            server.silence_extension = load_duration.unwrap_or_default() / LOAD_DURATION_DIVISOR;
+            if server.is_silent(now) {
+                server.avoided_until = Some(now + AVOIDANCE_PERIOD);
+            }
             let Some(report) = server.report else { continue };
             if server.lag.is_none_or(|(index, _)| index <= report.applied_index) {
                 server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
             }
-            server.is_healthy = report.is_in_contact && server.lag.is_none_or(|(_, since)| now < since + lag_timeout);
+            let is_behind = server.lag.is_some_and(|(_, since)| since + lag_timeout <= now);
+            server.is_healthy = report.is_in_contact && !is_behind;
+            if is_behind && report.is_in_contact {
+                server.avoided_until = Some(now + AVOIDANCE_PERIOD);
+            }
+        }
+        if self.servers.iter().any(|server| server.is_healthy) {
+            self.is_awaiting_followers = now < *self.first_healthy_at.get_or_insert(now) + FOLLOWER_REPORT_TIMEOUT;
         }
     }
 
     pub fn is_silent(&self, index: usize, now: Instant) -> bool {
-        self.servers[index].get_links().any(|link| link.heard_at + SILENCE_TIMEOUT <= now)
+        self.servers[index].is_silent(now)
     }
 
     pub fn is_healthy(&self, index: usize) -> bool {
@@ -116,13 +154,30 @@ impl Servers {
 
     /// Returns the first healthy candidate in this reader's order of preference, or `None` while a preferred one has
     /// yet to answer its first connection attempt. Without that wait, all readers would pick the quickest server.
+    /// An avoided server is chosen only if no other is healthy, or for a retry, whose `offset` is above 0.
     pub fn choose_server(&self, candidates: impl Iterator<Item = usize> + Clone, offset: usize) -> Option<usize> {
         let count = candidates.clone().count();
-        let mut ordered = candidates.cycle().skip((self.rotation + offset) % count.max(1)).take(count);
-        let is_untried = |server: &Server| server.report.is_none() && server.reconnect_at.is_none();
+        let ordered = candidates.cycle().skip((self.rotation + offset) % count.max(1)).take(count);
         ordered
-            .find(|&index| self.is_healthy(index) || is_untried(&self.servers[index]))
+            .filter(|&index| self.is_healthy(index) || self.servers[index].is_untried())
+            .min_by_key(|&index| offset == 0 && self.servers[index].avoided_until.is_some())
             .filter(|&index| self.is_healthy(index))
+    }
+
+    /// As `choose_server`, but leaves out the leader if another candidate is healthy and not avoided. The leader sends every
+    /// entry to all others, and with three servers it is also the last to see a commit.
+    pub fn choose_follower(&self, candidates: impl Iterator<Item = usize> + Clone) -> Option<usize> {
+        let followers = candidates.clone().filter(|&index| {
+            let server = &self.servers[index];
+            server.avoided_until.is_none() && server.report.is_none_or(|report| !report.is_leader)
+        });
+        let is_expected =
+            |server: &Server| server.is_untried() || (self.is_awaiting_followers && server.report.is_some());
+        if followers.clone().any(|index| self.is_healthy(index) || is_expected(&self.servers[index])) {
+            self.choose_server(followers, 0)
+        } else {
+            self.choose_server(candidates, 0)
+        }
     }
 
     pub fn send_request(&self, environment: &mut dyn Environment, index: usize, request: ReaderRequest) {
@@ -132,15 +187,30 @@ impl Servers {
     }
 
     pub fn send_load_request(&mut self, environment: &mut dyn Environment, index: usize, request: ReaderRequest) {
-        let Server { address, load_link, .. } = &mut self.servers[index];
-        let open_link = || Link { id: environment.open_link(address), heard_at: environment.get_time() };
-        let link = *load_link.get_or_insert_with(open_link);
+        let Server { address, load_link, load_started_at, .. } = &mut self.servers[index];
+        load_started_at.get_or_insert(environment.get_time());
+        let link = *load_link.get_or_insert_with(|| {
+            let id = environment.open_link(address);
+            if self.are_loads_paused {
+                environment.send_message(id, ReaderRequest::PauseLoads { is_paused: true }.into());
+            }
+            Link { id, heard_at: environment.get_time() }
+        });
         environment.send_message(link.id, request.into());
     }
 
+    pub fn set_loads_paused(&mut self, environment: &mut dyn Environment, is_paused: bool) {
+        if std::mem::replace(&mut self.are_loads_paused, is_paused) != is_paused {
+            for link in self.servers.iter().filter_map(|server| server.load_link) {
+                environment.send_message(link.id, ReaderRequest::PauseLoads { is_paused }.into());
+            }
+        }
+    }
+
     pub fn close_load_links(&mut self, environment: &mut dyn Environment) {
-        for link in self.servers.iter_mut().filter_map(|server| server.load_link.take()) {
-            environment.close_link(link.id);
+        for server in &mut self.servers {
+            server.load_started_at = None;
+            server.load_link.take().into_iter().for_each(|link| environment.close_link(link.id));
         }
     }
 
@@ -148,11 +218,20 @@ impl Servers {
         let server = &mut self.servers[index];
         server.get_links().for_each(|link| environment.close_link(link.id));
         let reconnect_at = Some(environment.get_time() + RECONNECT_DELAY);
-        *server = Server { address: std::mem::take(&mut server.address), reconnect_at, ..Server::default() };
+        let address = std::mem::take(&mut server.address);
+        *server = Server { address, reconnect_at, avoided_until: server.avoided_until, ..Server::default() };
     }
 }
 
 impl Server {
+    fn is_untried(&self) -> bool {
+        self.report.is_none() && self.reconnect_at.is_none()
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
+        self.get_links().any(|link| link.heard_at + SILENCE_TIMEOUT + self.silence_extension <= now)
+    }
+
     fn get_links(&self) -> impl Iterator<Item = Link> {
         self.live_link.into_iter().chain(self.load_link)
     }

@@ -56,6 +56,7 @@ struct Script {
     metrics: ReaderMetrics,
     network: Network,
     head: RecordPoint,
+    leader_link: Option<LinkId>,
 }
 
 const FEED: LinkId = LinkId(1);
@@ -73,7 +74,8 @@ impl Script {
         let config = ReaderConfig { log_servers: servers.clone(), seed: 0, pending_bytes_max };
         let network = Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
-        let mut script = Self { reader: LogReader::new(config, metrics.clone()), metrics, network, head };
+        let mut script =
+            Self { reader: LogReader::new(config, metrics.clone()), metrics, network, head, leader_link: None };
         script.reader.poll(&mut script.network);
         script.wait(Duration::ZERO);
         let topology = LogTopology { servers, shard_count: 4 };
@@ -123,7 +125,14 @@ impl Script {
     }
 
     fn send_batch(&mut self, link: LinkId, records: Option<RecordRange>, parts: Vec<Part>) {
-        let batch = Batch { records, parts, applied_index: self.head.index, is_in_contact: true };
+        let batch = Batch {
+            records,
+            parts,
+            applied_index: self.head.index,
+            is_in_contact: true,
+            is_leader: self.leader_link == Some(link),
+            attestation: None,
+        };
         self.respond(link, ReaderResponse::Batch(batch));
     }
 
@@ -426,4 +435,149 @@ fn reopen_the_feed_at_the_same_record_after_a_gap() {
             && matches!(request, ReaderRequest::OpenFeed { resume: Some((_, point)), .. } if *point == last_received)
     };
     assert!(script.network.requests.iter().any(is_reopened));
+}
+
+#[test]
+fn cancel_only_the_load_of_an_input_that_is_no_longer_followed() {
+    let mut script = Script::start(1 << 20);
+    script.request_follow();
+    script.acknowledge_follow();
+    let find_load = |(link, request): (LinkId, ReaderRequest)| match request {
+        ReaderRequest::LoadStreams { request_id, streams, .. } if streams == [ISSUES] => Some((link, request_id)),
+        _ => None,
+    };
+    let load = script.network.requests.drain(..).find_map(find_load).unwrap();
+    script.reader.unfollow_input(InputId::Stream(ISSUES));
+    script.reader.poll(&mut script.network);
+    let cancelled_loads = script.network.requests.iter().filter_map(|(link, request)| match request {
+        ReaderRequest::CancelLoad { request_id } => Some((*link, *request_id)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(cancelled_loads), [load]);
+}
+
+#[test]
+fn leave_the_parts_of_a_paused_input_in_the_log_and_fetch_them_a_window_at_a_time() {
+    let mut script = Script::start_with_loaded_inputs(32 * 150);
+    script.reader.pause_input(InputId::Stream(COMMENTS));
+    let parts: Vec<_> = (0..5).map(|_| script.commit(&[ISSUES, COMMENTS], &[ISSUES, COMMENTS]).remove(1)).collect();
+    script.wait(Duration::from_secs(1));
+    assert_eq!((script.get_positions(), &script.network.requests[..]), ([15, 10], &[][..]));
+
+    script.reader.resume_input(InputId::Stream(COMMENTS));
+    script.wait(Duration::ZERO);
+    for window in parts.chunks(2) {
+        let (link, request) = script.network.requests[0].clone();
+        assert_eq!(request, ReaderRequest::FetchParts { ids: window.iter().map(Part::compute_id).collect() });
+        script.network.requests.clear();
+        let (parts, unavailable, expired) = (window.to_vec(), Vec::new(), Vec::new());
+        script.respond(link, ReaderResponse::FetchedParts { parts, unavailable, expired });
+    }
+    script.commit(&[COMMENTS], &[COMMENTS]);
+    assert_eq!((script.get_positions(), script.metrics.frontier_violations.get()), ([16, 16], 0));
+}
+
+#[test]
+fn ask_for_an_awaited_version_once_and_only_on_a_paced_feed() {
+    let mut script = Script::start_with_loaded_inputs(1 << 20);
+    let await_position = |script: &mut Script, position| {
+        script.reader.await_version(Version::new(1, position));
+        script.reader.poll(&mut script.network);
+    };
+    await_position(&mut script, 12);
+    assert_eq!(script.network.requests, []);
+
+    script.respond(FEED, ReaderResponse::ProgressPaced);
+    await_position(&mut script, 11);
+    await_position(&mut script, 12);
+    let expected = (FEED, ReaderRequest::AwaitVersion { version: Version::new(1, 12) });
+    assert_eq!(std::mem::take(&mut script.network.requests), [expected]);
+
+    script.append_record(Version::new(1, 15), RecordBody::Commits(Vec::new()), Vec::new());
+    await_position(&mut script, 14);
+    assert_eq!(script.network.requests, []);
+}
+
+#[test]
+fn tolerate_a_longer_silence_during_a_long_load_for_throughput() {
+    for (load_duration_s, silence_s, is_link_kept) in [(1, 2, false), (60, 5, true), (60, 9, false)] {
+        let mut script = Script::start(usize::MAX);
+        script.reader.prefer_throughput();
+        script.request_follow();
+        script.acknowledge_follow();
+        let mut requests = script.network.requests.iter();
+        let link = requests.find(|(_, request)| matches!(request, ReaderRequest::LoadStreams { .. })).unwrap().0;
+        script.wait(Duration::from_secs(load_duration_s));
+        script.network.now += Duration::from_secs(silence_s);
+        script.reader.poll(&mut script.network);
+        assert_eq!(script.network.open_links.contains_key(&link), is_link_kept, "{load_duration_s} {silence_s}");
+    }
+}
+
+#[test]
+fn fetch_the_parts_of_a_large_commit_from_their_source_for_as_long_as_it_answers() {
+    let mut script = Script::start_with_loaded_inputs(1 << 20);
+    let parts: Vec<_> = (11..=14).map(|position| create_part(2, ISSUES, position)).collect();
+    let ids: Vec<PartId> = parts.iter().map(Part::compute_id).collect();
+    let entries = ids.iter().map(|id| PartEntry { stream: id.stream, checksum: id.checksum });
+    script.append_record(Version::new(1, 14), RecordBody::Commits(entries.collect()), Vec::new());
+    assert_eq!(std::mem::take(&mut script.network.requests), [(FEED, ReaderRequest::FetchParts { ids: ids.clone() })]);
+
+    for part in &parts[..3] {
+        script.wait(Duration::from_millis(90));
+        let (parts, unavailable, expired) = (vec![part.clone()], Vec::new(), Vec::new());
+        script.respond(FEED, ReaderResponse::FetchedParts { parts, unavailable, expired });
+    }
+    assert_eq!(script.network.requests, []);
+
+    script.wait(Duration::from_millis(200));
+    let expected = [2, 3].map(|link| (LinkId(link), ReaderRequest::FetchParts { ids: ids[3..].to_vec() }));
+    assert_eq!(script.network.requests, expected);
+}
+
+#[test]
+fn open_a_feed_on_the_leader_only_if_no_follower_is_healthy() {
+    let mut script = Script::start_with_loaded_inputs(1 << 20);
+    script.leader_link = Some(LinkId(2));
+    script.wait(Duration::ZERO);
+    for (closed_link, expected_link) in [(FEED, LinkId(3)), (LinkId(3), LinkId(2))] {
+        script.network.requests.clear();
+        script.reader.handle_link_closed(&mut script.network, closed_link);
+        script.reader.poll(&mut script.network);
+        assert!(
+            matches!(script.network.requests[..], [(link, ReaderRequest::OpenFeed { .. })] if link == expected_link)
+        );
+    }
+}
+
+#[test]
+fn wait_briefly_for_a_follower_after_the_first_election() {
+    for (delay_ms, is_follower_in_contact, expected_link) in [(150, true, LinkId(2)), (300, false, FEED)] {
+        let log_servers = ["a:1", "b:1"].map(String::from).into();
+        let config = ReaderConfig { log_servers, seed: 0, pending_bytes_max: 1 << 20 };
+        let mut reader = LogReader::new(config, ReaderMetrics::default());
+        let mut network =
+            Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
+        reader.poll(&mut network);
+        network.requests.clear();
+        let mut report_health = |network: &mut Network, link: LinkId, is_in_contact: bool| {
+            let is_leader = link == FEED;
+            let batch = Batch {
+                records: None,
+                parts: Vec::new(),
+                applied_index: 0,
+                is_in_contact,
+                is_leader,
+                attestation: None,
+            };
+            reader.handle_response(network, link, ReaderResponse::Batch(batch));
+            reader.poll(network);
+        };
+        report_health(&mut network, LinkId(2), false);
+        report_health(&mut network, FEED, true);
+        assert_eq!(network.requests, []);
+        network.now += Duration::from_millis(delay_ms);
+        report_health(&mut network, LinkId(2), is_follower_in_contact);
+        assert!(matches!(network.requests[..], [(link, ReaderRequest::OpenFeed { .. })] if link == expected_link));
+    }
 }

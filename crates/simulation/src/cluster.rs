@@ -5,19 +5,24 @@ use std::time::Duration;
 
 use livejoin_cluster::{Environment, Node, Role};
 use livejoin_dataflow::Limits;
-use livejoin_engine::{Engine, EngineConfig, EngineMetrics};
+use livejoin_engine::{Engine, EngineConfig, EngineMetrics, StorageConfig};
 use livejoin_gateway::{Authenticator, Gateway, GatewayMetrics};
 use livejoin_log::{LogConfig, LogError, LogMetrics, LogServer, MemoryDisk};
+use livejoin_postgres::simulated::{SimulatedSource, SimulatedSourceConfig};
 use livejoin_primary::{Primary, PrimaryConfig, PrimaryMetrics};
 use livejoin_protocol::Address;
 use livejoin_protocol::record::LogTopology;
+use livejoin_store::{Store, StoreConfig};
 use livejoin_test_network::{Endpoint, Network, get_address};
+use livejoin_writer::FanOutLimits;
 use prometheus_client::registry::Registry;
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use crate::SimulationConfig;
 use crate::client::{JWT_SECRET, Sockets};
 use crate::model::Variant;
+use crate::postgres::{Server, SourceProcess};
+use crate::{SimulationConfig, Upstream};
 
 const BUSY_DURATION_MIN: Duration = Duration::from_micros(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,6 +30,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum Process {
     Log(Box<LogServer>),
     Primary(Box<Primary>),
+    Source(Box<SourceProcess>),
     Engine(Box<Engine>),
     Gateway(Box<Gateway<Sockets>>),
 }
@@ -34,6 +40,7 @@ impl Process {
         match self {
             Self::Log(node) => node.as_mut(),
             Self::Primary(node) => node.as_mut(),
+            Self::Source(process) => &mut process.source,
             Self::Engine(node) => node.as_mut(),
             Self::Gateway(node) => node.as_mut(),
         }
@@ -64,6 +71,8 @@ pub struct Cluster {
     pub network: Network,
     /// Indexed by node: log servers, primaries, engines, gateways.
     pub hosts: Vec<Host>,
+    /// Idle unless the upstream is PostgreSQL.
+    pub postgres: Server,
     /// Shared by all engines.
     pub engine_metrics: EngineMetrics,
     /// Shared by all gateways.
@@ -71,6 +80,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Applies to the running writers. Those that start later take the limits of `config`.
+    pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {
+        for host in &mut self.hosts {
+            match &mut host.process {
+                Some(Process::Primary(primary)) => primary.set_fan_out_limits(limits),
+                Some(Process::Source(process)) => process.source.set_fan_out_limits(limits),
+                _ => {}
+            }
+        }
+    }
+
     pub fn start(config: SimulationConfig, seed: u64) -> Self {
         let roles = [
             (Role::Log, config.log_server_count),
@@ -87,7 +107,14 @@ impl Cluster {
         let mut network = Network::new(seed, hosts.len(), config.conditions);
         network.sent_messages = Some(Vec::new());
         let gateway_metrics = GatewayMetrics::register(&mut Registry::default());
-        let mut cluster = Self { config, network, hosts, engine_metrics: EngineMetrics::default(), gateway_metrics };
+        let mut cluster = Self {
+            config,
+            network,
+            hosts,
+            postgres: Server::default(),
+            engine_metrics: EngineMetrics::default(),
+            gateway_metrics,
+        };
         (0..cluster.hosts.len()).for_each(|node| cluster.start_process(node).expect("an empty disk opens"));
         cluster
     }
@@ -131,16 +158,56 @@ impl Cluster {
                 let random = &mut self.network.random;
                 Process::Log(LogServer::open(config, host.disk.clone(), host.log_metrics.clone(), random)?.into())
             }
+            Role::Primary if config.upstream == Upstream::Postgres => {
+                let directory = Variant::default().create_upstream_source(config.partition_count);
+                // The low limits make transactions of a few rows count as large.
+                let transaction_bytes_max = [300, 1000, 64 << 20][seed as usize % 3];
+                let disk = Box::new(host.disk.clone());
+                let source_config =
+                    SimulatedSourceConfig { name, log_servers, seed, directory, transaction_bytes_max, disk };
+                let mut source = SimulatedSource::new(source_config);
+                source.set_fan_out_limits(config.fan_out_limits);
+                Process::Source(SourceProcess::new(source, StdRng::seed_from_u64(seed)).into())
+            }
             Role::Primary => {
                 let source = Variant::default().create_source(config.partition_count);
-                let config = PrimaryConfig { undo_bytes_max, ..PrimaryConfig::new(name, log_servers, source, seed) };
-                Process::Primary(Primary::new(config, PrimaryMetrics::default()).into())
+                let primary_config =
+                    PrimaryConfig { undo_bytes_max, ..PrimaryConfig::new(name, log_servers, source, seed) };
+                let mut primary = Primary::new(primary_config, PrimaryMetrics::default());
+                primary.set_fan_out_limits(config.fan_out_limits);
+                Process::Primary(primary.into())
             }
             Role::Engine => {
                 // Results are small here, so only short slices make engines yield within them.
-                let limits = Limits { slice_rows_max: [1, 3, 1024][seed as usize % 3], ..Limits::default() };
-                let config = EngineConfig { name, log_servers, seed, history_bytes_max, pending_bytes_max, limits };
-                Process::Engine(Engine::new(config, self.engine_metrics.clone()).into())
+                let slice_rows_max = config.slice_rows_max.unwrap_or([1, 3, 1024][seed as usize % 3]);
+                let SimulationConfig { shared_work_max, skip_gain_min, partition_views_max, .. } = *config;
+                let dense_read_work_max = shared_work_max / 16;
+                let limits = Limits {
+                    slice_rows_max,
+                    shared_work_max,
+                    skip_gain_min,
+                    dense_read_work_max,
+                    partition_views_max,
+                    ..Limits::default()
+                };
+                // Rows are merged and evicted as early as possible, so that views keep reading them again.
+                let merge_delay = Duration::from_millis([0, 500][seed as usize / 3 % 2]);
+                let passive_delay = Duration::from_millis([100, 2000][seed as usize / 24 % 2]);
+                let storage = StorageConfig {
+                    cache_bytes: 0,
+                    passive_delay,
+                    merge_delay,
+                    unmerged_bytes_max: history_bytes_max,
+                    unwritten_bytes_max: history_bytes_max.max(500),
+                    queued_bytes_max: 500,
+                    resume_bytes_max: config.resume_bytes_max.unwrap_or(usize::MAX),
+                };
+                let is_in_memory = ((seed / 6 % 4) as f64) < 4.0 * config.in_memory_probability;
+                let store =
+                    (!is_in_memory).then(|| Store::new(Box::new(host.disk.clone()), create_small_store_config()));
+                let config =
+                    EngineConfig { name, log_servers, seed, history_bytes_max, pending_bytes_max, limits, storage };
+                Process::Engine(Engine::new(config, store, self.engine_metrics.clone()).into())
             }
             Role::Gateway => {
                 let mut authenticator = Authenticator::new(Vec::new(), Vec::new());
@@ -159,6 +226,20 @@ impl Cluster {
         *host = Host { disk, start_count, ..Host::new(host.name.clone(), host.role) };
         host.disk.crash(&mut self.network.random);
         self.network.disconnect_node(node, is_power_loss);
+    }
+
+    /// Also ends the delay of the job that is running.
+    pub fn remove_disk_limits(&mut self, node: usize) {
+        let (host, latest_time) = (&mut self.hosts[node], self.network.now + self.config.disk_delay_max);
+        host.disk.set_limits(None);
+        host.disk_job_time = host.disk_job_time.map(|time| time.min(latest_time));
+    }
+
+    /// Returns the log server that leads in the highest term.
+    pub fn find_log_leader(&self) -> Option<usize> {
+        let is_leader =
+            |node: &usize| matches!(&self.hosts[*node].process, Some(Process::Log(server)) if server.is_leader());
+        self.list_nodes(Role::Log).filter(is_leader).max_by_key(|node| self.hosts[*node].log_metrics.term.get())
     }
 
     pub fn drain_process(&mut self, node: usize) {
@@ -196,6 +277,9 @@ impl Cluster {
     pub fn run_host(&mut self, node: usize) {
         let (host, now) = (&mut self.hosts[node], self.network.now);
         let _span = tracing::error_span!("host", name = %host.name, ?now).entered();
+        if let Some(Process::Source(process)) = &mut host.process {
+            process.run_session(&self.network.get_endpoint(node), &mut self.postgres);
+        }
         let state_machine = host.process.as_mut().expect("only a started host runs").get_node_mut();
         if !host.is_disk_stalled && host.disk_job_time.take_if(|time| *time <= now).is_some() {
             host.disk.run_job(self.network.random.random_range(0..host.disk.get_queued_job_count()));
@@ -207,7 +291,8 @@ impl Cluster {
         let random = &mut self.network.random;
         host.busy_until = now + random.random_range(BUSY_DURATION_MIN..=self.config.busy_duration_max);
         if host.disk_job_time.is_none() && host.disk.get_queued_job_count() > 0 {
-            host.disk_job_time = Some(now + random.random_range(Duration::ZERO..=self.config.disk_delay_max));
+            let delay = host.disk.get_job_delay() + random.random_range(Duration::ZERO..=self.config.disk_delay_max);
+            host.disk_job_time = Some(now + delay);
         }
         if host.drain_deadline.is_some_and(|deadline| deadline <= now || state_machine.is_drained()) {
             self.crash_process(node, false);
@@ -254,5 +339,19 @@ impl Host {
             poll_time: Duration::ZERO,
             busy_until: Duration::ZERO,
         }
+    }
+}
+
+/// Makes the few rows of a simulation span several blocks, sorted chunks and layers.
+fn create_small_store_config() -> StoreConfig {
+    StoreConfig {
+        block_bytes: 128,
+        cache_bytes: 4096,
+        sorted_bytes_max: 1024,
+        small_layer_bytes_max: 256,
+        merged_bytes_max: 2048,
+        large_row_count_min: 5,
+        manifest_interval: Duration::from_millis(100),
+        ..StoreConfig::default()
     }
 }

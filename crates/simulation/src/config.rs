@@ -2,13 +2,25 @@
 
 use std::time::Duration;
 
+use livejoin_dataflow::Limits;
 use livejoin_gateway::GatewayConfig;
 use livejoin_test_network::Conditions;
+use livejoin_writer::FanOutLimits;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+/// What the nodes with the role of a primary are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Upstream {
+    /// Simulated primaries
+    Primary,
+    /// PostgreSQL sources, which follow a modeled server
+    Postgres,
+}
+
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
+    pub upstream: Upstream,
     pub log_server_count: usize,
     pub primary_count: usize,
     pub engine_count: usize,
@@ -17,6 +29,9 @@ pub struct SimulationConfig {
     pub partition_count: u32,
     pub team_count: i64,
     pub tab_count: usize,
+    /// Whether clients also choose the queries that read routings or the time.
+    pub has_routed_views: bool,
+    pub fan_out_limits: FanOutLimits,
     /// Transactions arrive in bursts, so that a record covers several commits.
     pub bursts_per_second: f64,
     /// How often each tab subscribes, unsubscribes, syncs, queries or reconnects.
@@ -31,6 +46,17 @@ pub struct SimulationConfig {
     pub undo_bytes_max: usize,
     pub history_bytes_max: usize,
     pub pending_bytes_max: usize,
+    /// Resumes that must load more rows get an `expired` reset, which the checks then allow.
+    pub resume_bytes_max: Option<usize>,
+    /// The probability that an engine starts without a store.
+    pub in_memory_probability: f64,
+    /// Results are small here, so only a low limit gives tenants lanes of their own.
+    pub shared_work_max: usize,
+    /// With 0, a view skips records whenever it has several to process.
+    pub skip_gain_min: usize,
+    pub partition_views_max: usize,
+    /// If absent, each engine draws its own.
+    pub slice_rows_max: Option<usize>,
     pub gateway: GatewayConfig,
 }
 
@@ -38,6 +64,7 @@ impl Default for SimulationConfig {
     /// Has the product's default limits.
     fn default() -> Self {
         Self {
+            upstream: Upstream::Primary,
             log_server_count: 3,
             primary_count: 2,
             engine_count: 3,
@@ -46,6 +73,8 @@ impl Default for SimulationConfig {
             partition_count: 4,
             team_count: 4,
             tab_count: 6,
+            has_routed_views: false,
+            fan_out_limits: FanOutLimits::default(),
             bursts_per_second: 20.0,
             tab_actions_per_second: 0.0,
             conditions: Conditions::default(),
@@ -56,7 +85,13 @@ impl Default for SimulationConfig {
             record_bytes_max: 64 << 20,
             undo_bytes_max: 128 << 20,
             history_bytes_max: 256 << 20,
+            resume_bytes_max: None,
             pending_bytes_max: 256 << 20,
+            in_memory_probability: 0.25,
+            shared_work_max: Limits::default().shared_work_max,
+            skip_gain_min: Limits::default().skip_gain_min,
+            partition_views_max: Limits::default().partition_views_max,
+            slice_rows_max: None,
             gateway: GatewayConfig::default(),
         }
     }
@@ -67,7 +102,9 @@ impl SimulationConfig {
     pub fn generate(random: &mut impl Rng) -> Self {
         let default = Self::default();
         let convert_ms = Duration::from_millis;
+        let shared_work_max = choose_value(random, &[4, 16, 64, default.shared_work_max]);
         Self {
+            upstream: default.upstream,
             log_server_count: choose_value(random, &[3, 3, 5]),
             primary_count: choose_value(random, &[1, 2, 2, 2]),
             engine_count: random.random_range(1..=4),
@@ -76,6 +113,8 @@ impl SimulationConfig {
             partition_count: choose_value(random, &[1, 3, 6]),
             team_count: random.random_range(2..=5),
             tab_count: random.random_range(2..=6),
+            has_routed_views: true,
+            fan_out_limits: generate_fan_out_limits(random),
             bursts_per_second: choose_value(random, &[1.0, 5.0, 15.0, 30.0]),
             tab_actions_per_second: choose_value(random, &[0.1, 0.5, 3.0]),
             conditions: Conditions {
@@ -91,7 +130,13 @@ impl SimulationConfig {
             record_bytes_max: choose_value(random, &[3000, 20_000, default.record_bytes_max]),
             undo_bytes_max: choose_value(random, &[0, 2000, default.undo_bytes_max]),
             history_bytes_max: choose_value(random, &[500, 5000, default.history_bytes_max]),
+            resume_bytes_max: None,
             pending_bytes_max: choose_value(random, &[1000, 10_000, default.pending_bytes_max]),
+            in_memory_probability: default.in_memory_probability,
+            shared_work_max,
+            skip_gain_min: if shared_work_max == 16 { 0 } else { default.skip_gain_min },
+            partition_views_max: if shared_work_max == 64 { 1 } else { default.partition_views_max },
+            slice_rows_max: None,
             gateway: GatewayConfig {
                 min_update_interval_ms: choose_value(random, &[0, 4, 100]),
                 max_fetches_in_flight: choose_value(random, &[2, 128]),
@@ -105,4 +150,15 @@ impl SimulationConfig {
 
 pub(crate) fn choose_value<Value: Copy>(random: &mut impl Rng, values: &[Value]) -> Value {
     *values.choose(random).expect("values is not empty")
+}
+
+/// With low limits, a fan-out routing is built while its table grows, and may then be rejected or overflow.
+fn generate_fan_out_limits(random: &mut impl Rng) -> FanOutLimits {
+    let low_limits = FanOutLimits {
+        row_count_min: choose_value(random, &[1, 3]),
+        referrers_per_row_max: 100,
+        work_per_lookup: choose_value(random, &[2, 6]),
+        burst_work_max: choose_value(random, &[3, 20]),
+    };
+    choose_value(random, &[FanOutLimits::UNLIMITED, low_limits])
 }

@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use livejoin_cluster::{Node, Role};
 use livejoin_data::{Change, append_change};
-use livejoin_log::MemoryDisk;
+use livejoin_log::{DiskLimits, MemoryDisk};
 use livejoin_primary::Request;
 use livejoin_progress::Version;
 use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::Part;
+use livejoin_test_network::LinkLimits;
+use livejoin_writer::FanOutLimits;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::cluster::Process;
 use crate::config::choose_value;
+use crate::log_liveness::check_random_log_fault;
 use crate::membership::generate_members;
 use crate::model::{RecordId, Table, Variant};
 use crate::simulation::Simulation;
@@ -37,6 +40,11 @@ pub enum Fault {
     Restart,
     Drain,
     StallDisk,
+    SlowDisk,
+    /// All links of one node get a low rate or a long delay.
+    SlowLinks,
+    /// Ends all other faults, applies one `LogFault`, and checks that commits and deliveries continue in time.
+    CheckLogLiveness,
     /// The disks of all replicas of one shard stall for a moment, and then those servers lose power.
     LoseUnsyncedShard,
     FillDisk,
@@ -46,6 +54,12 @@ pub enum Fault {
     LoseDiskOfQuorum,
     /// All disks go back to a backup, and the log does not announce it.
     RestoreBackup,
+    /// As `RestoreBackup`, while every other node restarts and the engines stay down. Positions are then reused.
+    RestoreBackupWithoutReaders,
+    /// An engine restarts with an empty, old or corrupt disk, or with that of another engine.
+    ReplaceEngineDisk,
+    /// The disk of a running engine becomes corrupt, full, stalled or slow.
+    DegradeEngineDisk,
     JumpClock,
     /// An engine or a gateway gets a wrong member list.
     FalsifyMembers,
@@ -58,6 +72,8 @@ pub enum Fault {
     /// A standby takes over, possibly as a stale replica.
     Failover,
     Deploy,
+    /// The next commit that changes a fan-out routing overflows its budget.
+    ExhaustFanOutBudget,
 }
 
 /// A copy of all disks at one instant, and the records that were committed then.
@@ -70,6 +86,8 @@ struct Backup {
 #[derive(Default)]
 pub struct Injector {
     backup: Option<Backup>,
+    /// Copies of the engines' disks from the times of earlier backups.
+    engine_disks: Vec<MemoryDisk>,
 }
 
 fn get_random(simulation: &mut Simulation) -> &mut StdRng {
@@ -88,6 +106,8 @@ fn is_log_ready(simulation: &mut Simulation) -> bool {
 
 impl Injector {
     pub fn take_backup(&mut self, simulation: &mut Simulation) {
+        let cluster = &simulation.cluster;
+        self.engine_disks.extend(cluster.list_nodes(Role::Engine).map(|node| cluster.hosts[node].disk.copy_files()));
         if is_log_ready(simulation) {
             let disks =
                 simulation.cluster.list_nodes(Role::Log).map(|node| simulation.cluster.hosts[node].disk.copy_files());
@@ -122,13 +142,34 @@ impl Injector {
                 cluster.crash_process(node, is_power_loss);
                 restart_process(simulation, node);
             }
+            Fault::ExhaustFanOutBudget => {
+                cluster.set_fan_out_limits(FanOutLimits {
+                    row_count_min: usize::MAX,
+                    burst_work_max: 0,
+                    ..FanOutLimits::UNLIMITED
+                });
+            }
             Fault::Drain => cluster.drain_process(node),
             Fault::StallDisk => cluster.hosts[log_node].is_disk_stalled = true,
+            Fault::SlowDisk => {
+                let bytes_per_second = choose_value(&mut network.random, &[2000, 20_000, u32::MAX]);
+                let job_delay = Duration::from_millis(choose_value(&mut network.random, &[0, 100, 450]));
+                cluster.hosts[log_node].disk.set_limits(Some(DiskLimits { bytes_per_second, job_delay }));
+            }
+            Fault::SlowLinks => {
+                let bytes_per_second = choose_value(&mut network.random, &[1000, 10_000, u32::MAX]);
+                let extra_delay = Duration::from_millis(choose_value(&mut network.random, &[0, 50, 300]));
+                network.limit_links(node, LinkLimits { bytes_per_second, extra_delay });
+            }
+            Fault::CheckLogLiveness => check_random_log_fault(simulation),
             Fault::LoseUnsyncedShard => lose_unsynced_shard(simulation),
             Fault::FillDisk => cluster.hosts[log_node].disk.set_full(true),
             Fault::LoseDisk => self.lose_disk(simulation, log_node),
             Fault::LoseDiskOfQuorum => self.lose_disk_of_quorum(simulation),
             Fault::RestoreBackup => self.restore_backup(simulation),
+            Fault::RestoreBackupWithoutReaders => self.restore_backup_without_readers(simulation),
+            Fault::ReplaceEngineDisk => self.replace_engine_disk(simulation),
+            Fault::DegradeEngineDisk => degrade_engine_disk(simulation),
             Fault::JumpClock => jump_clock(simulation, node),
             Fault::FalsifyMembers => {
                 let role = choose_value(&mut network.random, &[Role::Engine, Role::Gateway]);
@@ -140,6 +181,9 @@ impl Injector {
             Fault::DisconnectTab => {
                 simulation.tabs[tab_index].disconnect(cluster);
                 simulation.tabs[tab_index].offline_until = end_time;
+            }
+            Fault::Rewind | Fault::Failover | Fault::Deploy if simulation.history.is_postgres => {
+                crate::postgres::inject_fault(cluster, fault, now);
             }
             Fault::Rewind | Fault::Failover | Fault::Deploy => send_operator_request(simulation, fault),
         }
@@ -172,6 +216,28 @@ impl Injector {
         simulation.cluster.network.block_directions([(paused, lagging), (paused, erased)]);
     }
 
+    fn replace_engine_disk(&mut self, simulation: &mut Simulation) {
+        let (node, cluster) = (simulation.cluster.choose_node(Role::Engine), &mut simulation.cluster);
+        cluster.crash_process(node, true);
+        let (disk, random) = (&mut cluster.hosts[node].disk, &mut cluster.network.random);
+        match (random.random_range(0..4), self.engine_disks.iter().choose(random)) {
+            (0 | 1, Some(old_disk)) => *disk = old_disk.copy_files(),
+            (2, _) => *disk = MemoryDisk::default(),
+            _ => (0..3).for_each(|_| _ = disk.corrupt_random_file(random)),
+        }
+        restart_process(simulation, node);
+    }
+
+    fn restore_backup_without_readers(&mut self, simulation: &mut Simulation) {
+        let cluster = &mut simulation.cluster;
+        let primaries = cluster.list_nodes(Role::Primary);
+        primaries.clone().chain(cluster.list_nodes(Role::Engine)).for_each(|node| cluster.crash_process(node, false));
+        self.restore_backup(simulation);
+        primaries.for_each(|node| restart_process(simulation, node));
+        let duration_ms = get_random(simulation).random_range(0..6000);
+        simulation.run_for(Duration::from_millis(duration_ms));
+    }
+
     fn restore_backup(&mut self, simulation: &mut Simulation) {
         let Some(Backup { disks, chain }) = &self.backup else { return };
         for (node, disk) in disks.iter().enumerate() {
@@ -179,7 +245,7 @@ impl Injector {
             simulation.cluster.hosts[node].disk = disk.copy_files();
             restart_process(simulation, node);
         }
-        (simulation.history.chain, simulation.history.has_lost_records) = (chain.clone(), true);
+        simulation.history.restore_chain(chain.clone());
         simulation.tabs.iter_mut().for_each(|tab| tab.forget_syncs());
     }
 }
@@ -197,9 +263,13 @@ fn restart_process(simulation: &mut Simulation, node: usize) {
 pub fn heal_faults(simulation: &mut Simulation) {
     tracing::warn!(now = ?simulation.get_time(), "healing");
     simulation.cluster.network.heal_partitions();
+    simulation.cluster.network.remove_link_limits();
     simulation.cluster.network.conditions.frame_fault_probability = 0.0;
+    simulation.cluster.postgres.is_down = false;
+    simulation.cluster.set_fan_out_limits(simulation.cluster.config.fan_out_limits);
     simulation.membership.wrong_lists.clear();
     for node in 0..simulation.cluster.hosts.len() {
+        simulation.cluster.remove_disk_limits(node);
         let host = &mut simulation.cluster.hosts[node];
         (host.is_paused, host.is_disk_stalled) = (false, false);
         host.disk.set_full(false);
@@ -207,6 +277,29 @@ pub fn heal_faults(simulation: &mut Simulation) {
             restart_process(simulation, node);
         }
         simulation.set_withheld_streams(node, &[]);
+    }
+}
+
+/// As `heal_faults`, and restarts the processes that exit later because they were draining or their disk was full.
+pub fn heal_faults_until_all_run(simulation: &mut Simulation) {
+    heal_faults(simulation);
+    while simulation.cluster.hosts.iter().any(|host| host.drain_deadline.is_some() || host.process.is_none()) {
+        heal_faults(simulation);
+        simulation.run_tick();
+    }
+}
+
+/// Also degrades the disk of a PostgreSQL source.
+fn degrade_engine_disk(simulation: &mut Simulation) {
+    let is_source = simulation.history.is_postgres && simulation.cluster.network.random.random();
+    let node = simulation.cluster.choose_node(if is_source { Role::Primary } else { Role::Engine });
+    let (host, random) = (&mut simulation.cluster.hosts[node], &mut simulation.cluster.network.random);
+    // A source answers a corrupt block with a crash, which is another fault.
+    match random.random_range(i32::from(is_source)..4) {
+        0 => (0..3).for_each(|_| _ = host.disk.corrupt_random_file(random)),
+        1 => host.disk.set_full(true),
+        2 => host.is_disk_stalled = true,
+        _ => host.disk.set_limits(Some(DiskLimits { bytes_per_second: 5000, job_delay: Duration::from_millis(50) })),
     }
 }
 
@@ -321,6 +414,6 @@ fn send_operator_request(simulation: &mut Simulation, fault: Fault) {
     simulation.writers.send_control_request(&mut simulation.cluster, || match fault {
         Fault::Rewind => Request::Rewind { timeline, position: position.saturating_sub(lag) },
         Fault::Failover => Request::Failover { lag },
-        _ => Request::Deploy(variant.create_source(partition_count)),
+        _ => variant.create_deploy(partition_count),
     });
 }

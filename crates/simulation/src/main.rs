@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use livejoin_simulation::{run_seeds, sum_event_counts};
+use livejoin_simulation::{Upstream, run_seeds, sum_event_counts};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates a cluster under faults, once per seed. RAYON_NUM_THREADS limits the threads.
@@ -16,13 +16,17 @@ struct Options {
     #[arg(long, default_value_t = 1)]
     count: u64,
 
+    /// What writes the log
+    #[arg(long, value_enum, default_value_t = Upstream::Primary)]
+    upstream: Upstream,
+
     /// What to log: `warn` has the faults, `debug` the records and client messages, `trace` every message
     #[arg(long, value_name = "FILTER")]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Options { seed, count, log } = Options::parse();
+    let Options { seed, count, upstream, log } = Options::parse();
     match log {
         Some(filter) => tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(format!("sqlparser=off,{filter}")))
@@ -31,7 +35,7 @@ fn main() -> ExitCode {
             .init(),
         None => std::panic::set_hook(Box::new(|_| {})),
     }
-    let reports = run_seeds(seed..seed.saturating_add(count));
+    let reports = run_seeds(upstream, seed..seed.saturating_add(count));
     for (name, count) in sum_event_counts(&reports) {
         println!("{count:>12} {name}");
     }

@@ -12,13 +12,13 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::{IntoParallelIterator, ParallelIterator};
 
 use crate::config::choose_value;
-use crate::faults::{Fault, Injector, heal_faults};
-use crate::{Simulation, SimulationConfig};
+use crate::faults::{Fault, Injector, heal_faults, heal_faults_until_all_run};
+use crate::{Simulation, SimulationConfig, Upstream};
 
 const EPISODE_COUNT: usize = 4;
 
 /// Each fault, the probability that a seed enables it, and its weight if enabled.
-const FAULTS: [(Fault, f64, usize); 25] = [
+const FAULTS: [(Fault, f64, usize); 32] = [
     (Fault::UnreliableLinks, 0.5, 1),
     (Fault::BreakLinks, 0.5, 1),
     (Fault::PartitionOneWay, 0.5, 2),
@@ -30,11 +30,17 @@ const FAULTS: [(Fault, f64, usize); 25] = [
     (Fault::Restart, 0.5, 2),
     (Fault::Drain, 0.5, 1),
     (Fault::StallDisk, 0.5, 1),
+    (Fault::SlowDisk, 0.5, 1),
+    (Fault::SlowLinks, 0.5, 1),
+    (Fault::CheckLogLiveness, 0.3, 1),
     (Fault::LoseUnsyncedShard, 0.5, 1),
     (Fault::FillDisk, 0.3, 1),
     (Fault::LoseDisk, 0.5, 1),
     (Fault::LoseDiskOfQuorum, 0.3, 1),
     (Fault::RestoreBackup, 0.2, 1),
+    (Fault::RestoreBackupWithoutReaders, 0.15, 1),
+    (Fault::ReplaceEngineDisk, 0.5, 2),
+    (Fault::DegradeEngineDisk, 0.5, 1),
     (Fault::JumpClock, 0.5, 1),
     (Fault::FalsifyMembers, 0.5, 1),
     (Fault::WithholdStreams, 0.5, 2),
@@ -44,6 +50,7 @@ const FAULTS: [(Fault, f64, usize); 25] = [
     (Fault::Rewind, 0.7, 4),
     (Fault::Failover, 0.5, 1),
     (Fault::Deploy, 0.5, 3),
+    (Fault::ExhaustFanOutBudget, 0.25, 1),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,13 +65,13 @@ pub struct SeedReport {
 }
 
 /// Runs the seeds in parallel, and returns their reports in order.
-pub fn run_seeds(seeds: Range<u64>) -> Vec<SeedReport> {
-    seeds.into_par_iter().map(run_seed).collect()
+pub fn run_seeds(upstream: Upstream, seeds: Range<u64>) -> Vec<SeedReport> {
+    seeds.into_par_iter().map(|seed| run_seed(upstream, seed)).collect()
 }
 
-pub fn run_seed(seed: u64) -> SeedReport {
+pub fn run_seed(upstream: Upstream, seed: u64) -> SeedReport {
     let mut random = StdRng::seed_from_u64(seed);
-    let config = SimulationConfig::generate(&mut random);
+    let config = SimulationConfig { upstream, ..SimulationConfig::generate(&mut random) };
     tracing::warn!(seed, ?config);
     let mut simulation = Simulation::new(config, random.random());
     let outcome = catch_unwind(AssertUnwindSafe(|| run_schedule(&mut simulation, &mut random)));
@@ -90,6 +97,7 @@ fn run_schedule(simulation: &mut Simulation, random: &mut StdRng) {
     let mut injector = Injector::default();
     simulation.writers.is_generating = true;
     for tab in &mut simulation.tabs {
+        tab.accepts_suspension = None;
         tab.subscribe_at_random(&mut simulation.cluster);
     }
     // Some seeds have faults already while the log is being created.
@@ -105,11 +113,7 @@ fn run_schedule(simulation: &mut Simulation, random: &mut StdRng) {
         heal_faults(simulation);
         simulation.run_for(generate_duration(random) + generate_duration(random));
     }
-    // A draining process, or one whose disk was full, exits after the faults have ended.
-    while simulation.cluster.hosts.iter().any(|host| host.drain_deadline.is_some() || host.process.is_none()) {
-        heal_faults(simulation);
-        simulation.run_tick();
-    }
+    heal_faults_until_all_run(simulation);
     simulation.verify_convergence();
 }
 
@@ -128,6 +132,24 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
     };
     let counts = [
         ("simulated seconds", simulation.get_time().as_secs()),
+        ("commits of PostgreSQL", cluster.postgres.commit_count),
+        (
+            "records with a waiting table",
+            history.records.iter().filter(|it| it.deployment.has_waiting_table).count() as u64,
+        ),
+        (
+            "records during the backfill of a routing",
+            history.records.iter().filter(|it| it.deployment.has_routing_backfill).count() as u64,
+        ),
+        (
+            "records with a fan-out routing",
+            history.records.iter().filter(|it| it.deployment.has_fan_out_routing).count() as u64,
+        ),
+        (
+            "records with a rejected route",
+            history.records.iter().filter(|it| it.deployment.has_rejected_route).count() as u64,
+        ),
+        ("records with a time", history.records.iter().filter(|it| it.deployment.variant.has_overdue()).count() as u64),
         ("records", history.records.len() as u64),
         ("answered one-shot queries", simulation.one_shot_client.answer_count),
         ("forks", forks().count() as u64),
@@ -135,11 +157,16 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
         ("seeds with a restored backup", history.has_lost_records.into()),
         ("acknowledged transactions", writers.acknowledged_count),
         ("rejected transactions", writers.rejected_count),
+        ("log liveness checks", simulation.log_liveness_check_count),
+        ("log takeovers", cluster.hosts.iter().map(|host| host.log_metrics.takeovers.get()).sum()),
         ("duplicate frames", cluster.network.duplicate_frame_count),
         ("frame sequence gaps", cluster.network.sequence_gap_count),
+        ("adopted bases", engine.adopted_bases.get()),
+        ("skips of views", engine.skips.get()),
         ("fetched parts", engine.reader.fetched_parts.get()),
         ("lag reloads", engine.reader.lag_reloads.get()),
         ("rewind reloads", engine.reader.rewind_reloads.get()),
+        ("moved tenants", engine.moved_tenants.get()),
         ("resumes from the log", engine.log_resumes.get()),
         ("suspended subscriptions", gateway.suspensions.get()),
         ("moved views", gateway.moved_views.get()),
@@ -150,6 +177,8 @@ fn count_events(simulation: &Simulation) -> BTreeMap<String, u64> {
     for statistics in tabs.iter().map(|tab| &tab.statistics) {
         add_count("checked results".to_owned(), statistics.checked_result_count);
         add_count("resumed subscriptions".to_owned(), statistics.resume_count);
+        add_count("suspended subscriptions".to_owned(), statistics.suspension_count);
+        add_count("stale messages".to_owned(), statistics.stale_count);
         statistics.reset_counts.iter().for_each(|(reason, count)| add_count(format!("resets: {reason}"), *count));
         statistics.error_counts.iter().for_each(|(code, count)| add_count(format!("errors: {code}"), *count));
     }

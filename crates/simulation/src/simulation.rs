@@ -6,13 +6,14 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_data::StreamId;
 use livejoin_protocol::Message;
+use livejoin_protocol::writer::WriterRequest;
 
-use crate::SimulationConfig;
 use crate::client::{OneShotClient, Rules, Tab};
 use crate::cluster::{Cluster, Process};
 use crate::membership::Membership;
 use crate::model::{History, View};
 use crate::writers::Writers;
+use crate::{SimulationConfig, Upstream, postgres};
 
 /// Tabs, writers and membership act at this interval; nodes run at any time.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -38,6 +39,7 @@ pub struct Simulation {
     /// The sum of all jumps of the log servers' monotonic clocks, by which retention may end early.
     pub(crate) skipped_retention: Duration,
     pub(crate) has_late_message: bool,
+    pub(crate) log_liveness_check_count: u64,
     /// By the nodes of sender and recipient.
     traffic: BTreeMap<(usize, usize), Traffic>,
     next_tick_time: Duration,
@@ -47,17 +49,20 @@ impl Simulation {
     /// Starts every node. No transaction or subscription exists yet.
     pub fn new(config: SimulationConfig, seed: u64) -> Self {
         let mut cluster = Cluster::start(config, seed);
+        let mut history = History::default();
+        history.is_postgres = cluster.config.upstream == Upstream::Postgres;
         let create_tab = |_| Tab::new(View::generate_user_id(&mut cluster.network.random));
         Self {
             tabs: (0..cluster.config.tab_count).map(create_tab).collect(),
             cluster,
-            history: History::default(),
+            history,
             writers: Writers::default(),
             recorded_messages: None,
             one_shot_client: OneShotClient::default(),
             membership: Membership::default(),
             skipped_retention: Duration::ZERO,
             has_late_message: false,
+            log_liveness_check_count: 0,
             traffic: BTreeMap::new(),
             next_tick_time: Duration::ZERO,
         }
@@ -113,15 +118,24 @@ impl Simulation {
     pub fn verify_convergence(&mut self) {
         self.writers.is_generating = false;
         self.cluster.config.tab_actions_per_second = 0.0;
-        self.writers.generate_transaction(&mut self.cluster, &mut self.history);
-        self.run_until_satisfied(|it| {
-            (it.writers.get_pending_count() > 0).then(|| "transactions are pending".to_owned())
-        });
+        self.commit_last_transaction();
         self.wait_until_ready();
         self.run_until_satisfied(Self::find_stale_tab);
         let version = self.history.get_head().point.version;
         self.tabs.iter_mut().for_each(|tab| tab.request_sync(version));
         self.run_until_satisfied(Self::find_stale_tab);
+    }
+
+    fn commit_last_transaction(&mut self) {
+        if self.history.is_postgres {
+            let cluster = &mut self.cluster;
+            postgres::commit_transaction(&mut cluster.postgres, cluster.config.team_count, &mut cluster.network.random);
+            return self.run_until_satisfied(|it| postgres::find_source_lag(&it.cluster.postgres, &it.history));
+        }
+        self.writers.generate_transaction(&mut self.cluster, &mut self.history);
+        self.run_until_satisfied(|it| {
+            (it.writers.get_pending_count() > 0).then(|| "transactions are pending".to_owned())
+        });
     }
 
     /// Returns why tab `index` does not show the log's head, if it does not.
@@ -138,7 +152,10 @@ impl Simulation {
             history,
             now: self.get_time(),
             partition_count: self.cluster.config.partition_count,
-            resume_window: self.cluster.config.retention.saturating_sub(self.skipped_retention),
+            resume_window: match self.cluster.config.resume_bytes_max {
+                Some(_) => Duration::ZERO,
+                None => self.cluster.config.retention.saturating_sub(self.skipped_retention),
+            },
             has_late_message: self.has_late_message,
         }
     }
@@ -154,7 +171,10 @@ impl Simulation {
         }
         self.cluster.network.now = self.next_tick_time;
         self.membership.run_tick(&mut self.cluster);
-        self.writers.run_tick(&mut self.cluster, &mut self.history);
+        match self.cluster.config.upstream {
+            Upstream::Primary => self.writers.run_tick(&mut self.cluster, &mut self.history),
+            Upstream::Postgres => postgres::run_load(&mut self.cluster, self.writers.is_generating),
+        }
         let (rules, actions_per_second) =
             (self.create_rules(&self.history), self.cluster.config.tab_actions_per_second);
         for (index, tab) in self.tabs.iter_mut().enumerate() {
@@ -168,6 +188,16 @@ impl Simulation {
     fn observe_messages(&mut self) {
         let now = self.get_time();
         for sent in self.cluster.network.sent_messages.iter_mut().flat_map(|messages| messages.drain(..)) {
+            if let Some(Process::Source(process)) = &self.cluster.hosts[sent.sender].process
+                && let Message::WriterRequest(
+                    WriterRequest::Append(record)
+                    | WriterRequest::AppendWhenStored(record)
+                    | WriterRequest::AppendWithParts { record, .. },
+                ) = &sent.message
+                && let Some(state) = process.find_expected_state(&self.cluster.postgres, record.version)
+            {
+                self.history.upstream_states.entry(record.compute_point().hash).or_insert(state);
+            }
             self.history.observe_message(&sent.message, now);
             let traffic = self.traffic.entry((sent.sender, sent.recipient)).or_default();
             traffic.message_count += 1;

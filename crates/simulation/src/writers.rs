@@ -40,6 +40,8 @@ pub struct Writers {
     queue: BTreeSet<(Duration, usize)>,
     /// By request id.
     attempts: BTreeMap<u64, Attempt>,
+    /// When each transaction that has no answer yet was first sent.
+    first_sent_times: BTreeMap<usize, Duration>,
     request_count: u64,
     /// An index into the primaries. It moves on when that primary does not answer.
     preferred_primary: usize,
@@ -48,6 +50,10 @@ pub struct Writers {
 impl Writers {
     pub fn get_pending_count(&self) -> usize {
         self.queue.len() + self.attempts.len()
+    }
+
+    pub fn get_oldest_transaction_age(&self, now: Duration) -> Duration {
+        self.first_sent_times.values().min().map_or(Duration::ZERO, |time| now - *time)
     }
 
     pub fn run_tick(&mut self, cluster: &mut Cluster, history: &mut History) {
@@ -113,6 +119,7 @@ impl Writers {
         let request = Request::Commit { transactions, precondition: Precondition::default() };
         let (record_count, commit_count) = (history.records.len(), history.commits.len());
         let (sent_at, head) = (cluster.network.now, history.get_head_id());
+        self.first_sent_times.entry(transaction_id).or_insert(sent_at);
         let primaries = cluster.list_nodes(Role::Primary);
         let primary_index = self.preferred_primary % primaries.len();
         let attempt = Attempt { transaction_id, primary_index, sent_at, head, record_count, commit_count };
@@ -139,6 +146,7 @@ impl Writers {
             (Some(attempt), Err(ApiError::Unavailable(_))) => self.retry_transaction(&attempt, now),
             (Some(attempt), Ok(Reply::Transactions(outcomes))) => {
                 check_outcome(history, &attempt, &outcomes[0]);
+                self.first_sent_times.remove(&attempt.transaction_id);
                 *if outcomes[0].is_ok() { &mut self.acknowledged_count } else { &mut self.rejected_count } += 1;
                 if is_lost {
                     self.queue.insert((now, attempt.transaction_id));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::Role;
+use livejoin_cluster::{Environment, MemoryPressure, Role};
 use livejoin_gateway::ConnectionId;
 use livejoin_simulation::{Process, Simulation, SimulationConfig, sign_token};
 use serde_json::{Value, json};
@@ -64,4 +64,27 @@ fn reset_a_resume_from_before_the_first_timeline() {
 
     let resuming = subscribe_to_board(&mut simulation, [json!({"handle": handle, "version": [0, 1]})].into_iter());
     assert_eq!(wait_for_message(&mut simulation, resuming)["results"][0]["reset"], "unknown_history");
+}
+
+fn set_memory_pressure(simulation: &mut Simulation, pressure: MemoryPressure) {
+    for node in simulation.cluster.list_nodes(Role::Engine) {
+        let Some((Process::Engine(engine), endpoint)) = simulation.cluster.access_process(node) else { unreachable!() };
+        engine.set_memory_pressure(pressure, endpoint.get_time());
+    }
+}
+
+#[test]
+fn queue_and_then_refuse_new_views_at_the_memory_budget() {
+    let config = SimulationConfig { gateway_count: 1, tab_count: 0, ..SimulationConfig::default() };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    set_memory_pressure(&mut simulation, MemoryPressure::Exhausted);
+    let refused = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
+    let error = wait_for_message(&mut simulation, refused);
+    assert_eq!((&error["id"], &error["code"]), (&json!(0), &json!("unavailable")), "{error}");
+
+    let queued = subscribe_to_board(&mut simulation, [Value::Null].into_iter());
+    simulation.run_for(Duration::from_secs(2));
+    set_memory_pressure(&mut simulation, MemoryPressure::High);
+    assert_eq!(wait_for_message(&mut simulation, queued)["type"], "subscribed");
 }

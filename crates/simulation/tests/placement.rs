@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Role;
 use livejoin_data::{PartitionId, StreamId, TableId};
-use livejoin_simulation::{Query, Simulation, SimulationConfig, View};
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, View};
 
 #[test]
 fn load_gained_partitions_only_after_the_failover() {
@@ -35,20 +35,100 @@ fn load_gained_partitions_only_after_the_failover() {
 
 #[test]
 fn serve_from_the_other_replica_while_one_lacks_a_stream() {
+    let streams: Vec<_> = (0..8).map(|id| StreamId { table: TableId(id), partition: PartitionId(0) }).collect();
+    check_failover_of_withheld_streams(Query::Board, &streams);
+}
+
+#[test]
+fn serve_from_the_other_replica_while_one_lacks_only_a_replicated_table() {
+    let priorities = StreamId { table: TableId(2), partition: PartitionId(0) };
+    check_failover_of_withheld_streams(Query::Weights, &[priorities]);
+}
+
+fn check_failover_of_withheld_streams(query: Query, streams: &[StreamId]) {
     for engine_index in 0..2 {
         let config = SimulationConfig { engine_count: 2, partition_count: 1, team_count: 1, ..Default::default() };
         let mut simulation = Simulation::new(config, 1);
-        simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
+        simulation.tabs[0].subscribe([View { query, team_id: 0, user_id: 0 }]);
         simulation.wait_until_ready();
         simulation.writers.is_generating = true;
         simulation.run_for(Duration::from_secs(2));
 
         let engine = simulation.cluster.list_nodes(Role::Engine).nth(engine_index).unwrap();
-        let streams: Vec<_> = (0..8).map(|id| StreamId { table: TableId(id), partition: PartitionId(0) }).collect();
-        simulation.set_withheld_streams(engine, &streams);
+        simulation.set_withheld_streams(engine, streams);
         simulation.run_for(Duration::from_millis(1500));
         simulation.writers.is_generating = false;
         simulation.run_for(Duration::from_millis(500));
         assert_eq!(simulation.find_staleness(0), None, "engine {engine_index}");
     }
+}
+
+fn list_view_counts(simulation: &mut Simulation) -> Vec<u64> {
+    let engines = simulation.cluster.list_nodes(Role::Engine);
+    engines.map(|node| simulation.cluster.get_status(node)["view_count"].as_u64().unwrap_or(0)).collect()
+}
+
+#[test]
+fn spread_the_views_of_a_hot_partition_over_engines_and_survive_the_loss_of_one() {
+    const TEAM_COUNT: i64 = 60;
+    let config = SimulationConfig {
+        engine_count: 4,
+        partition_count: 1,
+        team_count: TEAM_COUNT,
+        tab_count: 4,
+        partition_views_max: 16,
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    for tab in &mut simulation.tabs {
+        tab.subscribe((0..TEAM_COUNT).map(|team_id| View { query: Query::IssueCounts, team_id, user_id: 0 }));
+    }
+    simulation.wait_until_ready();
+    simulation.writers.is_generating = true;
+    // The tabs are on two gateways, which must agree on the engine of each view.
+    let find_imbalance = |simulation: &mut Simulation| {
+        let counts = list_view_counts(simulation);
+        let is_balanced =
+            counts.iter().sum::<u64>() == TEAM_COUNT as u64 && counts.iter().all(|it| (5..25).contains(it));
+        (!is_balanced).then(|| format!("the engines have {counts:?} views"))
+    };
+    simulation.run_until_satisfied(find_imbalance);
+
+    let engine = simulation.cluster.list_nodes(Role::Engine).next().unwrap();
+    simulation.cluster.crash_process(engine, false);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.cluster.start_process(engine).unwrap();
+    simulation.run_until_satisfied(find_imbalance);
+    simulation.verify_convergence();
+    for tab in &simulation.tabs {
+        assert!(tab.statistics.delay_max < Duration::from_secs(2), "{:?}", tab.statistics);
+    }
+}
+
+#[test]
+fn send_a_delta_once_to_each_gateway_whatever_the_number_of_tabs() {
+    let [few, many] = [3, 60].map(|tab_count| {
+        let config = SimulationConfig { gateway_count: 3, team_count: 1, tab_count, ..SimulationConfig::default() };
+        let mut simulation = Simulation::new(config, 1);
+        for (tab, node) in simulation.tabs.iter_mut().zip(simulation.cluster.list_nodes(Role::Gateway).cycle()) {
+            tab.gateway_node = Some(node);
+            tab.subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+        }
+        simulation.wait_until_ready();
+        // The view moves to its preferred engine once that reports it as loaded, and a move replaces a delta by a fetch.
+        simulation.run_for(Duration::from_secs(2));
+        simulation.verify_convergence();
+        let count_deltas = |Simulation { cluster, .. }: &Simulation| {
+            [cluster.engine_metrics.deltas.get(), cluster.gateway_metrics.deltas.get()]
+        };
+        let start = count_deltas(&simulation);
+        for id in 0..20 {
+            let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, id)]);
+            simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
+            simulation.verify_convergence();
+        }
+        let end = count_deltas(&simulation);
+        [end[0] - start[0], end[1] - start[1]]
+    });
+    assert_eq!([few, many], [[20, 60]; 2]);
 }

@@ -124,3 +124,30 @@ fn emit_nothing_while_an_input_is_withheld_and_keep_other_views_current() {
     set_withheld_streams(&mut simulation, &[]);
     simulation.verify_convergence();
 }
+
+/// Busy engines receive several records at once. Each view then skips to a version of its own choice.
+#[test]
+fn keep_a_tab_current_whose_views_skip_on_different_engines() {
+    let config = SimulationConfig {
+        engine_count: 4,
+        partition_count: 16,
+        tab_count: 2,
+        bursts_per_second: 300.0,
+        busy_duration_max: Duration::from_millis(40),
+        skip_gain_min: 0,
+        slice_rows_max: Some(1024),
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 3);
+    let views = [Query::Board, Query::IssueCounts].map(|query| [0, 1, 2, 3].map(|team_id| create_view(query, team_id)));
+    simulation.tabs.iter_mut().for_each(|tab| tab.subscribe(views.concat()));
+    simulation.wait_until_ready();
+    simulation.writers.is_generating = true;
+    simulation.run_for(Duration::from_secs(10));
+    simulation.verify_convergence();
+    let skip_count = simulation.cluster.engine_metrics.skips.get();
+    assert!(skip_count > 100, "{skip_count}");
+    for tab in &simulation.tabs {
+        assert!(tab.statistics.delay_max < Duration::from_secs(2), "{:?}", tab.statistics);
+    }
+}

@@ -114,8 +114,10 @@ fn fork_a_restored_log_whose_lost_timeline_only_gateways_know() {
 fn replace_an_application_that_a_restored_log_has_lost() {
     let (mut simulation, mut injector) = (start_simulation(SimulationConfig::default()), Injector::default());
     injector.take_backup(&mut simulation);
-    let source = Variant::ALL_CHANGES.create_source(simulation.cluster.config.partition_count);
-    simulation.writers.send_control_request(&mut simulation.cluster, || Request::Deploy(source.clone()));
+    let partition_count = simulation.cluster.config.partition_count;
+    simulation
+        .writers
+        .send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(partition_count));
     simulation.run_for(SECOND);
     restore_backup_without_readers(&mut simulation, &mut injector);
     run_load(&mut simulation, 5 * SECOND);

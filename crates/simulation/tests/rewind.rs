@@ -5,7 +5,9 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_primary::Request;
 use livejoin_progress::Version;
-use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, View};
+use livejoin_simulation::{
+    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Upstream, View,
+};
 
 #[test]
 fn fetch_only_the_views_that_showed_a_discarded_change() {
@@ -122,4 +124,32 @@ fn catch_up_over_several_forks_without_a_reload() {
         simulation.run_for(Duration::from_secs(2));
         verify_convergence_from_memory(&mut simulation);
     }
+}
+
+/// The tables of a reload are empty at the fork before it, and so equal the result that the log has lost.
+#[test]
+fn reset_a_lost_result_if_a_restored_log_reuses_the_table_ids_of_a_reload() {
+    let config = SimulationConfig { upstream: Upstream::Postgres, tab_count: 1, ..SimulationConfig::default() };
+    let (mut simulation, mut injector) = (Simulation::new(config, 1), Injector::default());
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.wait_until_ready();
+    let insert = Operation::create_insert(Table::Issues, -1, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+    simulation.cluster.postgres.commit_operations(&[insert]);
+    simulation.verify_convergence();
+    injector.take_backup(&mut simulation);
+
+    let server = &mut simulation.cluster.postgres;
+    server.close_connections();
+    server.slot = None;
+    server.truncate_table(Table::Issues);
+    simulation.verify_convergence();
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    simulation.tabs[0].offline_until = simulation.get_time() + Duration::from_secs(20);
+    injector.inject_fault(&mut simulation, Fault::RestoreBackup);
+    simulation.run_for(Duration::from_secs(19));
+
+    simulation.tabs[0].statistics.reset_counts.clear();
+    simulation.run_for(Duration::from_secs(2));
+    simulation.verify_convergence();
+    assert_eq!(simulation.tabs[0].statistics.reset_counts.values().sum::<u64>(), 1);
 }

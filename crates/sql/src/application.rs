@@ -6,18 +6,23 @@ use std::sync::Arc;
 use livejoin_data::{Schema, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::binder::COLLATION_MISMATCH_TEXT;
+use crate::collation_names::define_system_collations;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
+use crate::guard::check_guard;
 use crate::query::Query;
 use crate::query_file::{QueryText, split_queries};
+use crate::row_security::find_row_security_problem;
 use crate::schema_file::{SchemaFile, build_schema};
 use crate::source::{
     ApplicationSource, CONFIG_FILE_NAME, Partitioning, QUERIES_FILE_NAME, SCHEMA_FILE_NAME, parse_config,
     strip_byte_order_mark,
 };
+use crate::time_zones::add_library_zones;
 use crate::type_name::collect_enum_types;
 
-/// The first byte of an encoded application.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of an encoded application. Version 1 has no routings, and is otherwise the same.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Application {
@@ -29,7 +34,19 @@ pub struct Application {
     queries: Vec<Arc<Query>>,
     queries_by_name: BTreeMap<String, Arc<Query>>,
     queries_by_fingerprint: BTreeMap<u64, Arc<Query>>,
+    /// The queries that do not compile, in file order. Only `decode` and `compile_each_query` accept any.
+    refused_queries: Vec<RefusedQuery>,
+    reads_clock: bool,
     warnings: Vec<CompileError>,
+    row_security_table_names: Vec<String>,
+}
+
+/// A deployed query that no longer compiles, because this build refuses it or the upstream schema has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("query \"{name}\" is refused by this release or by the current schema: {}", cause.message)]
+pub struct RefusedQuery {
+    pub name: String,
+    pub cause: CompileError,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,15 +57,16 @@ struct EncodedApplication {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("query \"{name}\" is not defined{suggestion}")]
-pub struct UnknownQuery {
-    pub name: String,
-    suggestion: String,
+pub enum UnknownQuery {
+    #[error("query \"{name}\" is not defined{suggestion}")]
+    Undefined { name: String, suggestion: String },
+    #[error(transparent)]
+    Refused(#[from] RefusedQuery),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the encoded application has format version {0}; this build reads version {FORMAT_VERSION}")]
+    #[error("the encoded application has format version {0}; this build reads versions 1 to {FORMAT_VERSION}")]
     FormatVersion(u8),
     #[error("the encoded application is malformed: {0}")]
     Malformed(String),
@@ -60,7 +78,7 @@ impl Application {
     /// Compiles the files of an application directory.
     ///
     /// With `previous`, tables and columns of the same name keep their ids and indexes, and a change that the stored
-    /// rows cannot follow is refused.
+    /// rows cannot follow is refused. The result has no routings: a writer adds them with [`Self::replace_schema`].
     pub fn compile(source: &ApplicationSource, previous: Option<&Self>) -> Result<Self, CompileError> {
         let schema_sql = strip_byte_order_mark(&source.schema_sql);
         let config_toml = strip_byte_order_mark(source.config_toml.as_deref().unwrap_or_default());
@@ -68,28 +86,68 @@ impl Application {
         let mut file = SchemaFile::parse(schema_sql).map_err(attach_schema)?;
         let partitioning = parse_partitioning(config_toml, &file)
             .map_err(|error| error.attach_source(CONFIG_FILE_NAME, config_toml))?;
-        file.separate_unsupported(partitioning.as_ref().map(|partitioning| partitioning.column.as_str()));
+        file.separate_unsupported(partitioning.column.as_deref());
         let previous_schema = previous.map(|application| application.schema.clone()).unwrap_or_default();
-        let schema = build_schema(&file, partitioning.as_ref(), &previous_schema).map_err(attach_schema)?;
+        let mut schema = build_schema(&file, &partitioning, &previous_schema).map_err(attach_schema)?;
+        schema.collations = define_system_collations(&schema, source);
         let warnings = file.warnings.into_iter().map(attach_schema).collect();
-        Ok(Self { warnings, ..Self::compile_queries(schema, &source.queries_sql)? })
+        let application = Self::compile_each_query(schema.into(), &source.queries_sql)?;
+        let mut errors: Vec<_> = application.refused_queries.iter().map(|refused| refused.cause.clone()).collect();
+        for (name, location) in &file.row_security_tables {
+            if application.schema.find_table(name).is_some_and(|table| application.is_table_used(table.id))
+                && let Some(problem) = find_row_security_problem(source, &application.schema, name)?
+            {
+                errors.push(attach_schema(SqlError::new(
+                    *location,
+                    format!("a query reads table \"{name}\", but {problem}"),
+                )));
+            }
+        }
+        CompileError::check_none(errors)?;
+        Ok(Self { warnings, row_security_table_names: file.row_security_tables.into_keys().collect(), ..application })
     }
 
     /// Compiles the contents of `queries.sql` against a given schema.
     pub fn compile_queries(schema: impl Into<Arc<Schema>>, queries_sql: &str) -> Result<Self, CompileError> {
-        let schema = schema.into();
+        let application = Self::compile_each_query(schema.into(), queries_sql)?;
+        CompileError::check_none(application.refused_queries.iter().map(|refused| refused.cause.clone()))?;
+        Ok(application)
+    }
+
+    /// Fails only if `queries_sql` cannot be split into queries. The other errors become `refused_queries`.
+    pub fn compile_each_query(mut schema: Arc<Schema>, queries_sql: &str) -> Result<Self, CompileError> {
         let queries_sql = strip_byte_order_mark(queries_sql);
-        let queries = compile_query_file(&schema, queries_sql)
-            .map_err(|error| error.attach_source(QUERIES_FILE_NAME, queries_sql))?;
+        let attach_queries = |error: SqlError| error.attach_source(QUERIES_FILE_NAME, queries_sql);
+        let texts = split_queries(queries_sql).map_err(attach_queries)?;
+        add_library_zones(&mut schema, queries_sql);
+        let mut queries = Vec::new();
+        let mut refused_queries = Vec::new();
+        for (text, result) in texts.iter().zip(compile_query_texts(&schema, &texts)) {
+            match result {
+                Ok(query) => queries.push(Arc::new(query)),
+                Err(error) => {
+                    refused_queries.push(RefusedQuery { name: text.name.clone(), cause: attach_queries(error) });
+                }
+            }
+        }
         Ok(Self {
             directory_checksum: 0,
             schema,
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
             queries_by_fingerprint: queries.iter().map(|query| (query.fingerprint, query.clone())).collect(),
+            reads_clock: queries.iter().any(|query| query.plan.reads_clock()),
             queries,
+            refused_queries,
             warnings: Vec::new(),
+            row_security_table_names: Vec::new(),
         })
+    }
+
+    /// Compiles the same queries against `schema`.
+    pub fn replace_schema(&self, schema: Schema) -> Self {
+        let application = Self::compile_each_query(Arc::new(schema), &self.queries_sql);
+        Self { directory_checksum: self.directory_checksum, ..application.expect("the queries were split before") }
     }
 
     /// Encodes the schema and the query texts. Plans are not stored: [`Self::decode`] compiles them again.
@@ -104,19 +162,30 @@ impl Application {
         bytes
     }
 
+    /// A stored query that this build refuses fails alone, with the queries that it guards: [`Self::get_query`] returns
+    /// the cause.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let body = match bytes.split_first() {
-            Some((&FORMAT_VERSION, body)) => body,
+            Some((1..=FORMAT_VERSION, body)) => body,
             Some((&version, _)) => return Err(DecodeError::FormatVersion(version)),
             None => return Err(DecodeError::Malformed("it has 0 bytes".to_owned())),
         };
         let EncodedApplication { directory_checksum, schema, queries_sql } =
             serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        Ok(Self { directory_checksum, ..Self::compile_queries(schema, &queries_sql)? })
+        Ok(Self { directory_checksum, ..Self::compile_each_query(schema, &queries_sql)? })
     }
 
     pub fn get_schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    pub fn get_queries_sql(&self) -> &str {
+        &self.queries_sql
+    }
+
+    /// Returns whether a query reads the time, so that the writer has to keep it current.
+    pub fn reads_clock(&self) -> bool {
+        self.reads_clock
     }
 
     /// Returns the queries in file order.
@@ -124,15 +193,37 @@ impl Application {
         &self.queries
     }
 
+    /// Returns a stored query that is refused because this machine's library cannot reproduce one of its collations.
+    /// Other nodes may accept that query, so a node that has one must not report itself as ready.
+    pub fn find_collation_mismatch(&self) -> Option<&RefusedQuery> {
+        self.refused_queries.iter().find(|query| query.cause.message.contains(COLLATION_MISMATCH_TEXT))
+    }
+
+    pub fn list_refused_queries(&self) -> &[RefusedQuery] {
+        &self.refused_queries
+    }
+
     /// Returns the declarations of `schema.sql` that were accepted but have no effect. They are not encoded.
     pub fn list_warnings(&self) -> &[CompileError] {
         &self.warnings
     }
 
+    /// Returns whether `schema.sql` enables row level security for the table `name`. It is not encoded.
+    pub fn declares_row_security(&self, name: &str) -> bool {
+        self.row_security_table_names.iter().any(|table_name| table_name == name)
+    }
+
+    fn is_table_used(&self, table: TableId) -> bool {
+        self.queries.iter().any(|query| query.list_used_columns().contains_key(&table))
+    }
+
     pub fn get_query(&self, name: &str) -> Result<&Arc<Query>, UnknownQuery> {
-        self.queries_by_name.get(name).ok_or_else(|| UnknownQuery {
-            name: abbreviate_text(name),
-            suggestion: format_suggestion(name, self.queries_by_name.keys().map(String::as_str)),
+        self.queries_by_name.get(name).ok_or_else(|| {
+            if let Some(refused) = self.refused_queries.iter().find(|refused| refused.name == name) {
+                return refused.clone().into();
+            }
+            let suggestion = format_suggestion(name, self.queries_by_name.keys().map(String::as_str));
+            UnknownQuery::Undefined { name: abbreviate_text(name), suggestion }
         })
     }
 
@@ -147,9 +238,9 @@ impl Application {
     }
 }
 
-fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Option<Partitioning>> {
+fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Partitioning> {
     let partitioning = parse_config(config_toml)?;
-    if let Some(Partitioning { column, location, .. }) = &partitioning
+    if let Partitioning { column: Some(column), location, .. } = &partitioning
         && !file.list_column_names().any(|name| name == column)
     {
         let suggestion = format_suggestion(column, file.list_column_names());
@@ -158,13 +249,13 @@ fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Option<Par
     Ok(partitioning)
 }
 
-fn compile_query_file(schema: &Schema, queries_sql: &str) -> Result<Vec<Arc<Query>>> {
-    let texts = split_queries(queries_sql)?;
+/// Returns one result per text. A query whose guard does not compile has the guard's error.
+fn compile_query_texts(schema: &Schema, texts: &[QueryText]) -> Vec<Result<Query>> {
     let user_types = collect_enum_types(schema);
-    let queries: Vec<Query> =
-        texts.iter().map(|text| Query::compile(schema, &user_types, text)).collect::<Result<_>>()?;
-    let attach_guard = |(text, query): (&QueryText, &Query)| {
-        let Some((name, location)) = &text.guard else { return Ok(Arc::new(query.clone())) };
+    let queries: Vec<Result<Query>> = texts.iter().map(|text| Query::compile(schema, &user_types, text)).collect();
+    let attach_guard = |(text, query): (&QueryText, &Result<Query>)| {
+        let query = query.clone()?;
+        let Some((name, location)) = &text.guard else { return Ok(query) };
         let Some(index) = texts.iter().position(|text| text.name == *name) else {
             let suggestion = format_suggestion(name, texts.iter().map(|text| text.name.as_str()));
             bail!(*location, "guard query \"{name}\" is not defined{suggestion}");
@@ -172,7 +263,9 @@ fn compile_query_file(schema: &Schema, queries_sql: &str) -> Result<Vec<Arc<Quer
         if texts[index].guard.is_some() {
             bail!(*location, "query \"{name}\" cannot be a guard, because it has a guard of its own");
         }
-        Ok(Arc::new(query.clone().attach_guard(queries[index].clone(), *location)?))
+        let guard = queries[index].clone()?;
+        check_guard(&query, &guard, &text.declared_guard_parameters, *location)?;
+        Ok(query.attach_guard(guard))
     };
     texts.iter().zip(&queries).map(attach_guard).collect()
 }

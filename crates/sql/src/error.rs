@@ -14,12 +14,39 @@ pub struct CompileError {
     pub column: usize,
     pub message: String,
     pub source_line: String,
+    /// Further errors, each of which is independent of this one and has none of its own.
+    pub other_errors: Box<[CompileError]>,
+}
+
+impl CompileError {
+    /// Fails with all distinct `errors`, if there are any.
+    pub(crate) fn check_none(errors: impl IntoIterator<Item = Self>) -> Result<(), Self> {
+        let mut errors = errors.into_iter();
+        let Some(first) = errors.next() else { return Ok(()) };
+        let mut other_errors = Vec::new();
+        for error in errors {
+            if error != first && !other_errors.contains(&error) {
+                other_errors.push(error);
+            }
+        }
+        Err(Self { other_errors: other_errors.into(), ..first })
+    }
+
+    /// Formats each error, with `prefix` before its file name.
+    pub fn format_with_prefix(&self, prefix: &str) -> String {
+        let first = Self { other_errors: Box::default(), ..self.clone() };
+        let errors = std::iter::once(&first).chain(&self.other_errors);
+        errors.map(|error| format!("{prefix}{error}")).collect::<Vec<_>>().join("\n")
+    }
 }
 
 impl fmt::Display for CompileError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const CONTEXT_CHARACTER_COUNT: usize = 120;
-        let Self { file_name, line, column, message, source_line } = self;
+        let Self { file_name, line, column, message, source_line, other_errors } = self;
+        if !other_errors.is_empty() {
+            return formatter.write_str(&self.format_with_prefix(""));
+        }
         write!(formatter, "{file_name}:{line}:{column}: {message}")?;
         if source_line.trim().is_empty() {
             return Ok(());
@@ -48,7 +75,7 @@ impl SqlError {
     pub fn attach_source(self, file_name: &'static str, text: &str) -> CompileError {
         let (line, column) = (self.location.line.max(1) as usize, self.location.column.max(1) as usize);
         let source_line = text.lines().nth(line - 1).unwrap_or_default().to_owned();
-        CompileError { file_name, line, column, message: self.message, source_line }
+        CompileError { file_name, line, column, message: self.message, source_line, other_errors: Box::default() }
     }
 }
 

@@ -2,10 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{Schema, Table};
+use livejoin_data::{Collation, Schema, Table};
 
-use crate::plan::{Aggregate, JoinKind, Node, Operator, Scalar, Scan, SortKey, Variable};
+use crate::pages::PagedScan;
+use crate::plan::{
+    Aggregate, Frame, JoinKind, Node, Operator, Recursion, Scalar, Scan, SortKey, Variable, Window, WindowCall,
+    WindowFunction,
+};
 use crate::query::Query;
+use crate::ranges::ScanRange;
+use crate::routing_report::format_route;
+use crate::{TimeBound, TimeComparison};
 
 impl Query {
     /// Returns the text of `livejoin explain`. `schema` is the schema of the query's application.
@@ -42,16 +49,23 @@ struct Explainer<'a> {
     schema: &'a Schema,
     /// Unique among the variables that the plan uses.
     names: BTreeMap<Variable, String>,
+    paged_scans: Vec<PagedScan<'a>>,
 }
 
 impl<'a> Explainer<'a> {
     fn new(query: &'a Query, schema: &'a Schema) -> Self {
         let mut variables: BTreeSet<Variable> = query.plan.parameters.iter().copied().collect();
+        variables.extend(query.plan.list_time_bounds().iter().flat_map(|bound| [bound.now, bound.low, bound.high]));
+        let mut paged_scans = Vec::new();
         let mut stack = vec![&query.plan.root];
         while let Some(node) = stack.pop() {
             variables.extend(&node.columns);
+            paged_scans.extend(node.list_paged_scans(&query.plan));
             if let Operator::Scan(scan) = &node.operator {
                 variables.extend(scan.columns.iter().map(|(_, variable)| variable));
+            }
+            if let Operator::Recursion(recursion) = &node.operator {
+                variables.extend(recursion.columns.iter().map(|column| column.output));
             }
             stack.extend(node.list_inputs());
         }
@@ -61,7 +75,7 @@ impl<'a> Explainer<'a> {
             let use_count = use_counts.entry(name).and_modify(|count| *count += 1).or_insert(1);
             (variable, if *use_count == 1 { name.to_owned() } else { format!("{name}#{use_count}") })
         });
-        Self { query, schema, names: names.collect() }
+        Self { query, schema, names: names.collect(), paged_scans }
     }
 
     fn get_table(&self, scan: &Scan) -> &'a Table {
@@ -77,15 +91,18 @@ impl<'a> Explainer<'a> {
     }
 
     fn format_order(&self, order: &[SortKey]) -> String {
-        join_entries(order.iter().map(|SortKey { column, is_descending, is_nulls_first }| {
-            let suffix = match (is_descending, is_nulls_first) {
-                (false, false) => "",
-                (false, true) => " NULLS FIRST",
-                (true, true) => " DESC",
-                (true, false) => " DESC NULLS LAST",
-            };
-            format!("{}{suffix}", self.names[column])
-        }))
+        join_entries(order.iter().map(|key| format_sort_key(&self.names[&key.column], key)))
+    }
+
+    /// Returns the order in which `scan` reads its first rows, unless it reads all. `format_value` formats one key.
+    fn format_page_order(&self, scan: &Scan, format_value: impl Fn(&Scalar) -> String) -> Option<String> {
+        let page = self.paged_scans.iter().find(|page| std::ptr::eq(page.scan, scan))?;
+        Some(join_entries(page.order.iter().map(|(value, key)| format_sort_key(&format_value(value), key))))
+    }
+
+    fn find_read_range(&self, scan: &Scan) -> Option<ScanRange> {
+        let is_keyed = |column: &usize| scan.key.iter().any(|(other, _)| other == column);
+        scan.find_range().filter(|_| !self.get_table(scan).primary_key.iter().all(is_keyed))
     }
 
     fn format_parameters(&self) -> Vec<String> {
@@ -120,7 +137,16 @@ impl<'a> Explainer<'a> {
                     .iter()
                     .map(|(index, value)| format!("{} = {}", table.columns[*index].name, self.format_scalar(value)));
                 let key = format_clause("by", Some(join_entries(key)));
-                format!("Scan {}{key}{}", self.format_reference(scan), format_optional("filter", &scan.filter))
+                let order = self.format_page_order(scan, |value| self.format_scalar(value));
+                let range = self.find_read_range(scan).filter(|_| order.is_none());
+                let name = match (&order, &range) {
+                    (Some(_), _) => "PagedScan",
+                    (None, Some(_)) => "RangeScan",
+                    (None, None) => "Scan",
+                };
+                let order = order.or(range.map(|range| self.format_order(&[range.key])));
+                let (order, filter) = (format_clause("order by", order), format_optional("filter", &scan.filter));
+                format!("{name} {}{key}{order}{filter}", self.format_reference(scan))
             }
             Operator::SingleRow => "SingleRow".to_owned(),
             Operator::Elements { array, output } => {
@@ -151,15 +177,71 @@ impl<'a> Explainer<'a> {
             Operator::UnionAll { outputs, .. } => {
                 format!("UnionAll {}", self.format_variables(outputs)).trim_end().to_owned()
             }
+            Operator::TimeWindow { bounds } => {
+                let format_bound = |TimeBound { value, low, high, .. }: &TimeBound| {
+                    format!("{} <= {} <= {}", self.names[low], self.format_scalar(value), self.names[high])
+                };
+                format!("TimeWindow {}", join_entries(bounds.iter().map(format_bound)))
+            }
+            Operator::CompareTime { comparison, .. } => {
+                let TimeComparison { output, operand, comparison, bound } = &**comparison;
+                let [operand, bound] = [operand, &bound.value].map(|value| self.format_scalar(value));
+                format!("CompareTime {} := {operand} {} {bound}", self.names[output], comparison.get_symbol())
+            }
             Operator::MaxOneRow { .. } => "MaxOneRow".to_owned(),
+            Operator::Window { window, .. } => self.format_window(window),
+            Operator::Recursion(recursion) => self.format_recursion(recursion),
+            Operator::PreviousRows { .. } => {
+                format!("PreviousRows {}", self.format_variables(&node.columns)).trim_end().to_owned()
+            }
         }
+    }
+
+    fn format_window(&self, Window { partition, order, calls, limit }: &Window) -> String {
+        let calls = join_entries(calls.iter().map(|call| self.format_window_call(call)));
+        let limit = limit.as_ref().map(|it| format!("{} <= {}", it.ranking.get_name(), self.format_scalar(&it.count)));
+        format!(
+            "{}{}{}{}",
+            format!("Window {calls}").trim_end(),
+            format_clause("partition by", Some(self.format_variables(partition))),
+            format_clause("order by", Some(self.format_order(order))),
+            format_clause("limit", limit)
+        )
+    }
+
+    fn format_window_call(&self, WindowCall { output, function }: &WindowCall) -> String {
+        let call = match function {
+            WindowFunction::Ranking(ranking) => format!("{}()", ranking.get_name()),
+            WindowFunction::Neighbor { argument, offset, default } => {
+                let name = if *offset < 0 { "lag" } else { "lead" };
+                let default = default.map(|default| format!(", {}", self.names[&default])).unwrap_or_default();
+                format!("{name}({}, {}{default})", self.names[argument], offset.abs())
+            }
+            WindowFunction::FirstValue(argument) => format!("first_value({})", self.names[argument]),
+            WindowFunction::Aggregate(aggregate, frame) => {
+                let frame = match frame {
+                    Frame::CurrentRow => " to the current row".to_owned(),
+                    Frame::LastPeer => " to the last peer".to_owned(),
+                    Frame::Partition => String::new(),
+                    Frame::Moving { first, last } => format!(" of the rows {first} to {last}"),
+                };
+                return self.format_aggregate(&Aggregate { output: *output, ..aggregate.clone() }) + &frame;
+            }
+        };
+        format!("{} := {call}", self.names[output])
+    }
+
+    fn format_recursion(&self, Recursion { name, columns, is_distinct, .. }: &Recursion) -> String {
+        let outputs = join_entries(columns.iter().map(|column| self.names[&column.output].clone()));
+        format!("Recursion {name} ({outputs}){}", if *is_distinct { " distinct" } else { "" })
     }
 
     fn format_aggregate(
         &self,
-        Aggregate { output, function, argument, is_distinct, filter, order }: &Aggregate,
+        Aggregate { output, function, argument, is_distinct, filter, collation, order }: &Aggregate,
     ) -> String {
         let argument = argument.as_ref().map_or("*".to_owned(), |argument| self.format_scalar(argument));
+        let argument = argument + &format_collation(*collation);
         let distinct = if *is_distinct { "DISTINCT " } else { "" };
         let order = format_clause("ORDER BY", Some(self.format_order(order)));
         let filter = format_clause("FILTER", filter.as_ref().map(|filter| format!("({})", self.format_scalar(filter))));
@@ -176,7 +258,16 @@ impl<'a> Explainer<'a> {
             let table = self.get_table(scan);
             let indexes: BTreeSet<usize> = scan.key.iter().map(|(index, _)| *index).collect();
             let columns = join_entries(indexes.iter().map(|index| table.columns[*index].name.clone()));
-            if indexes.is_empty() {
+            let get_name = |variable: &Variable| {
+                let column = scan.columns.iter().find(|(_, other)| other == variable);
+                &table.columns[column.expect("an index reads only its table").0].name
+            };
+            let order = self.format_page_order(scan, |value| value.map_columns(&mut &get_name).to_string());
+            let format_range = |range: ScanRange| format_sort_key(&table.columns[range.column].name, &range.key);
+            let order = order.or_else(|| self.find_read_range(scan).map(format_range));
+            if order.is_some() {
+                format!("{} ({columns}){}", table.name, format_clause("order by", order))
+            } else if indexes.is_empty() {
                 format!("{}: none, every row is read", table.name)
             } else if indexes == table.primary_key.iter().copied().collect() {
                 format!("{} ({columns}), the primary key", table.name)
@@ -190,13 +281,23 @@ impl<'a> Explainer<'a> {
     fn format_streams(&self) -> Vec<String> {
         let entries = self.query.plan.list_scans().into_iter().map(|scan| {
             let reference = self.format_reference(scan);
-            match &self.query.partition_value {
-                Some(value) if scan.is_confined => {
+            match (&self.query.partition_value, scan.get_single_route()) {
+                (Some(value), Some(route)) => format!(
+                    "{reference}: confined to the partition of {} (1 stream) in the routing by {}",
+                    self.format_scalar(value),
+                    format_route(self.schema, route),
+                ),
+                (Some(value), None) if scan.is_confined && scan.route.is_none() => {
                     format!("{reference}: confined to the partition of {} (1 stream)", self.format_scalar(value))
                 }
-                _ => self
-                    .format_replication(scan)
-                    .unwrap_or_else(|| format!("{reference}: unpartitioned, replicated (1 stream)")),
+                _ => {
+                    let replication = self.format_replication(scan);
+                    let fan_out = scan.route.as_ref().map(|route| {
+                        format!("; if large and not widely referenced, routed by {}", format_route(self.schema, route))
+                    });
+                    replication.unwrap_or_else(|| format!("{reference}: unpartitioned, replicated (1 stream)"))
+                        + &fan_out.unwrap_or_default()
+                }
             }
         });
         Vec::from_iter(entries.collect::<BTreeSet<_>>())
@@ -204,12 +305,12 @@ impl<'a> Explainer<'a> {
 
     fn format_replication(&self, scan: &Scan) -> Option<String> {
         let table = self.get_table(scan);
-        let column = &table.columns[table.partition_column.filter(|_| !scan.is_confined)?].name;
-        let value = self
-            .query
-            .partition_value
-            .as_ref()
-            .map_or_else(|| format!(":jwt_{column}"), |value| self.format_scalar(value));
+        let may_be_replicated = scan.route.as_ref().map_or(!scan.is_confined, |route| route.has_fan_out());
+        let column = &table.columns[table.partition_column.filter(|_| may_be_replicated)?].name;
+        let is_declared = |scan: &&Scan| scan.is_confined && scan.route.is_none();
+        let has_declared_scan = self.query.plan.list_scans().iter().any(is_declared);
+        let declared_value = self.query.partition_value.as_ref().filter(|_| has_declared_scan);
+        let value = declared_value.map_or_else(|| format!(":jwt_{column}"), |value| self.format_scalar(value));
         Some(format!(
             "{}: replicated (all {} streams); to confine it, add {}.{column} = {value}",
             self.format_reference(scan),
@@ -221,6 +322,20 @@ impl<'a> Explainer<'a> {
 
 fn join_entries(entries: impl Iterator<Item = String>) -> String {
     entries.collect::<Vec<_>>().join(", ")
+}
+
+fn format_sort_key(value: &str, key: &SortKey) -> String {
+    let suffix = match (key.is_descending, key.is_nulls_first) {
+        (false, false) => "",
+        (false, true) => " NULLS FIRST",
+        (true, true) => " DESC",
+        (true, false) => " DESC NULLS LAST",
+    };
+    format!("{value}{}{suffix}", format_collation(key.collation))
+}
+
+fn format_collation(collation: Collation) -> String {
+    format_clause("COLLATE", (!collation.is_c()).then(|| collation.to_string()))
 }
 
 /// Returns ` keyword text`, or nothing if `text` is absent or empty.

@@ -5,24 +5,46 @@
 //! its location. Compilation is deterministic.
 
 mod application;
+mod array_effects;
 mod binder;
+mod collation_names;
 mod error;
 mod explain;
+mod guard;
+mod join_keys;
 mod limits;
+mod names;
 mod optimizer;
+mod pages;
 mod parser;
 pub mod plan;
 mod query;
 mod query_file;
+mod ranges;
+mod recursion;
 mod relation;
+mod routing;
+mod routing_report;
+mod row_security;
 mod scalar;
 mod schema_file;
 mod source;
+mod time_bounds;
+mod time_zones;
 mod tokens;
 mod type_name;
+mod upstream_text;
+mod window;
 
-pub use application::{Application, DecodeError, UnknownQuery};
+pub use application::{Application, DecodeError, RefusedQuery, UnknownQuery};
 pub use error::CompileError;
+pub use join_keys::{JoinKey, KeyedJoin};
+pub use pages::PagedScan;
 pub use plan::*;
 pub use query::{JsonObject, Parameter, ParameterError, Query, ResultColumn};
+pub use ranges::ScanRange;
+pub use routing::RequiredRoutings;
+pub use row_security::find_row_security_problem;
 pub use source::ApplicationSource;
+pub use time_bounds::{TimeBound, TimeComparison};
+pub use time_zones::ZoneReferences;

@@ -9,11 +9,20 @@ pub(crate) const NESTING_DEPTH_MAX: usize = 50;
 
 pub(crate) const TOKEN_COUNT_MAX: usize = 10_000;
 
-/// Table references plus `SELECT` blocks, with each use of a `WITH` query counted separately.
+/// Table references, `SELECT` blocks and distinct windows, with each use of a `WITH` query counted separately.
 pub(crate) const RELATION_COUNT_MAX: usize = 100;
 
 /// Nodes of one expression, after `BETWEEN`, `IN` and `CASE` have copied their operands.
 pub(crate) const EXPRESSION_SIZE_MAX: usize = 20_000;
+
+/// The distance that `lag` and `lead` reach. A change visits that many rows.
+pub(crate) const NEIGHBOR_OFFSET_MAX: u64 = 1_000;
+
+/// The distance that a moving frame reaches. A change aggregates that many rows for each of that many rows.
+pub(crate) const FRAME_OFFSET_MAX: u64 = 100;
+
+/// Recursive terms inside each other. Each level multiplies the time that pruning takes.
+pub(crate) const RECURSION_NESTING_MAX: usize = 3;
 
 pub(crate) fn create_nesting_error(location: Location) -> SqlError {
     SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))

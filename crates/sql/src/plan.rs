@@ -8,7 +8,11 @@
 //! The executor derives each row's identity from the plan's structure (primary keys, group keys, branch numbers), and
 //! breaks ties in every order by it.
 
-use livejoin_data::{AggregateFunction, DataType, Expr, InputId, PartitionId, StreamId, TableId};
+use livejoin_data::{AggregateFunction, Collation, DataType, Expr, InputId, PartitionId, Route, StreamId, TableId};
+
+pub use crate::recursion::{Recursion, RecursionColumn};
+pub use crate::window::{Frame, RankLimit, Ranking, Window, WindowCall, WindowFunction};
+use crate::{TimeBound, TimeComparison};
 
 /// A parameter, or a column of an intermediate result. Each variable of a plan is defined exactly once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,9 +106,28 @@ pub enum Operator {
         branches: Vec<(Node, Vec<Variable>)>,
         outputs: Vec<Variable>,
     },
+    /// One row that defines the window of each bound. It is the left side of the root, in a plan that reads the time.
+    TimeWindow {
+        bounds: Vec<TimeBound>,
+    },
+    /// Adds the outcome of a comparison with the time.
+    CompareTime {
+        input: Box<Node>,
+        comparison: Box<TimeComparison>,
+    },
     /// The input's only row, if any. An instance with several input rows is a run-time error.
     MaxOneRow {
         input: Box<Node>,
+    },
+    /// Adds the results of window functions to each input row.
+    Window {
+        input: Box<Node>,
+        window: Window,
+    },
+    Recursion(Box<Recursion>),
+    /// The rows that the step of the enclosing recursion continues from.
+    PreviousRows {
+        columns: Vec<Variable>,
     },
 }
 
@@ -118,12 +141,15 @@ pub enum JoinKind {
 /// A hash index lookup in a shared arrangement.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scan {
+    /// The table, or its routing by `route` if that is complete.
     pub table: TableId,
     /// The name of this reference in the SQL, for display.
     pub alias: String,
-    /// True if only the view's partition can hold matching rows. False for a replicated or unpartitioned table. `key`
-    /// or `filter` still compares the partition column, so the rows depend on the bindings alone.
+    /// True if the view's partition of `table` holds every matching row that can affect the result. False for a
+    /// replicated or unpartitioned table.
     pub is_confined: bool,
+    /// Set if a routing can confine the scan, and the table's own partitioning cannot.
+    pub route: Option<Route>,
     /// Selects the rows in which each column equals an expression over bindings. No row matches if a value is NULL.
     /// Ascending by column index. Exactly the primary key's columns if they are all bound; empty for a full scan. An
     /// expression has the column's type, except that integer types may differ in width.
@@ -135,6 +161,26 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Returns the table that the SQL names, also if the scan reads a routing.
+    pub fn get_source_table(&self) -> TableId {
+        self.route.as_ref().map_or(self.table, |route| route.table)
+    }
+
+    /// Returns the route unless it has a fan-out, whose routing a writer builds only where that pays.
+    pub fn get_single_route(&self) -> Option<&Route> {
+        self.route.as_ref().filter(|route| !route.has_fan_out())
+    }
+
+    /// Returns whether the scan reads all rows of its table on every engine, even once all routings are complete.
+    pub fn is_replicated(&self) -> bool {
+        !self.is_confined && self.route.is_none()
+    }
+
+    /// Returns the indexes of the columns that the scan reads or looks up, possibly with repetitions.
+    pub fn list_used_columns(&self) -> impl Iterator<Item = usize> {
+        self.key.iter().map(|(index, _)| *index).chain(self.columns.iter().map(|(index, _)| *index))
+    }
+
     /// Returns the input that this scan reads for a view of `partition`.
     pub fn get_input(&self, partition: PartitionId) -> InputId {
         if self.is_confined {
@@ -153,6 +199,8 @@ pub struct Aggregate {
     pub argument: Option<Scalar>,
     pub is_distinct: bool,
     pub filter: Option<Scalar>,
+    /// Orders the argument of `min` and `max`. `C` for other functions.
+    pub collation: Collation,
     /// Empty unless the function depends on input order. Over `input.columns`. With `is_distinct`, it has at most one
     /// key, whose value equals the argument.
     pub order: Vec<SortKey>,
@@ -164,9 +212,21 @@ pub struct SortKey {
     pub is_descending: bool,
     /// Independent of `is_descending`; PostgreSQL's default is already applied.
     pub is_nulls_first: bool,
+    /// `C` for every collation that orders by bytes, and for a type without strings.
+    pub collation: Collation,
+}
+
+impl SortKey {
+    pub(crate) fn new_ascending(column: Variable) -> Self {
+        Self { column, is_descending: false, is_nulls_first: false, collation: Collation::C }
+    }
 }
 
 impl Plan {
+    pub(crate) fn build_reference(&self, variable: Variable) -> Scalar {
+        Scalar::new_column(variable, self.get_type(variable).clone())
+    }
+
     pub fn get_type(&self, variable: Variable) -> &DataType {
         &self.variables[variable.get_index()].data_type
     }
@@ -194,9 +254,11 @@ impl Node {
     /// Returns true only if every instance has a row.
     pub(crate) fn is_never_empty(&self) -> bool {
         match &self.operator {
-            Operator::SingleRow => true,
+            Operator::SingleRow | Operator::TimeWindow { .. } => true,
             Operator::Reduce { group_key, .. } => group_key.is_empty(),
-            Operator::Map { input, .. } => input.is_never_empty(),
+            Operator::Window { input, window } => window.limit.is_none() && input.is_never_empty(),
+            Operator::Recursion(recursion) => recursion.base.is_never_empty(),
+            Operator::Map { input, .. } | Operator::CompareTime { input, .. } => input.is_never_empty(),
             Operator::Join { kind, left, right } => {
                 left.is_never_empty() && (*kind == JoinKind::Left || right.is_never_empty())
             }
@@ -204,11 +266,38 @@ impl Node {
         }
     }
 
+    pub(crate) fn list_inputs_mut(&mut self) -> Vec<&mut Node> {
+        match &mut self.operator {
+            Operator::Scan(_)
+            | Operator::SingleRow
+            | Operator::Elements { .. }
+            | Operator::PreviousRows { .. }
+            | Operator::TimeWindow { .. } => Vec::new(),
+            Operator::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
+            Operator::Window { input, .. }
+            | Operator::Filter { input, .. }
+            | Operator::CompareTime { input, .. }
+            | Operator::Map { input, .. }
+            | Operator::Reduce { input, .. }
+            | Operator::TopK { input, .. }
+            | Operator::MaxOneRow { input } => vec![input],
+            Operator::Join { left, right, .. } => vec![left, right],
+            Operator::UnionAll { branches, .. } => branches.iter_mut().map(|(branch, _)| branch).collect(),
+        }
+    }
+
     /// Returns the child nodes, left to right.
     pub fn list_inputs(&self) -> Vec<&Node> {
         match &self.operator {
-            Operator::Scan(_) | Operator::SingleRow | Operator::Elements { .. } => Vec::new(),
-            Operator::Filter { input, .. }
+            Operator::Scan(_)
+            | Operator::SingleRow
+            | Operator::Elements { .. }
+            | Operator::PreviousRows { .. }
+            | Operator::TimeWindow { .. } => Vec::new(),
+            Operator::Recursion(recursion) => vec![&recursion.base, &recursion.step],
+            Operator::Window { input, .. }
+            | Operator::Filter { input, .. }
+            | Operator::CompareTime { input, .. }
             | Operator::Map { input, .. }
             | Operator::Reduce { input, .. }
             | Operator::TopK { input, .. }

@@ -4,30 +4,41 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{
-    Bump, DataType, Datum, EvaluationError, InputId, PartitionId, Row, Schema, TableId, append_datum, get_partition,
-    parse_json_value,
+    Bump, CLOCK_INPUT, Collation, DataType, Datum, EvaluationError, InputId, PartitionId, Row, Schema, SessionSettings,
+    TableId, append_datum, get_partition, parse_json,
 };
-use sqlparser::tokenizer::{Location, Token};
+use serde_json::value::RawValue;
+use sqlparser::tokenizer::Token;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::binder::{BoundStatement, bind_statement};
-use crate::error::{Result, abbreviate_text, bail, format_suggestion};
+use crate::error::{Result, abbreviate_text, format_suggestion};
 use crate::optimizer::build_plan;
 use crate::plan::{Plan, Scalar, Variable};
 use crate::query_file::QueryText;
+use crate::routing::assign_routings;
+use crate::scalar::ScalarExt;
 use crate::tokens::fold_identifier;
 use crate::type_name::UserTypes;
 
 const CLAIM_PREFIX: &str = "jwt_";
 
-pub type JsonObject = serde_json::Map<String, serde_json::Value>;
+/// The views of a query without a partition value have at most this many partitions. Only the views of one partition
+/// share intermediate results.
+const SPREAD_PARTITION_COUNT_MAX: u64 = 256;
+
+/// The members of a JSON object. The values are unparsed, so that numbers keep every digit.
+pub type JsonObject = BTreeMap<String, Box<RawValue>>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Query {
     pub name: String,
-    /// A hash of the name, the statement, the guard, and the definitions of the columns that the plan reads.
+    /// A hash of the name, the statement, the guard, and the columns, collations and time zones that the plan reads.
     /// Comments, formatting, the case of keywords and unrelated schema changes do not affect it.
     pub fingerprint: u64,
+    /// A hash of what the plan depends on and the fingerprint omits, since it changes no result: table ids, routings,
+    /// `NOT NULL`, type modifiers and enum labels. When only this changes, engines build the views again, and no client is reset.
+    pub plan_revision: u64,
     /// In the order of the encoded parameter row.
     pub parameters: Vec<Parameter>,
     /// The names are unique.
@@ -35,9 +46,10 @@ pub struct Query {
     /// A query of the same application that must return a row. It has no guard of its own.
     pub guard: Option<Arc<Query>>,
     pub plan: Plan,
-    /// The expression over parameters whose partition the confined scans read. `None` if no scan is confined.
+    /// The expression over parameters whose partition the confined scans read. `None` if no scan can be confined.
     pub partition_value: Option<Scalar>,
     partition_count: u32,
+    settings: Arc<SessionSettings>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,9 +83,12 @@ pub enum ParameterError {
 
 impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
-        let BoundStatement { variables, block, columns, order } = bind_statement(schema, user_types, &text.tokens)?;
+        let BoundStatement { variables, block, columns, order, settings_checksum, collations, clock, field_names } =
+            bind_statement(schema, user_types, &text.tokens)?;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
-        let (plan, partition_value) = build_plan(schema, variables, block, output, order);
+        let (mut plan, partition_value) = build_plan(schema, variables, block, output, order, &clock);
+        clock.check_plan(&plan)?;
+        assign_routings(&mut plan.root, schema);
         let build_parameter = |variable: &Variable| {
             let name = plan.variables[variable.get_index()].name.trim_start_matches(':').to_owned();
             // The prefix is matched in any case, so that `:JWT_sub` cannot become a client's parameter.
@@ -85,48 +100,49 @@ impl Query {
         let mut query = Self {
             name: text.name.clone(),
             fingerprint: 0,
+            plan_revision: 0,
             parameters: plan.parameters.iter().map(build_parameter).collect(),
             columns: names.into_iter().zip(&plan.output).map(build_column).collect(),
             guard: None,
             plan,
             partition_value,
             partition_count: schema.partition_count,
+            settings: schema.settings.clone(),
         };
-        query.fingerprint = query.compute_fingerprint(schema, text);
+        query.fingerprint = query.compute_fingerprint(schema, text, settings_checksum, &collations, &field_names);
+        query.plan_revision = query.compute_plan_revision(schema, text);
         Ok(query)
     }
 
-    pub(crate) fn attach_guard(mut self, guard: Self, location: Location) -> Result<Self> {
-        if guard.plan.root.is_never_empty() {
-            bail!(
-                location,
-                "guard query \"{}\" always returns a row, so it would allow everyone; put its condition in WHERE",
-                guard.name
-            );
-        }
-        // With different types, one text could pass the guard as one value and reach the query as another.
-        for Parameter { name, data_type, .. } in guard.parameters.iter().filter(|parameter| parameter.claim.is_none()) {
-            if let Some(Parameter { data_type: own_type, .. }) = self.parameters.iter().find(|own| own.name == *name)
-                && own_type != data_type
-                && !(own_type.is_integer() && data_type.is_integer() || own_type.is_string() && data_type.is_string())
-            {
-                bail!(location, "parameter \"{name}\" has type {own_type} here, but {data_type} in the guard");
-            }
-        }
+    /// `guard` must have passed [`crate::guard::check_guard`].
+    pub(crate) fn attach_guard(mut self, guard: Self) -> Self {
         self.fingerprint = xxh3_64([self.fingerprint, guard.fingerprint].map(u64::to_le_bytes).as_flattened());
         self.guard = Some(Arc::new(guard));
-        Ok(self)
+        self
     }
 
-    fn compute_fingerprint(&self, schema: &Schema, text: &QueryText) -> u64 {
+    fn compute_fingerprint(
+        &self,
+        schema: &Schema,
+        text: &QueryText,
+        settings_checksum: Option<u64>,
+        collations: &BTreeSet<Collation>,
+        field_names: &[String],
+    ) -> u64 {
         let mut hasher = Xxh3::new();
         let mut add_field = |field: &str| {
             hasher.update(&(field.len() as u64).to_le_bytes());
             hasher.update(field.as_bytes());
         };
-        let format_type = |data_type| serde_json::to_string::<DataType>(data_type).expect("a type has no map");
+        let format_type =
+            |data_type: &DataType| serde_json::to_string(&data_type.remove_constraints()).expect("a type has no map");
         add_field(&self.name);
         add_field(&self.partition_count.to_string());
+        // A gateway keeps a view's partition for as long as the fingerprint exists.
+        if self.plan.list_scans().iter().any(|scan| scan.get_single_route().is_some()) {
+            add_field(&format!("{:?}", self.partition_value.as_ref().map(Scalar::list_variables)));
+        }
+        settings_checksum.iter().for_each(|checksum| add_field(&checksum.to_string()));
         for token in &text.tokens {
             add_field(&match &token.token {
                 Token::Word(word) => format!("\"{}", fold_identifier(&word.value, word.quote_style)),
@@ -137,18 +153,50 @@ impl Query {
         self.columns
             .iter()
             .for_each(|column| add_field(&format!("{} {}", column.name, format_type(&column.data_type))));
-        for (table_id, indexes) in self.list_used_columns() {
-            let table = schema.get_table(table_id).expect("the plan was built from this schema");
-            add_field(&format!("{} {:?} {:?}", table_id.0, table.primary_key, table.partition_column));
+        let get_table = |id| schema.get_table(id).expect("the plan was built from this schema");
+        let used_columns = self.list_used_columns().into_iter().map(|(id, indexes)| (get_table(id), indexes));
+        let by_original_id =
+            used_columns.map(|(table, indexes)| (table.original_id.unwrap_or(table.id), (table, indexes)));
+        for (original_id, (table, indexes)) in BTreeMap::from_iter(by_original_id) {
+            add_field(&format!("{} {:?} {:?}", original_id.0, table.primary_key, table.partition_column));
             for index in indexes {
                 let column = &table.columns[index];
-                add_field(&format!("{index} {} {}", format_type(&column.data_type), column.is_nullable));
+                add_field(&format!("{index} {}", format_type(&column.data_type)));
+                if column.collation.is_some() || column.foreign_type.is_some() {
+                    add_field(&format!("{:?} {:?}", column.collation, column.foreign_type));
+                }
             }
         }
+        collations.iter().for_each(|collation| add_field(&collation.get_fingerprint().to_string()));
+        field_names.iter().for_each(|name| add_field(name));
         hasher.digest()
     }
 
-    /// Returns whether the query has `ORDER BY`.
+    fn compute_plan_revision(&self, schema: &Schema, text: &QueryText) -> u64 {
+        let mut columns = Vec::new();
+        for (table_id, indexes) in self.list_used_columns() {
+            let table = schema.get_table(table_id).expect("the plan was built from this schema");
+            let used_columns = indexes.into_iter().map(|index| &table.columns[index]);
+            columns
+                .extend(used_columns.map(|it| (table_id, &it.data_type, it.is_nullable, table.has_unreadable_values)));
+        }
+        // An enum comes from a column, or from a cast that names it.
+        let is_named = |name: &str| {
+            text.tokens.iter().any(|token| {
+                matches!(&token.token, Token::Word(word) if name.trim_end_matches('"').ends_with(&*fold_identifier(&word.value, word.quote_style)))
+            })
+        };
+        let types = schema.tables.iter().flat_map(|table| &table.columns).map(|column| &column.data_type);
+        let named_enums: BTreeSet<_> = types
+            .map(|data_type| data_type.get_element_type().unwrap_or(data_type))
+            .filter(|data_type| matches!(data_type, DataType::Enum(enum_type) if is_named(&enum_type.name)))
+            .collect();
+        xxh3_64(
+            &serde_json::to_vec(&(columns, named_enums, self.get_inputs(PartitionId(0)))).expect("a type has no map"),
+        )
+    }
+
+    /// Returns whether the query has `ORDER BY`, or inherits an order from its inputs.
     pub fn is_ordered(&self) -> bool {
         self.plan.order.is_some()
     }
@@ -191,7 +239,9 @@ impl Query {
                     .get(name)
                     .ok_or_else(|| ParameterError::Missing { name: name.clone(), data_type: data_type.clone() }),
             }?;
-            let datum = parse_json_value(json, data_type, &arena)
+            let datum = self
+                .settings
+                .parse_parameter(data_type, |data_type| parse_json(json, data_type, &arena), &arena)
                 .map_err(|cause| ParameterError::InvalidValue { name: name.clone(), cause })?;
             append_datum(&mut row, datum);
         }
@@ -200,10 +250,12 @@ impl Query {
 
     /// Returns the partition that routes the view with the encoded `parameters`, and that its confined scans read.
     ///
-    /// All views of a query without a confined scan have one partition, which depends on the query's name.
+    /// Without a partition value, it is a hash of the query's name and of `parameters`.
     pub fn get_partition(&self, parameters: &[u8]) -> PartitionId {
         let Some(value) = &self.partition_value else {
-            return get_partition(Datum::from(self.name.as_str()), self.partition_count);
+            let first = get_partition(Datum::from(self.name.as_str()), self.partition_count);
+            let offset = (xxh3_64(parameters) % SPREAD_PARTITION_COUNT_MAX) as u32;
+            return PartitionId((first.0 + offset) % self.partition_count);
         };
         let arena = Bump::new();
         // If the expression fails here, it fails in each confined scan too, whichever partition that reads.
@@ -211,22 +263,33 @@ impl Query {
         get_partition(datum.unwrap_or(Datum::Null), self.partition_count)
     }
 
+    /// Returns whether a scan reads only the view's partition.
+    pub fn has_confined_scan(&self) -> bool {
+        self.plan.list_scans().iter().any(|scan| scan.is_confined)
+    }
+
     /// Returns the distinct inputs that a view of `partition` reads, ascending. The guard's are not included.
     pub fn get_inputs(&self, partition: PartitionId) -> Vec<InputId> {
-        Vec::from_iter(self.plan.list_scans().iter().map(|scan| scan.get_input(partition)).collect::<BTreeSet<_>>())
+        let inputs = self.plan.list_scans().into_iter().map(|scan| scan.get_input(partition));
+        Vec::from_iter(inputs.chain(self.plan.reads_clock().then_some(CLOCK_INPUT)).collect::<BTreeSet<_>>())
+    }
+
+    /// Returns the claim that the partition value depends on, if any.
+    pub fn find_confining_claim(&self) -> Option<&str> {
+        let variables = self.partition_value.as_ref()?.list_variables();
+        variables.into_iter().find_map(|variable| self.parameters[variable.get_index()].claim.as_deref())
     }
 
     /// Returns the tables that the plan scans, each with the indexes of the columns that it reads or looks up.
     pub fn list_used_columns(&self) -> BTreeMap<TableId, BTreeSet<usize>> {
         let mut tables: BTreeMap<TableId, BTreeSet<usize>> = BTreeMap::new();
         for scan in self.plan.list_scans() {
-            let indexes = scan.key.iter().map(|(index, _)| *index).chain(scan.columns.iter().map(|(index, _)| *index));
-            tables.entry(scan.table).or_default().extend(indexes);
+            tables.entry(scan.get_source_table()).or_default().extend(scan.list_used_columns());
         }
         tables
     }
 }
 
-fn has_claim_prefix(name: &str) -> bool {
+pub(crate) fn has_claim_prefix(name: &str) -> bool {
     name.get(..CLAIM_PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(CLAIM_PREFIX))
 }

@@ -10,6 +10,8 @@ pub(crate) struct QueryText {
     pub location: Location,
     /// The name after `-- allow:`.
     pub guard: Option<(String, Location)>,
+    /// The names after `-- allow: NAME with`: parameters that the guard may test independently of this query.
+    pub declared_guard_parameters: Vec<String>,
     /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
     pub tokens: Vec<TokenWithSpan>,
 }
@@ -41,21 +43,28 @@ pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
 }
 
 fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Location) -> Result<()> {
-    if let [key, name] = comment.split_whitespace().collect::<Vec<_>>()[..]
+    if let [key, name] | [key, name, "with", _, ..] = comment.split_whitespace().collect::<Vec<_>>()[..]
         && key.eq_ignore_ascii_case("allow")
-        && !comment.contains(':')
+        && !name.contains(':')
     {
         bail!(location, "the guard annotation needs a colon: \"-- allow: {name}\"");
     }
     let Some((key, value)) = comment.split_once(':') else { return Ok(()) };
-    let (key, name) = (key.trim_start_matches('-').trim().to_ascii_lowercase(), value.trim().to_owned());
+    let key = key.trim_start_matches('-').trim().to_ascii_lowercase();
     if key != "name" && key != "allow" {
         // A misspelled guard annotation must not leave the query unprotected.
-        if strsim::osa_distance(&key, "allow") <= 1 || key == "allowed" {
+        let is_guard_synonym = key == "guard" && value.split_whitespace().count() == 1;
+        if strsim::osa_distance(&key, "allow") <= 1 || key == "allowed" || is_guard_synonym {
             bail!(location, "unknown annotation \"{key}\"; did you mean \"allow\"?");
         }
         return Ok(());
     }
+    let (name, declared_parameters) = match value.split_whitespace().collect::<Vec<_>>()[..] {
+        [name, with, ref list @ ..] if key == "allow" && with.eq_ignore_ascii_case("with") => {
+            (name.to_owned(), parse_parameter_list(&list.join(" "), location)?)
+        }
+        _ => (value.trim().to_owned(), Vec::new()),
+    };
     if name.is_empty() || !name.chars().all(|character| character.is_alphanumeric() || "_-.".contains(character)) {
         bail!(location, "\"{name}\" is not a query name: use letters, digits, \"_\", \"-\" and \".\"");
     }
@@ -63,7 +72,13 @@ fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Locat
         if let Some(other) = queries.iter().find(|query| query.name == name) {
             bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
         }
-        queries.push(QueryText { name, location, guard: None, tokens: Vec::new() });
+        queries.push(QueryText {
+            name,
+            location,
+            guard: None,
+            declared_guard_parameters: Vec::new(),
+            tokens: Vec::new(),
+        });
         return Ok(());
     }
     let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty()) else {
@@ -72,7 +87,17 @@ fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Locat
     if query.guard.replace((name, location)).is_some() {
         bail!(location, "query \"{}\" already has a guard; combine the conditions in one guard query", query.name);
     }
+    query.declared_guard_parameters = declared_parameters;
     Ok(())
+}
+
+/// Parses `:first, :second` into names without colons.
+fn parse_parameter_list(text: &str, location: Location) -> Result<Vec<String>> {
+    let parse_name = |element: &str| match element.trim().strip_prefix(':') {
+        Some(name) if !name.is_empty() && !name.contains(' ') => Ok(name.to_owned()),
+        _ => bail!(location, "expected parameters after \"with\", as in \"with :secret, :code\", found \"{text}\""),
+    };
+    text.split(',').map(parse_name).collect()
 }
 
 impl QueryText {

@@ -7,9 +7,9 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{DataType, Schema, Table, TableId};
+use livejoin_data::{DataType, Datum, Schema, Table, TableId};
 
-use crate::plan::{Aggregate, Scalar, SortKey, Variable, VariableInfo};
+use crate::plan::{Aggregate, Recursion, Scalar, SortKey, Variable, VariableInfo, Window};
 use crate::scalar::{self, ScalarExt};
 
 pub(crate) type VariableSet = BTreeSet<Variable>;
@@ -25,6 +25,12 @@ impl Variables {
     pub fn create_variable(&mut self, name: impl Into<String>, data_type: DataType) -> Variable {
         self.infos.push(VariableInfo { name: name.into(), data_type });
         Variable(self.infos.len() as u32 - 1)
+    }
+
+    /// Creates a variable with the name and type of `variable`.
+    pub fn copy_variable(&mut self, variable: Variable) -> Variable {
+        let VariableInfo { name, data_type } = self.get_info(variable).clone();
+        self.create_variable(name, data_type)
     }
 
     pub fn get_info(&self, variable: Variable) -> &VariableInfo {
@@ -72,6 +78,14 @@ pub(crate) enum Item {
         outputs: Vec<Variable>,
     },
     MaxOneRow(Block),
+    /// The rows of `input` with the results of window functions. Only the last window can have a limit.
+    Windows {
+        input: Block,
+        windows: Vec<Window>,
+    },
+    Recursion(Box<Recursion<Block>>),
+    /// The rows that a recursive term continues from. It is an item of that term's own block.
+    PreviousRows(Vec<Variable>),
 }
 
 #[derive(Clone, Debug)]
@@ -127,6 +141,14 @@ impl Aggregate {
     pub(crate) fn list_scalars(&self) -> impl Iterator<Item = &Scalar> {
         self.argument.iter().chain(&self.filter)
     }
+
+    /// Replaces each variable that the aggregate reads by a variable of the same type.
+    pub(crate) fn rename_operands(&mut self, rename: &impl Fn(Variable) -> Variable) {
+        for scalar in self.argument.iter_mut().chain(&mut self.filter) {
+            *scalar = scalar.map_columns(&mut |variable| rename(*variable));
+        }
+        self.order.iter_mut().for_each(|key| key.column = rename(key.column));
+    }
 }
 
 impl Block {
@@ -134,6 +156,12 @@ impl Block {
     pub fn append(&mut self, other: Self) {
         self.items.extend(other.items);
         self.predicates.extend(other.predicates);
+    }
+
+    /// Returns a block with any one row of this one.
+    pub fn take_one_row(self) -> Self {
+        let limit = Some(Scalar::new_literal(Datum::Integer(1), DataType::BigInt));
+        Item::TopK(TopK { input: self, order: Vec::new(), limit, offset: None }).into()
     }
 
     pub fn add_predicate(&mut self, predicate: Scalar) {
@@ -167,7 +195,13 @@ impl Item {
             Self::Reduce(Reduce { group_key, aggregates, .. }) => {
                 group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output)).collect()
             }
-            Self::UnionAll { outputs, .. } => outputs.iter().copied().collect(),
+            Self::UnionAll { outputs, .. } | Self::PreviousRows(outputs) => outputs.iter().copied().collect(),
+            Self::Windows { input, windows } => {
+                input.list_outputs().into_iter().chain(windows.iter().flat_map(Window::list_outputs)).collect()
+            }
+            Self::Recursion(recursion) => {
+                recursion.columns.iter().map(|column| column.output).chain([recursion.depth]).collect()
+            }
         }
     }
 
@@ -183,7 +217,7 @@ impl Item {
     }
 
     pub fn can_fail(&self) -> bool {
-        matches!(self, Self::MaxOneRow(_))
+        matches!(self, Self::MaxOneRow(_) | Self::Recursion(_))
             || self.list_scalars().into_iter().any(Scalar::can_fail)
             || self.list_inputs().into_iter().any(Block::can_fail)
     }
@@ -220,14 +254,22 @@ impl Item {
             Self::Left { gate, .. } => gate.iter().collect(),
             Self::Reduce(reduce) => reduce.aggregates.iter().flat_map(Aggregate::list_scalars).collect(),
             Self::TopK(TopK { limit, offset, .. }) => limit.iter().chain(offset).collect(),
-            Self::Table(_) | Self::Semi(_) | Self::UnionAll { .. } | Self::MaxOneRow(_) => Vec::new(),
+            Self::Windows { windows, .. } => windows.iter().flat_map(|it| &it.limit).map(|it| &it.count).collect(),
+            Self::Table(_)
+            | Self::Semi(_)
+            | Self::UnionAll { .. }
+            | Self::MaxOneRow(_)
+            | Self::Recursion(_)
+            | Self::PreviousRows(_) => Vec::new(),
         }
     }
 
-    fn list_inputs(&self) -> Vec<&Block> {
+    pub fn list_inputs(&self) -> Vec<&Block> {
         match self {
-            Self::Table(_) | Self::Map(..) => Vec::new(),
-            Self::Left { input, .. }
+            Self::Table(_) | Self::Map(..) | Self::PreviousRows(_) => Vec::new(),
+            Self::Recursion(recursion) => vec![&recursion.base, &recursion.step],
+            Self::Windows { input, .. }
+            | Self::Left { input, .. }
             | Self::Semi(input)
             | Self::Reduce(Reduce { input, .. })
             | Self::TopK(TopK { input, .. })
@@ -238,8 +280,10 @@ impl Item {
 
     pub fn list_inputs_mut(&mut self) -> Vec<&mut Block> {
         match self {
-            Self::Table(_) | Self::Map(..) => Vec::new(),
-            Self::Left { input, .. }
+            Self::Table(_) | Self::Map(..) | Self::PreviousRows(_) => Vec::new(),
+            Self::Recursion(recursion) => vec![&mut recursion.base, &mut recursion.step],
+            Self::Windows { input, .. }
+            | Self::Left { input, .. }
             | Self::Semi(input)
             | Self::Reduce(Reduce { input, .. })
             | Self::TopK(TopK { input, .. })

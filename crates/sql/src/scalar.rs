@@ -1,6 +1,6 @@
 //! Patterns and constructors of scalar expressions that planning needs.
 
-use livejoin_data::{AggregateFunction, Comparison, DataType, Datum, ExprKind, Function};
+use livejoin_data::{AggregateFunction, Collation, Comparison, DataType, Datum, ExprKind, Function};
 
 use crate::plan::{Aggregate, Scalar, Variable};
 use crate::relation::VariableSet;
@@ -55,7 +55,8 @@ impl ScalarExt for Scalar {
 
     fn can_fail(&self) -> bool {
         match self.as_call() {
-            Some((Function::Cast, _)) | None => self.is_fallible(),
+            None => false,
+            Some((function, _)) if function.is_cast() => self.is_fallible(),
             Some((function, arguments)) => {
                 *function != Function::Array && function.is_fallible() || arguments.iter().any(Self::can_fail)
             }
@@ -71,12 +72,9 @@ impl ScalarExt for Scalar {
     }
 
     fn as_equality(&self) -> Option<(&Scalar, &Scalar)> {
-        match self.as_call()? {
+        match strip_is_true(self).as_call()? {
             (Function::Compare(Comparison::Equal), [left, right]) => {
                 Some((strip_widening(left), strip_widening(right)))
-            }
-            (Function::Coalesce, [predicate, default]) if *default == Self::new_boolean(false) => {
-                predicate.as_equality()
             }
             _ => None,
         }
@@ -136,7 +134,17 @@ impl ScalarExt for Scalar {
     }
 }
 
-fn strip_widening(expression: &Scalar) -> &Scalar {
+/// Removes the `coalesce(predicate, false)` that [`join_predicates`] may have added.
+pub(crate) fn strip_is_true(predicate: &Scalar) -> &Scalar {
+    match predicate.as_call() {
+        Some((Function::Coalesce, [operand, default])) if *default == Scalar::new_boolean(false) => {
+            strip_is_true(operand)
+        }
+        _ => predicate,
+    }
+}
+
+pub(crate) fn strip_widening(expression: &Scalar) -> &Scalar {
     let target = &expression.data_type;
     match expression.as_call() {
         Some((Function::Cast, [source]))
@@ -202,13 +210,14 @@ pub(crate) fn build_row_count(output: Variable, filter: Option<Scalar>) -> Aggre
         argument: None,
         is_distinct: false,
         filter,
+        collation: Collation::C,
         order: Vec::new(),
     }
 }
 
 pub(crate) fn is_null_input_ignored(aggregate: &Aggregate) -> bool {
     use AggregateFunction::{ArrayAgg, JsonAgg, JsonbAgg};
-    !matches!(aggregate.function, ArrayAgg | JsonAgg | JsonbAgg)
+    !matches!(aggregate.function, ArrayAgg | JsonAgg { .. } | JsonbAgg)
 }
 
 /// Returns `CASE WHEN condition THEN value END`.

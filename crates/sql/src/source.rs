@@ -1,5 +1,6 @@
 //! The files of an application directory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -8,12 +9,16 @@ use sqlparser::tokenizer::Location;
 use toml::Spanned;
 
 use crate::error::{CompileError, Result, SqlError, bail};
+use crate::names::list_identifier_pairs;
 
 pub(crate) const SCHEMA_FILE_NAME: &str = "schema.sql";
 pub(crate) const QUERIES_FILE_NAME: &str = "queries.sql";
 pub(crate) const CONFIG_FILE_NAME: &str = "livejoin.toml";
 
 const PARTITION_COUNT_MAX: u32 = 1_000_000;
+
+/// Enough to balance a few dozen engines. An idle partition costs nothing per commit.
+const DEFAULT_PARTITION_COUNT: u32 = 1024;
 
 /// The contents of an application directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, Deserialize)]
@@ -38,11 +43,23 @@ impl ApplicationSource {
         })
     }
 
-    /// Returns the partition column and the partition count of `livejoin.toml`.
-    pub fn parse_partitioning(&self) -> Result<Option<(String, u32)>, CompileError> {
+    /// Returns the partition column of `livejoin.toml`, if it has one, and the partition count.
+    pub fn parse_partitioning(&self) -> Result<(Option<String>, u32), CompileError> {
         let text = strip_byte_order_mark(self.config_toml.as_deref().unwrap_or_default());
         let partitioning = parse_config(text).map_err(|error| error.attach_source(CONFIG_FILE_NAME, text))?;
-        Ok(partitioning.map(|partitioning| (partitioning.column, partitioning.count)))
+        Ok((partitioning.column, partitioning.count))
+    }
+
+    /// Returns the SQL names of the tables whose row level security the application's queries and guards replace.
+    pub(crate) fn list_row_security_replacements(&self) -> Result<Vec<String>, CompileError> {
+        let text = strip_byte_order_mark(self.config_toml.as_deref().unwrap_or_default());
+        let config = parse_config_file(text).map_err(|error| error.attach_source(CONFIG_FILE_NAME, text))?;
+        Ok(config.row_level_security.replaced_by_queries)
+    }
+
+    /// Returns pairs of a schema name and a table name, among which are all qualified table names of the application.
+    pub fn list_qualified_names(&self) -> BTreeSet<[String; 2]> {
+        [&self.schema_sql, &self.queries_sql].into_iter().flat_map(|sql| list_identifier_pairs(sql)).collect()
     }
 }
 
@@ -63,9 +80,9 @@ pub(crate) fn strip_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)
 }
 
-/// The `[partitioning]` table of `livejoin.toml`.
+/// The `[partitioning]` table of `livejoin.toml`, with its defaults.
 pub(crate) struct Partitioning {
-    pub column: String,
+    pub column: Option<String>,
     pub count: u32,
     /// The location of `column`.
     pub location: Location,
@@ -74,27 +91,41 @@ pub(crate) struct Partitioning {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ConfigFile {
-    partitioning: Option<PartitioningTable>,
+    #[serde(default)]
+    partitioning: PartitioningTable,
+    #[serde(default)]
+    row_level_security: RowSecurityTable,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RowSecurityTable {
+    replaced_by_queries: Vec<String>,
+}
+
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PartitioningTable {
-    column: Spanned<String>,
-    count: Spanned<u32>,
+    column: Option<Spanned<String>>,
+    count: Option<Spanned<u32>>,
 }
 
-pub(crate) fn parse_config(text: &str) -> Result<Option<Partitioning>> {
-    let config: ConfigFile = toml::from_str(text).map_err(|error| {
-        SqlError::new(locate_offset(text, error.span().map_or(0, |span| span.start)), error.message())
-    })?;
-    let Some(PartitioningTable { column, count }) = config.partitioning else { return Ok(None) };
-    if !(1..=PARTITION_COUNT_MAX).contains(count.get_ref()) {
+fn parse_config_file(text: &str) -> Result<ConfigFile> {
+    toml::from_str(text)
+        .map_err(|error| SqlError::new(locate_offset(text, error.span().map_or(0, |span| span.start)), error.message()))
+}
+
+pub(crate) fn parse_config(text: &str) -> Result<Partitioning> {
+    let PartitioningTable { column, count } = parse_config_file(text)?.partitioning;
+    if let Some(count) = count.as_ref().filter(|count| !(1..=PARTITION_COUNT_MAX).contains(count.get_ref())) {
         let location = locate_offset(text, count.span().start);
         bail!(location, "count is {}, and must be between 1 and {PARTITION_COUNT_MAX}", count.get_ref());
     }
-    let location = locate_offset(text, column.span().start);
-    Ok(Some(Partitioning { column: column.into_inner(), count: count.into_inner(), location }))
+    Ok(Partitioning {
+        location: locate_offset(text, column.as_ref().map_or(0, |column| column.span().start)),
+        column: column.map(Spanned::into_inner),
+        count: count.map_or(DEFAULT_PARTITION_COUNT, Spanned::into_inner),
+    })
 }
 
 fn locate_offset(text: &str, byte_offset: usize) -> Location {

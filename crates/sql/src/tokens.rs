@@ -11,12 +11,22 @@ pub(crate) fn tokenize_text(text: &str) -> Result<Vec<TokenWithSpan>> {
         .map_err(|error| SqlError::new(error.location, format!("syntax error: {}", error.message)))
 }
 
+pub(crate) fn tokenize_without_whitespace(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens = tokenize_text(text)?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    Ok(tokens)
+}
+
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// Folds an unquoted identifier to lowercase, as PostgreSQL does.
 pub(crate) fn fold_identifier(value: &str, quote_style: Option<char>) -> String {
     if quote_style.is_some() { value.to_owned() } else { value.to_ascii_lowercase() }
 }
 
-/// Joins the parts of a qualified name. The schemas on the default search path are omitted.
+/// Joins the parts of a qualified name. The schemas `public` and `pg_catalog` are omitted.
 pub(crate) fn join_name(parts: &[String]) -> String {
     match parts {
         [schema, name] if schema == "public" || schema == "pg_catalog" => name.clone(),
@@ -94,11 +104,15 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn read_qualified_name(&mut self) -> Result<String> {
+        Ok(join_name(&self.read_name_parts()?))
+    }
+
+    pub fn read_name_parts(&mut self) -> Result<Vec<String>> {
         let mut parts = vec![self.read_identifier()?];
         while self.consume_token(&Token::Period) {
             parts.push(self.read_identifier()?);
         }
-        Ok(join_name(&parts))
+        Ok(parts)
     }
 
     /// Reads up to the end, or to the first token outside brackets at which `is_end` holds.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::{DataType, Schema};
+use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, ObjectName, Schema};
 use sqlparser::tokenizer::Token;
 
 use crate::error::{Result, SqlError};
 use crate::tokens::Cursor;
 
-/// Enums and domains by name.
+/// Enums and domains, under each name that refers to them.
 pub(crate) type UserTypes = BTreeMap<String, DataType>;
 
 /// Returns the enums that columns of `schema` use.
@@ -16,12 +16,28 @@ pub(crate) fn collect_enum_types(schema: &Schema) -> UserTypes {
     let columns = schema.tables.iter().flat_map(|table| table.list_columns());
     let types = columns.map(|(_, column)| column.data_type.get_element_type().unwrap_or(&column.data_type));
     let enums = types.filter(|data_type| matches!(data_type, DataType::Enum(_)));
-    enums.map(|data_type| (data_type.to_string(), data_type.clone())).collect()
+    let mut types_by_key: BTreeMap<_, _> = enums.map(|data_type| (data_type.to_string(), data_type.clone())).collect();
+    if let Some(names) = &schema.names {
+        return index_user_types(&names.types, &types_by_key);
+    }
+    let qualified_types = types_by_key.clone().into_iter();
+    types_by_key.extend(qualified_types.map(|(key, data_type)| (format!("{DEFAULT_SCHEMA_NAME}.{key}"), data_type)));
+    types_by_key
+}
+
+pub(crate) fn index_user_types(names: &[ObjectName], types_by_key: &BTreeMap<String, DataType>) -> UserTypes {
+    let mut user_types = UserTypes::new();
+    for object in names {
+        let Some(data_type) = types_by_key.get(&object.key) else { continue };
+        user_types.insert(format!("{}.{}", object.get_schema_name(), object.name), data_type.clone());
+        user_types.extend(object.is_visible.then(|| (object.name.clone(), data_type.clone())));
+    }
+    user_types
 }
 
 pub(crate) fn read_type_name(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
     let location = cursor.get_location();
-    let mut name = cursor.read_qualified_name()?;
+    let mut name = cursor.read_name_parts()?.join(".");
     let mut modifiers = Vec::new();
     for suffix in ["precision", "varying", "with time zone", "without time zone"] {
         if cursor.consume_keywords(suffix) {

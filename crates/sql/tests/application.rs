@@ -11,7 +11,7 @@ const SCHEMA: &str = "
 
 const QUERIES: &str = "
     -- name: issue
-    -- allow: is_team
+    -- allow: is_team with :team_id
     SELECT title FROM issues WHERE team_id = :jwt_team AND id = :issue_id;
     -- name: is_team
     SELECT 1 FROM teams WHERE id = :team_id AND id = :jwt_team;";
@@ -45,8 +45,18 @@ fn bind_a_query_and_its_guard_from_the_same_arguments() {
 
     let guard = query.guard.as_ref().unwrap();
     let [first, second] = [1, 2].map(|team| guard.get_partition(&encode_row([team; 2].map(Datum::Integer))));
-    assert_eq!(first, second);
+    assert_ne!(first, second);
     assert_eq!(guard.get_inputs(first), [InputId::Table(TableId(1))]);
+}
+
+#[test]
+fn spread_the_views_of_a_query_that_cannot_be_routed() {
+    let queries = "-- name: search\nSELECT id FROM issues WHERE title LIKE :pattern;";
+    let application = compile_files(SCHEMA, queries, None).unwrap();
+    let query = application.get_query("search").unwrap();
+    assert_eq!(query.partition_value, None);
+    let get_partition = |number: u32| query.get_partition(&encode_row([Datum::from(number.to_string().as_str())]));
+    assert_eq!((0..10_000).map(get_partition).collect::<std::collections::BTreeSet<_>>().len(), 256);
 }
 
 #[test]
@@ -74,6 +84,23 @@ fn refuse_invalid_arguments() {
 }
 
 #[test]
+fn change_the_plan_revision_only_with_the_types_that_a_query_uses() {
+    let schema_sql = "CREATE TYPE level AS ENUM ('low');
+        CREATE TABLE issues (id bigint PRIMARY KEY, team_id integer, title text, urgency level);";
+    let queries_sql = "-- name: reads\nSELECT urgency FROM issues;
+        -- name: casts\nSELECT id FROM issues ORDER BY title::level;
+        -- name: ignores\nSELECT title FROM issues;";
+    let original = compile_files(schema_sql, queries_sql, None).unwrap();
+    let new_schema_sql = schema_sql.replace("'low'", "'low', 'high'").replace("level);", "level, rank integer);");
+    let changed = compile_files(&new_schema_sql, queries_sql, Some(&original)).unwrap();
+    let keeps_plan = |name| {
+        let query = original.get_query(name).unwrap();
+        changed.get_query_by_fingerprint(query.fingerprint).unwrap().plan_revision == query.plan_revision
+    };
+    assert_eq!(["reads", "casts", "ignores"].map(keeps_plan), [false, false, true]);
+}
+
+#[test]
 fn change_the_fingerprint_only_with_the_definition() {
     let original = compile_files(SCHEMA, QUERIES, None).unwrap();
     let fingerprint = original.get_query("issue").unwrap().fingerprint;
@@ -87,7 +114,7 @@ fn change_the_fingerprint_only_with_the_definition() {
 
     assert!(!is_unchanged(SCHEMA, &QUERIES.replace("id = :issue_id", "id > :issue_id")));
     assert!(!is_unchanged(SCHEMA, &QUERIES.replace("id = :team_id", "id > :team_id")));
-    assert!(!is_unchanged(SCHEMA, &QUERIES.replace("-- allow: is_team", "")));
+    assert!(!is_unchanged(SCHEMA, &QUERIES.replace("-- allow: is_team with :team_id", "")));
     assert!(!is_unchanged(&SCHEMA.replace("team_id integer", "team_id bigint"), QUERIES));
 
     let dropped = compile_files(&SCHEMA.replace("title text,", ""), "", Some(&original)).unwrap();
@@ -104,6 +131,21 @@ fn decode_only_a_complete_application_of_this_format() {
     assert!((0..bytes.len()).all(|length| Application::decode(&bytes[..length]).is_err()));
     bytes[0] = 200;
     assert!(matches!(Application::decode(&bytes), Err(DecodeError::FormatVersion(200))));
+}
+
+#[test]
+fn fail_a_refused_stored_query_alone_with_the_queries_that_it_guards() {
+    let queries = format!("{QUERIES}\n-- name: titles\nSELECT title FROM issues;");
+    let stored = String::from_utf8(compile_files(SCHEMA, &queries, None).unwrap().encode()).unwrap();
+    let stored = stored.replace("SELECT 1 FROM teams", "SELECT random() FROM teams");
+    let application = Application::decode(stored.as_bytes()).unwrap();
+    assert_eq!(Vec::from_iter(application.list_queries().iter().map(|query| query.name.as_str())), ["titles"]);
+    for name in ["issue", "is_team"] {
+        let message = application.get_query(name).unwrap_err().to_string();
+        assert!(message.starts_with(&format!("query \"{name}\" is refused by this release")), "{message}");
+        assert!(message.contains("volatile function random"), "{message}");
+    }
+    assert_eq!(application.encode(), stored.as_bytes());
 }
 
 /// A statement, a wrapper that is applied repeatedly, and the innermost text. `@` marks where the next one goes.
@@ -126,6 +168,12 @@ const NESTING_PATTERNS: &[(&str, &str, &str)] = &[
     ("@", "@ UNION SELECT 1 UNION ALL SELECT 2", "SELECT 1"),
     ("SELECT count(*) FROM @", "@ LEFT JOIN (SELECT id FROM issues) USING (id)", "teams"),
     ("SELECT count(*) FROM @", "@ RIGHT JOIN (SELECT id FROM issues) USING (id)", "teams"),
+    ("@", "SELECT count(*) OVER () AS id FROM (@) s LIMIT 3", "SELECT id FROM issues"),
+    ("@", "SELECT DISTINCT ON (team_id) i.id FROM issues i JOIN (@) s USING (id)", "SELECT id FROM issues"),
+    ("@", "SELECT (@) AS id FROM (SELECT rank() OVER (PARTITION BY team_id) FROM issues) s WHERE rank < 3", "SELECT 1"),
+    ("SELECT 0 @ FROM issues", "+ count(*) OVER (PARTITION BY (SELECT id)) @", ""),
+    ("@", "WITH RECURSIVE r (id) AS ((@) UNION SELECT id + 1 FROM r) SELECT id FROM r", "SELECT 1"),
+    ("@", "WITH RECURSIVE r (a, b) AS (SELECT 1, 2 UNION SELECT b, a + (@) FROM r) SELECT a FROM r", "SELECT 1"),
 ];
 
 /// Runs on a test thread's 2 MiB stack.
@@ -145,4 +193,180 @@ fn compile_or_refuse_every_depth() {
         }
         assert!(compile_depth(20_000).unwrap_err().message.contains("10000 tokens"));
     }
+}
+
+#[test]
+fn accept_only_guards_that_test_the_values_which_the_query_reads() {
+    let by_id = "SELECT 1 FROM teams WHERE id = :id";
+    let by_secret = "SELECT 1 FROM issues WHERE id = :id AND body = :secret";
+    let by_any_id = "SELECT 1 FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team";
+    let by_every_id = &format!("{by_any_id} HAVING count(DISTINCT id) = cardinality(:ids)");
+    let by_no_foreign_id = &format!("SELECT 1 WHERE NOT EXISTS ({})", by_any_id.replace("= :jwt", "<> :jwt"));
+    let optional_id = "(:id::bigint IS NULL OR id = :id)";
+    let by_optional_id = &format!("SELECT 1 FROM issues WHERE {optional_id} AND team_id = :jwt_team");
+    let by_absent_ban = "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues WHERE id = :id AND team_id <> :jwt_team)";
+    for (condition, annotation, guard, expected_error) in [
+        (optional_id, ": guard", by_optional_id.as_str(), Some("may pass if \"id\" is NULL")),
+        ("id = coalesce(:id::bigint, id)", ": guard", by_absent_ban, Some("may pass if \"id\" is NULL")),
+        (optional_id, ": guard with :id", by_optional_id, None),
+        (optional_id, ": guard", by_id, None),
+        ("id = :id", ": guard", by_optional_id, None),
+        ("id = :id", ": guard", by_id, None),
+        ("team_id = :id", ": guard", by_id, None),
+        ("id = :id", ": guard", "SELECT 1 FROM teams WHERE id = :jwt_team", None),
+        ("id = :issue_id", ": guard", by_id, Some("has parameter \"id\", which query \"result\" lacks")),
+        ("id = :ID", ": guard", by_id, Some("has parameter \"id\", which")),
+        ("id = :jwt_id", ": guard", by_id, Some("has parameter \"id\", which")),
+        ("id = :id", ": guard", by_secret, Some("write \"-- allow: guard with :secret\"")),
+        ("id = :id", ": guard with :secret", by_secret, None),
+        ("true", ": guard WITH :secret,:id", by_secret, None),
+        ("id = :issue_id", ": guard with :secret", by_secret, Some("has parameter \"id\", which")),
+        ("id = :id", ": guard with :secrt", by_secret, Some("did you mean \"secret\"")),
+        ("id = :id", ": guard with secret", by_secret, Some("expected parameters after \"with\"")),
+        ("id = :id", " guard with :secret", by_secret, Some("needs a colon")),
+        ("id = :id", ": guard\n-- guard: other", by_id, Some("did you mean \"allow\"")),
+        ("title = :id", ": guard with :id", by_id, Some("has type text here, but bigint in the guard")),
+        ("id = ANY(:ids)", ": guard", by_any_id, Some("may pass if one element of \"ids\" matches")),
+        ("id = ANY(:ids)", ": guard with :ids", by_any_id, None),
+        ("id = ANY(:ids)", ": guard", by_every_id, None),
+        ("id = ANY(:ids)", ": guard", by_no_foreign_id, None),
+    ] {
+        let queries = format!(
+            "-- name: guard\n{guard};\n-- name: result\n-- allow{annotation}\nSELECT title FROM issues WHERE {condition}"
+        );
+        match (compile_files(SCHEMA, &queries, None), expected_error) {
+            (Ok(application), None) => assert!(application.get_query("result").unwrap().guard.is_some()),
+            (Err(error), Some(expected)) => assert!(error.message.contains(expected), "{error}"),
+            (outcome, _) => panic!("{queries}: expected {expected_error:?}, got {:?}", outcome.err()),
+        }
+    }
+}
+
+/// Returns the refusal of `guard` for a query that reads the issues in `:ids`. In `guard`, `$own` stands for those
+/// that the token's team owns, and `$foreign` for the others.
+fn find_array_guard_error(guard: &str) -> Option<String> {
+    let guard = guard.replace("$own", "FROM issues WHERE id = ANY(:ids) AND team_id = :jwt_team");
+    let guard = guard.replace("$foreign", "FROM issues WHERE id = ANY(:ids) AND team_id <> :jwt_team");
+    let queries = format!(
+        "-- name: guard\n{guard};\n-- name: result\n-- allow: guard\nSELECT title FROM issues WHERE id = ANY(:ids)"
+    );
+    compile_files(SCHEMA, &queries, None).err().map(|error| error.message)
+}
+
+#[test]
+fn refuse_guards_that_one_element_of_an_array_satisfies() {
+    let guards = [
+        "SELECT DISTINCT team_id $own",
+        "SELECT DISTINCT ON (title) id $own",
+        "SELECT title $own GROUP BY title",
+        "SELECT title, count(*) $own GROUP BY title",
+        "SELECT count(*) OVER () $own",
+        "SELECT 1 FROM (SELECT rank() OVER (ORDER BY title) $own) ranked WHERE rank = 1",
+        "SELECT title $own UNION SELECT title $own",
+        "SELECT 1 $own HAVING count(*) > 0",
+        "SELECT 1 $own HAVING count(*) = 1",
+        "SELECT 1 $own HAVING count(*) BETWEEN 1 AND 10",
+        "SELECT 1 $own HAVING count(*) <= cardinality(:ids)",
+        "SELECT 1 $own HAVING count(*) <> cardinality(:ids)",
+        "SELECT 1 $own GROUP BY title HAVING count(body) = 0",
+        "SELECT 1 $own HAVING min(id) > 0",
+        "SELECT cardinality(:ids) $own",
+        "SELECT 1 $own AND cardinality(:ids) <= 100",
+        "SELECT 1 $own OR cardinality(:ids) = 0",
+        "SELECT 1 $own OR :ids IS NULL",
+        "SELECT 1 $own OR NOT EXISTS (SELECT $foreign)",
+        "SELECT 1 $own AND NOT EXISTS (SELECT FROM teams WHERE id = :jwt_banned_team)",
+        "SELECT 1 WHERE EXISTS (SELECT $own)",
+        "SELECT 1 WHERE NOT NOT EXISTS (SELECT $own)",
+        "SELECT 1 WHERE EXISTS (SELECT $own) OR :jwt_is_admin",
+        "SELECT 1 FROM teams WHERE id IN (SELECT team_id $own)",
+        "SELECT 1 FROM issues HAVING bool_or(id = ANY(:ids) AND team_id = :jwt_team)",
+        "SELECT t.id FROM (SELECT team_id $own) i LEFT JOIN teams t ON t.id = i.team_id",
+        "SELECT 1 FROM issues WHERE id = ANY(CAST(:ids AS bigint[])) AND team_id = :jwt_team",
+    ];
+    let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
+    let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
+    assert_eq!(Vec::from_iter(outcomes), []);
+}
+
+#[test]
+fn accept_guards_that_test_every_element_of_an_array() {
+    let guards = [
+        "SELECT 1 $own HAVING count(DISTINCT id) = cardinality(:ids)",
+        "SELECT 1 $own HAVING cardinality(:ids) <= count(*)",
+        "SELECT 1 $own HAVING count(*) > 0 AND NOT count(*) < cardinality(:ids)",
+        "SELECT 1 $own GROUP BY title HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 $own HAVING array_agg(id ORDER BY id) = :ids",
+        "SELECT 1 WHERE (SELECT count(*) $own) = cardinality(:ids) OR :jwt_is_admin",
+        "SELECT 1 WHERE (SELECT count(*) $own) = (SELECT count(*) FROM issues WHERE id = ANY(:ids))",
+        "SELECT 1 FROM (SELECT count(*) OVER () $own) counted WHERE count = cardinality(:ids)",
+        "SELECT 1 FROM issues JOIN teams t ON t.id = team_id AND t.id = :jwt_team WHERE issues.id = ANY(:ids)
+         HAVING count(DISTINCT issues.id) = cardinality(:ids)",
+        "SELECT 1 FROM issues WHERE team_id = :jwt_team
+         HAVING count(*) FILTER (WHERE id = ANY(:ids)) = cardinality(:ids)",
+        "SELECT 1 FROM teams t WHERE id = :jwt_team
+         AND (SELECT count(*) FROM issues WHERE team_id = t.id AND id = ANY(:ids)) = cardinality(:ids)",
+        "SELECT 1 FROM teams t JOIN issues i ON i.team_id = t.id WHERE i.id = ANY(:ids) AND t.id = :jwt_team
+         GROUP BY t.id HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 FROM (SELECT DISTINCT id $own) owned HAVING count(*) = cardinality(:ids)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $foreign)",
+        "SELECT 1 $own AND NOT EXISTS (SELECT $foreign)",
+        "SELECT 1 $foreign HAVING count(*) = 0",
+        "SELECT 1 FROM issues WHERE id = ANY(:ids) HAVING bool_and(team_id = :jwt_team)",
+        "SELECT 1 WHERE :jwt_team::integer = ALL (SELECT team_id FROM issues WHERE id = ANY(:ids))",
+        "SELECT 1 FROM issues WHERE id = ALL(:ids) AND team_id = :jwt_team",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM issues i WHERE id = ANY(:ids)
+         AND NOT EXISTS (SELECT FROM teams WHERE id = i.team_id AND id = :jwt_team))",
+    ];
+    let errors = guards.into_iter().filter_map(|guard| Some((guard, find_array_guard_error(guard)?)));
+    assert_eq!(Vec::from_iter(errors), []);
+}
+
+fn compile_with_config(schema_sql: &str, query_sql: &str, config_toml: &str) -> Result<Application, String> {
+    let source = ApplicationSource {
+        schema_sql: schema_sql.to_owned(),
+        queries_sql: format!("-- name: q\n{query_sql}"),
+        config_toml: Some(config_toml.to_owned()),
+    };
+    Application::compile(&source, None).map_err(|error| error.message)
+}
+
+#[test]
+fn resolve_names_under_the_search_path_of_the_schema_file() {
+    let schema_sql = "CREATE TABLE t (id int PRIMARY KEY, in_public int); CREATE TYPE \"interval\" AS ENUM ('month');
+        SET search_path TO app, public; CREATE TABLE t (id int, in_app interval, period public.interval);
+        ALTER TABLE t ADD PRIMARY KEY (id);";
+    let query_sql = "SELECT public.t.in_public, app.t.in_app + '1 day' AS a, u.period FROM public.t, app.t, t u
+        WHERE u.period = 'month'::public.interval";
+    compile_with_config(schema_sql, query_sql, "").unwrap();
+    assert!(compile_with_config(schema_sql, "SELECT in_public FROM t", "").unwrap_err().contains("does not exist"));
+}
+
+#[test]
+fn refuse_a_query_of_a_table_with_row_level_security() {
+    let schema_sql = "CREATE TABLE app.\"Notes\" (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE notes_1 PARTITION OF app.\"Notes\" DEFAULT; ALTER TABLE notes_1 ENABLE ROW LEVEL SECURITY;";
+    let query_sql = "SELECT id FROM app.\"Notes\"";
+    let message = compile_with_config(schema_sql, query_sql, "").unwrap_err();
+    compile_with_config(schema_sql, query_sql, message.split_once("livejoin.toml:\n").expect(&message).1).unwrap();
+    compile_with_config(schema_sql, "SELECT 1 AS one", "").unwrap();
+}
+
+#[test]
+fn report_the_error_of_every_query_once() {
+    let queries =
+        "-- name: a\nSELECT first FROM issues;\n-- name: b\n-- allow: a\nSELECT 1;\n-- name: c\nSELECT second;";
+    let message = compile_files(SCHEMA, queries, None).unwrap_err().to_string();
+    assert_eq!(["\"first\"", "\"second\""].map(|name| message.matches(name).count()), [1, 1], "{message}");
+}
+
+#[test]
+fn refuse_more_windows_than_relations() {
+    let compile_windows = |count: usize| {
+        let calls: Vec<_> =
+            (0..count).map(|number| format!("count(*) OVER (PARTITION BY id + {number}) AS c{number}")).collect();
+        compile_files(SCHEMA, &format!("-- name: q\nSELECT {} FROM issues LIMIT 1", calls.join(", ")), None)
+    };
+    compile_windows(98).unwrap();
+    assert!(compile_windows(99).unwrap_err().message.contains("exceeds the limit of 100"));
 }

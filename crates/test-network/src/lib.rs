@@ -41,6 +41,13 @@ impl Default for Conditions {
     }
 }
 
+/// Slows every link of one node, in both directions. Each link gets the whole rate, as an approximation of TCP's fairness.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkLimits {
+    pub bytes_per_second: u32,
+    pub extra_delay: Duration,
+}
+
 /// The difference of a node's clocks from the simulated time.
 #[derive(Clone, Copy, Default)]
 pub struct ClockOffsets {
@@ -79,6 +86,7 @@ struct Port {
     /// Packets that arrived from a blocked sender.
     held: Inbox,
     is_down: bool,
+    link_limits: Option<LinkLimits>,
     clock_offsets: ClockOffsets,
 }
 
@@ -219,13 +227,31 @@ impl Network {
         self.ports.iter_mut().for_each(|port| port.inbox.append(&mut port.held));
     }
 
+    pub fn limit_links(&mut self, node: usize, limits: LinkLimits) {
+        self.ports[node].link_limits = Some(limits);
+    }
+
+    /// Ends all `LinkLimits`. The frames that they delayed arrive at once.
+    pub fn remove_link_limits(&mut self) {
+        let is_limited: Vec<bool> = self.ports.iter_mut().map(|port| port.link_limits.take().is_some()).collect();
+        for (link, channel) in &mut self.channels {
+            if is_limited[channel.sender] || is_limited[channel.recipient] {
+                channel.last_arrival = channel.last_arrival.min(self.now);
+                let inbox = &mut self.ports[channel.recipient].inbox;
+                let delayed: Vec<_> = inbox.extract_if((self.now, 0).., |_, (other, _)| other == link).collect();
+                inbox.extend(delayed.into_iter().map(|((_, number), packet)| ((self.now, number), packet)));
+            }
+        }
+    }
+
     /// Closes the links of `node` and refuses new ones. If `is_silent`, as after a power loss, its peers notice late.
     pub fn disconnect_node(&mut self, node: usize, is_silent: bool) {
         for link in self.list_links(node).map(|(link, _)| link).collect::<Vec<_>>() {
             let delay = if is_silent { self.random.random_range(Duration::ZERO..LINK_TIMEOUT) } else { Duration::ZERO };
             self.close_end(link, delay);
         }
-        self.ports[node] = Port { is_down: true, clock_offsets: self.ports[node].clock_offsets, ..Port::default() };
+        let Port { clock_offsets, link_limits, .. } = self.ports[node];
+        self.ports[node] = Port { is_down: true, clock_offsets, link_limits, ..Port::default() };
     }
 
     pub fn connect_node(&mut self, node: usize) {
@@ -273,6 +299,10 @@ impl Network {
         channel.encoder.append_frame(&message, &mut frame).expect("a message fits in a frame");
         channel.queued_bytes += frame.len();
         channel.last_arrival = channel.last_arrival.max(earliest_arrival);
+        if let Some(limits) = self.ports[channel.sender].link_limits.or(self.ports[channel.recipient].link_limits) {
+            let transfer_time = Duration::from_secs(frame.len() as u64) / limits.bytes_per_second;
+            channel.last_arrival = channel.last_arrival.max(earliest_arrival + limits.extra_delay) + transfer_time;
+        }
         let Channel { sender, recipient, last_arrival: arrival, .. } = *channel;
         self.add_to_trace(&frame);
         if let Some(sent_messages) = &mut self.sent_messages {

@@ -43,11 +43,19 @@ impl TestPostgres {
 
     /// Starts a server with additional `postgresql.conf` settings, such as `("wal_level", "logical")`.
     pub fn start_with_settings(settings: &[(&str, &str)]) -> Self {
+        Self::start_with_collation("C", settings)
+    }
+
+    /// Starts a server whose default collation is `name`: `C`, or one that `initdb` imports, such as `en_US.utf8` or
+    /// `de-x-icu`. A libc locale must be installed.
+    pub fn start_with_collation(name: &str, settings: &[(&str, &str)]) -> Self {
         let mut server = Self::create_directory();
-        server.run_program(
-            "initdb",
-            &["--username=postgres", "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync"],
-        );
+        let locale_arguments = match name.strip_suffix("-x-icu") {
+            Some(locale) => vec!["--locale=C", "--locale-provider=icu", "--icu-locale", locale],
+            None => vec!["--locale", name],
+        };
+        let arguments = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-sync"];
+        server.run_program("initdb", &[&arguments, locale_arguments.as_slice()].concat());
         server.append_settings(&DEFAULT_SETTINGS);
         server.append_settings(settings);
         let address = server.port_reservation.local_addr().ok().and_then(|address| address.as_socket());
@@ -83,6 +91,10 @@ impl TestPostgres {
 
     pub fn get_data_directory(&self) -> PathBuf {
         self.root_directory.join("data")
+    }
+
+    pub fn get_program_path(&self, name: &str) -> PathBuf {
+        self.binary_directory.join(name)
     }
 
     /// Opens a blocking connection. Async tests pass [`Self::get_url`] to `tokio_postgres` instead.
@@ -153,7 +165,7 @@ impl TestPostgres {
     }
 
     fn create_command(&self, name: &str) -> Command {
-        let mut command = create_command(&self.binary_directory.join(name), &self.root_directory, self.runs_as_nobody);
+        let mut command = create_command(&self.get_program_path(name), &self.root_directory, self.runs_as_nobody);
         command.envs([("PGHOST", "127.0.0.1"), ("PGUSER", "postgres"), ("PGDATABASE", "postgres")]);
         command.envs((self.port != 0).then(|| ("PGPORT", self.port.to_string())));
         command

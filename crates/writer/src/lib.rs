@@ -1,15 +1,26 @@
-//! What every writer of the log needs: epochs, group commit, replication and a row store. No I/O.
+//! What every writer of the log needs: the standby state machine, epochs, group commit, replication and a row store. No I/O.
 //!
 //! Positions may be sparse: the owner of a [`LogWriter`] assigns them.
 
+mod clock;
+mod key_queue;
 mod log_writer;
+mod node;
 mod replica;
+mod routing;
+mod staging;
 mod store;
 mod undo;
 mod workers;
 
-pub use log_writer::{LogWriter, WriterConfig, WriterEvent, WriterMetrics};
-pub use replica::{Replica, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
-pub use store::{RowAccess, RowCodec, RowStore, StoredRow, prefetch_memory};
+pub use clock::{TICK_INTERVAL, advance_clock, read_clock};
+pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
+pub use node::{NodeEvent, WriterNode};
+pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
+pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange, withdraw_routings};
+pub use staging::{PartitionedRow, TableStage};
+pub use store::{
+    RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure, prefetch_memory,
+};
 pub use undo::UndoLog;
 pub use workers::ReplicaWorkers;

@@ -4,13 +4,13 @@
 //! active writer. It can resume following from any committed record that its rows reflect, so fencing reloads nothing
 //! and a rewind reloads at most the streams that the discarded commits touched.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_data::{ChangeReader, InputId, PartitionId, StreamId, TableId};
+use livejoin_data::{CLOCK_STREAM, CLOCK_TABLE, Change, ChangeReader, InputId, PartitionId, Schema, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_protocol::reader::ReaderResponse;
 use livejoin_protocol::record::{LogState, RecordPoint};
@@ -19,16 +19,22 @@ use livejoin_sql::Application;
 
 use crate::undo::ReplicaUndoLog;
 use crate::workers::PART_BYTES_MIN;
-use crate::{ReplicaWorkers, RowAccess, RowStore, UndoLog};
+use crate::{FanOutLimits, LogWriter, ReplicaWorkers, Router, RowAccess, RowFile, RowStore, UndoLog, WritePressure};
 
 /// The table in which a writer commits its own state together with transactions. No engine reads it.
 pub const SYSTEM_TABLE: TableId = TableId(0);
+
+/// The tables that every log has, whatever its application.
+pub const BUILT_IN_TABLES: [TableId; 2] = [SYSTEM_TABLE, CLOCK_TABLE];
 
 /// The number of streams of `SYSTEM_TABLE`. It is part of the log's format.
 pub const SYSTEM_PARTITION_COUNT: u32 = 256;
 
 /// A replica is current while its feed has at most this many records left to deliver.
 const CURRENT_RECORD_LAG_MAX: u64 = 100;
+
+/// The rows that one step adds to child indexes: about a millisecond of work.
+const INDEXED_ROW_COUNT_MAX: usize = 8192;
 
 pub struct Replica {
     reader_config: ReaderConfig,
@@ -40,8 +46,21 @@ pub struct Replica {
     /// Set while the log's application cannot be decoded. The replica is then never loaded.
     is_application_unreadable: bool,
     unloaded_streams: BTreeSet<StreamId>,
+    /// Has no routings while the replica follows the log.
+    router: Router,
     workers: Option<ReplicaWorkers>,
     undo_log: Option<ReplicaUndoLog>,
+    /// The tables that a `TableStage` has changed without before-images, each with the position from which the log has
+    /// the same rows. That is `u64::MAX` until the stage is finished.
+    unlogged_tables: BTreeMap<TableId, u64>,
+}
+
+/// What the owner of a detached replica changes in a commit.
+pub struct ReplicaContents<'a> {
+    pub application: Option<&'a Application>,
+    pub store: &'a mut RowStore,
+    pub undo_log: &'a mut UndoLog,
+    pub router: &'a mut Router,
 }
 
 impl Replica {
@@ -52,6 +71,7 @@ impl Replica {
         Self {
             reader: Some(reader),
             store: RowStore::new(reader_config.seed),
+            router: Router::new(reader_config.seed),
             reader_config,
             reader_metrics,
             application: None,
@@ -59,7 +79,13 @@ impl Replica {
             unloaded_streams: BTreeSet::new(),
             workers: None,
             undo_log: None,
+            unlogged_tables: BTreeMap::new(),
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn create_detached(reader_config: ReaderConfig) -> Self {
+        Self { reader: None, ..Self::new(reader_config, ReaderMetrics::default()) }
     }
 
     /// Call it before the first poll.
@@ -68,8 +94,13 @@ impl Replica {
         self.workers = Some(workers);
     }
 
+    /// Keeps the rows in `file`, which the owner polls. Call it before the first poll.
+    pub fn set_row_file(&mut self, file: RowFile) {
+        self.store.set_file(file);
+    }
+
     /// Keeps `bytes_max` of before-images, so that a short rewind reloads nothing. Call it before the first poll. The
-    /// owner must then make its own changes through the undo log of `get_contents_mut`.
+    /// owner must then make its own changes through `apply_change` or the undo log of `get_contents_mut`.
     pub fn enable_undo(&mut self, bytes_max: usize) {
         self.undo_log = Some(ReplicaUndoLog::new(bytes_max));
         self.reader.iter_mut().for_each(LogReader::enable_undo);
@@ -79,17 +110,108 @@ impl Replica {
         &self.store
     }
 
-    /// Only the owner of a detached replica may change its rows.
-    pub fn get_store_mut(&mut self) -> &mut RowStore {
+    /// Applies `change` so that `restore_position` can undo it. Requires a detached replica and `enable_undo`.
+    /// `resolve_routes` must follow the last change of a commit.
+    pub fn apply_change(&mut self, stream: StreamId, change: Change<'_>) {
+        let ReplicaContents { store, undo_log, router, .. } = self.get_contents_mut();
+        router.observe_change(store, stream.table, change.key, change.row);
+        undo_log.apply_change(store, stream, change, None);
+    }
+
+    pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {
+        self.router.set_fan_out_limits(limits);
+    }
+
+    pub fn get_router(&self) -> &Router {
+        &self.router
+    }
+
+    /// Calls [`Router::resolve_commit`] for the newest commit of `writer`.
+    pub fn resolve_routes(&mut self, writer: &mut LogWriter, row_count_max: usize) -> bool {
+        let position = writer.get_version().position;
+        self.router.resolve_commit(&self.store, position, row_count_max, |stream, it| writer.add_change(stream, it))
+    }
+
+    /// Adds about `bytes_target` of backfilled rows, and as many deferred ones, to the newest commit of `writer`.
+    pub fn continue_routings(&mut self, writer: &mut LogWriter, bytes_target: usize) {
+        let position = writer.get_version().position;
+        self.router.continue_backfills(&self.store, position, bytes_target, |stream, it| writer.add_change(stream, it));
+        self.router
+            .flush_deferred_rows(&self.store, position, bytes_target, |stream, it| writer.add_change(stream, it));
+    }
+
+    /// Creates the missing ones of `tables`, and drops all others with their rows. Requires a detached replica.
+    /// `resume_following` loads the dropped tables that the log's application names.
+    pub fn set_tables(&mut self, tables: &[TableId]) {
         self.assert_detached();
+        self.store.set_tables(tables);
+    }
+
+    /// As `set_tables`, for one table.
+    pub fn drop_table(&mut self, table: TableId) {
+        self.assert_detached();
+        self.store.drop_table(table);
+    }
+
+    /// Drops the tables, other than `BUILT_IN_TABLES`, that do not satisfy `is_kept`. Requires a detached replica.
+    pub fn retain_tables(&mut self, is_kept: impl Fn(TableId) -> bool) {
+        let tables: Vec<_> =
+            self.store.list_tables().filter(|&table| BUILT_IN_TABLES.contains(&table) || is_kept(table)).collect();
+        self.set_tables(&tables);
+    }
+
+    pub(crate) fn mark_table_unlogged(&mut self, table: TableId) {
+        self.assert_detached();
+        self.unlogged_tables.retain(|table, _| self.store.has_table(*table));
+        self.unlogged_tables.insert(table, u64::MAX);
+        self.router.set_table_deferred(table, true);
+    }
+
+    pub(crate) fn mark_table_logged(&mut self, table: TableId, position: u64) {
+        self.unlogged_tables.insert(table, position);
+        self.router.set_table_deferred(table, false);
+    }
+
+    /// Requires `mark_table_unlogged`.
+    pub(crate) fn apply_unlogged_change(&mut self, stream: StreamId, change: Change<'_>) {
+        self.router.observe_change(&self.store, stream.table, change.key, change.row);
+        self.get_unlogged_store(stream.table).apply_change(stream, change);
+    }
+
+    /// Returns the store, in which the caller changes only `table`. Requires `mark_table_unlogged`.
+    pub(crate) fn get_unlogged_store(&mut self, table: TableId) -> &mut RowStore {
+        debug_assert_eq!(self.unlogged_tables.get(&table), Some(&u64::MAX));
         &mut self.store
     }
 
-    /// Returns the application, the rows and their undo log. Requires a detached replica and `enable_undo`.
-    pub fn get_contents_mut(&mut self) -> (Option<&Application>, &mut RowStore, &mut UndoLog) {
+    /// Drops every table and all before-images, for an owner that forks the log without undoing its rows.
+    pub fn discard_rows(&mut self) {
+        self.set_tables(&[]);
+        self.router.reset_routings();
+        self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
+    }
+
+    /// Loads `BUILT_IN_TABLES` again, for an owner that wrote one to the log only. Requires a replica that follows the log.
+    pub fn reload_system_table(&mut self) {
+        let reader = self.reader.as_mut().expect("the replica follows the log");
+        for stream in list_streams(None) {
+            reader.unfollow_input(InputId::Stream(stream));
+            reader.follow_input(get_source(stream), Priority::Background);
+            self.store.clear_stream(stream);
+            self.unloaded_streams.insert(stream);
+        }
+    }
+
+    /// Requires a detached replica and `enable_undo`.
+    pub fn get_contents_mut(&mut self) -> ReplicaContents<'_> {
         self.assert_detached();
         let undo_log = self.undo_log.as_mut().expect("`enable_undo` was called");
-        (self.application.as_deref(), &mut self.store, &mut undo_log.log)
+        ReplicaContents {
+            application: self.application.as_deref(),
+            store: &mut self.store,
+            undo_log: &mut undo_log.log,
+            router: &mut self.router,
+        }
     }
 
     fn assert_detached(&self) {
@@ -102,9 +224,15 @@ impl Replica {
     }
 
     /// Undoes the changes above `position`. Requires a detached replica and `can_restore(position)`.
+    ///
+    /// A table that was staged above `position` has no before-images, and is dropped.
     pub fn restore_position(&mut self, position: u64) {
-        let (_, store, undo_log) = self.get_contents_mut();
+        for (table, _) in self.unlogged_tables.extract_if(.., |_, logged_position| *logged_position > position) {
+            self.store.drop_table(table);
+        }
+        let ReplicaContents { store, undo_log, router, .. } = self.get_contents_mut();
         undo_log.restore_position(store, position);
+        router.restart_backfills();
     }
 
     /// Enforces the byte limit of `enable_undo` on the before-images at or below `committed_position`.
@@ -125,14 +253,18 @@ impl Replica {
         Some(self.reader.as_ref()?.get_log_state()?.head)
     }
 
-    /// Returns whether the replica follows the log and has loaded every stream. It may still be behind.
+    /// Returns whether the replica follows the log and has loaded and indexed every stream. It may still be behind.
     pub fn is_loaded(&self) -> bool {
-        self.get_followed_head().is_some() && self.unloaded_streams.is_empty() && !self.is_application_unreadable
+        self.get_followed_head().is_some()
+            && self.unloaded_streams.is_empty()
+            && !self.is_application_unreadable
+            && !self.store.has_unbuilt_child_index()
     }
 
     /// Returns whether the owner should request the epoch: the rows are loaded, or loading them needs a fork first.
     pub fn is_eligible_for_epoch(&self) -> bool {
-        self.is_loaded() || self.reader.as_ref().is_some_and(LogReader::is_awaiting_fork)
+        (self.is_loaded() || self.reader.as_ref().is_some_and(LogReader::is_awaiting_fork))
+            && self.store.get_write_pressure() != WritePressure::Failing
     }
 
     /// Returns whether the replica is loaded and close to the head of a server that is in contact with the leader.
@@ -150,27 +282,65 @@ impl Replica {
         let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
         let Some(mut reader) = reader else { return false };
         reader.close_links(environment);
+        self.application.iter().for_each(|application| self.router.set_schema(application.get_schema(), &self.store));
         true
     }
 
-    /// Follows the log after `state.head`. The replica must be detached, with the rows and application of that record.
+    /// Follows the log after `state.head`. The replica must be detached, and each of its tables that the application
+    /// of `state` names must be as of that record. Its other tables are dropped, and missing ones are loaded.
     pub fn resume_following(&mut self, state: LogState) {
+        let application = self.decode_application(state.application.as_ref());
+        let mut stored_streams = list_streams(application.as_deref());
+        stored_streams.retain(|stream| self.store.has_table(stream.table));
         let head_position = state.head.version.position;
-        let get_input = |stream| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
-        let inputs: Vec<_> = self.list_streams().into_iter().map(get_input).collect();
+        let get_input =
+            |&stream: &StreamId| (get_source(stream), self.store.get_last_change_position(stream).min(head_position));
+        let inputs = stored_streams.iter().map(get_input);
         let mut reader = LogReader::resume(self.reader_config.clone(), self.reader_metrics.clone(), state, inputs);
         reader.prefer_throughput();
         if self.undo_log.is_some() {
             reader.enable_undo();
         }
         self.reader = Some(reader);
+        self.unlogged_tables.clear();
+        self.router.reset_routings();
+        self.follow_application(application, &stored_streams);
     }
 
     /// Creates the new tables of `application`, and drops the rows of the tables that it lacks.
     pub fn set_application(&mut self, application: Option<Arc<Application>>) {
         let tables = application.iter().flat_map(|application| &application.get_schema().tables);
-        self.store.set_tables(&tables.map(|table| table.id).chain([SYSTEM_TABLE]).collect::<Vec<_>>());
+        self.store.set_tables(&tables.map(|table| table.id).chain(BUILT_IN_TABLES).collect::<Vec<_>>());
+        application.iter().for_each(|application| self.set_routings(application.get_schema()));
         self.application = application;
+    }
+
+    /// As `set_application`, but drops no table, so that staged ones survive. Requires a detached replica.
+    pub fn extend_application(&mut self, application: Arc<Application>) {
+        self.assert_detached();
+        application.get_schema().tables.iter().for_each(|table| self.store.create_table(table.id));
+        self.set_routings(application.get_schema());
+        self.application = Some(application);
+    }
+
+    /// Keeps the child indexes that the routings of `schema` need. While detached, also maintains those routings.
+    pub fn set_routings(&mut self, schema: &Arc<Schema>) {
+        self.store.set_child_indexes(schema);
+        self.build_child_indexes();
+        if self.reader.is_none() {
+            self.router.set_schema(schema, &self.store);
+        }
+    }
+
+    /// Gives the table `target` the child indexes of `source`, which it is going to replace.
+    pub fn copy_child_indexes(&mut self, source: TableId, target: TableId) {
+        self.store.copy_child_indexes(source, target);
+    }
+
+    /// Indexes a bounded number of rows for new routings. Returns whether more are left. `poll` calls it on a standby.
+    pub fn build_child_indexes(&mut self) -> bool {
+        self.store.build_child_indexes(INDEXED_ROW_COUNT_MAX);
+        self.store.has_unbuilt_child_index()
     }
 
     fn list_streams(&self) -> BTreeSet<StreamId> {
@@ -190,11 +360,17 @@ impl Replica {
         }
     }
 
-    /// Returns the next deadline, or `None` while detached.
+    /// Returns the next deadline, or `None` while detached. Loads wait for a slow disk, and all reading for a full one.
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        let deadline = self.reader.as_mut()?.poll(environment);
+        let (reader, pressure) = (self.reader.as_mut()?, self.store.get_write_pressure());
+        reader.set_loads_paused(environment, pressure != WritePressure::None);
+        if pressure == WritePressure::Failing {
+            reader.close_links(environment);
+            return None;
+        }
+        let deadline = reader.poll(environment);
         self.apply_events();
-        Some(deadline)
+        Some(if self.build_child_indexes() { environment.get_time() } else { deadline })
     }
 
     fn apply_events(&mut self) {
@@ -241,10 +417,12 @@ impl Replica {
                 self.store.set_tables(&[]);
                 self.unloaded_streams.clear();
                 self.undo_log.iter_mut().for_each(|undo_log| undo_log.reset_history(0));
+                let application = self.decode_application(application.as_ref());
                 self.follow_application(application, &BTreeSet::new());
             }
             ReaderEvent::Deployed { application, .. } => {
-                self.follow_application(Some(application), &self.list_streams());
+                let application = self.decode_application(Some(&application));
+                self.follow_application(application, &self.list_streams());
             }
             ReaderEvent::Loaded { input: InputId::Stream(stream), last_change_position, .. } => {
                 self.store.set_last_change_position(stream, last_change_position);
@@ -294,12 +472,16 @@ impl Replica {
         undo_log.into_iter().for_each(|undo_log| undo_log.trim_history(u64::MAX));
     }
 
-    /// Switches to the encoded application, and makes the reader follow its streams instead of `old_streams`.
-    fn follow_application(&mut self, encoded: Option<Bytes>, old_streams: &BTreeSet<StreamId>) {
-        let decoded = encoded.map(|bytes| Application::decode(&bytes)).transpose();
+    fn decode_application(&mut self, encoded: Option<&Bytes>) -> Option<Arc<Application>> {
+        let decoded = encoded.map(|bytes| Application::decode(bytes)).transpose();
         self.is_application_unreadable = decoded.is_err();
         let decoded = decoded.inspect_err(|error| tracing::error!(%error, "cannot decode the log's application"));
-        self.set_application(decoded.ok().flatten().map(Arc::new));
+        decoded.ok().flatten().map(Arc::new)
+    }
+
+    /// Switches to `application`, and makes the reader follow its streams instead of `old_streams`.
+    fn follow_application(&mut self, application: Option<Arc<Application>>, old_streams: &BTreeSet<StreamId>) {
+        self.set_application(application);
         let new_streams = self.list_streams();
         let reader = self.reader.as_mut().expect("events come from the reader");
         for stream in old_streams.difference(&new_streams) {
@@ -313,12 +495,12 @@ impl Replica {
     }
 }
 
-/// Returns the streams of the application's tables and of `SYSTEM_TABLE`.
+/// Returns the streams of the application's tables and of `BUILT_IN_TABLES`, without those of routings.
 pub fn list_streams(application: Option<&Application>) -> BTreeSet<StreamId> {
     let schemas = application.into_iter().map(|application| application.get_schema());
     let user_streams = schemas.flat_map(|schema| schema.tables.iter().flat_map(|table| schema.list_streams(table)));
     let get_system_stream = |partition| StreamId { table: SYSTEM_TABLE, partition: PartitionId(partition) };
-    (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain(user_streams).collect()
+    (0..SYSTEM_PARTITION_COUNT).map(get_system_stream).chain([CLOCK_STREAM]).chain(user_streams).collect()
 }
 
 fn get_source(stream: StreamId) -> InputSource {

@@ -22,6 +22,8 @@ const THREAD_BYTES_MIN: usize = 48 << 10;
 /// 16 MiB: about 0.1 s of a bulk load.
 const SPARE_SLAB_COUNT: usize = 128;
 
+const THREAD_COUNT_MAX: usize = 8;
+
 /// The threads end when this and its replica are dropped.
 pub struct ReplicaWorkers {
     thread_pool: ThreadPool,
@@ -29,6 +31,11 @@ pub struct ReplicaWorkers {
 }
 
 impl ReplicaWorkers {
+    /// Returns a `thread_count` for `start` that leaves one core to the state machine, and one to the sockets.
+    pub fn choose_thread_count() -> io::Result<usize> {
+        Ok(std::thread::available_parallelism()?.get().saturating_sub(2).clamp(1, THREAD_COUNT_MAX))
+    }
+
     /// Starts `thread_count` threads that compress the rows of large messages, and one that takes the page faults of
     /// new memory, which cost 1 to 8 ms per huge page in a virtual machine.
     pub fn start(thread_count: usize) -> io::Result<Self> {

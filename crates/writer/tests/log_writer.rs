@@ -1,4 +1,4 @@
-//! `LogWriter` against three scripted log servers, of which server 0 leads.
+//! `LogWriter` against scripted log servers, of which server 0 leads.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest, WriterRespons
 use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
-const STATUS: WriterResponse = WriterResponse::Status { leader_index: Some(0) };
+const STATUS: WriterResponse = WriterResponse::Status { leader_index: Some(0), disk_delay: Duration::ZERO };
 const NOT_LEADER: WriterResponse = WriterResponse::NotLeader { leader_index: None };
 
 #[derive(Default)]
@@ -22,7 +22,8 @@ struct ScriptedServer {
 struct Network {
     now: Instant,
     link_count: u64,
-    servers: [ScriptedServer; 3],
+    servers: Vec<ScriptedServer>,
+    inline_record_count: usize,
     last_append: Option<RecordPoint>,
     last_confirmation_id: Option<u64>,
 }
@@ -47,6 +48,10 @@ impl Environment for Network {
         match request {
             WriterRequest::StoreParts { batch_id, .. } => server.last_batch_id = batch_id,
             WriterRequest::Append(record) => self.last_append = Some(record.compute_point()),
+            WriterRequest::AppendWithParts { record, .. } => {
+                self.last_append = Some(record.compute_point());
+                self.inline_record_count += 1;
+            }
             WriterRequest::ConfirmEpoch { request_id, .. } => self.last_confirmation_id = Some(request_id),
             _ => {}
         }
@@ -65,8 +70,13 @@ struct Driver {
 }
 
 impl Driver {
+    /// The only shard is on the first three of four servers, so no parts are inline.
     fn acquire_epoch() -> Self {
-        let servers: Vec<Address> = (0..3).map(|index| index.to_string()).collect();
+        Self::acquire_epoch_of_servers(4)
+    }
+
+    fn acquire_epoch_of_servers(server_count: usize) -> Self {
+        let servers: Vec<Address> = (0..server_count).map(|index| index.to_string()).collect();
         let writer = LogWriter::new(WriterConfig {
             name: "writer".to_owned(),
             log_servers: servers.clone(),
@@ -76,7 +86,8 @@ impl Driver {
         let network = Network {
             now: Instant::now(),
             link_count: 0,
-            servers: Default::default(),
+            servers: (0..server_count).map(|_| ScriptedServer::default()).collect(),
+            inline_record_count: 0,
             last_append: None,
             last_confirmation_id: None,
         };
@@ -108,9 +119,13 @@ impl Driver {
     }
 
     fn add_record(&mut self) {
+        self.add_record_of_size(0);
+    }
+
+    fn add_record_of_size(&mut self, row_bytes: usize) {
         let position = self.writer.add_commit(self.writer.get_version().position + 1).position;
         let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
-        self.writer.add_change(stream, Change { position, key: &[], row: None });
+        self.writer.add_change(stream, Change { position, key: &[], row: Some(&vec![0; row_bytes]) });
         self.writer.poll(&mut self.network);
     }
 
@@ -120,6 +135,60 @@ impl Driver {
             self.send_response(server_index, WriterResponse::PartsStored { batch_id });
         }
     }
+}
+
+#[test]
+fn store_the_parts_of_an_incomplete_commit_and_append_it_once_complete() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    let position = driver.writer.add_commit(1).position;
+    driver.writer.set_commit_incomplete(true);
+    let (stream, row) = (StreamId { table: TableId(1), partition: PartitionId(0) }, vec![0; 3 << 20]);
+    driver.writer.add_change(stream, Change { position, key: &[], row: Some(&row) });
+    driver.writer.poll(&mut driver.network);
+    assert!(driver.network.servers.iter().all(|server| server.last_batch_id == 1));
+    driver.acknowledge_parts(&[0, 1, 2]);
+    assert_eq!(driver.network.last_append, None);
+
+    driver.writer.set_commit_incomplete(false);
+    driver.writer.poll(&mut driver.network);
+    assert_eq!(driver.network.last_append.map(|point| point.version.position), Some(position));
+}
+
+#[test]
+fn send_a_small_record_with_its_parts_only_to_the_leader_and_repeat_both() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    driver.add_record();
+    assert_eq!(driver.network.inline_record_count, 1);
+    driver.send_response(0, NOT_LEADER);
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert_eq!(driver.network.inline_record_count, 2);
+    assert!(driver.network.servers.iter().all(|server| server.last_batch_id == 0));
+}
+
+#[test]
+fn append_an_inline_record_only_after_the_large_record_before_it() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    driver.add_record_of_size(5 << 20);
+    driver.add_record();
+    assert_eq!(driver.network.last_append, None);
+    driver.acknowledge_parts(&[1, 2]);
+    assert_eq!(driver.network.last_append.map(|point| point.index), Some(2));
+    assert_eq!(driver.network.inline_record_count, 1);
+}
+
+#[test]
+fn send_a_backlog_inline_a_window_at_a_time_and_one_record_after_a_refusal() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    (0..10).for_each(|_| driver.add_record_of_size(2 << 20));
+    assert_eq!(driver.network.inline_record_count, 4);
+
+    driver.send_response(0, NOT_LEADER);
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert_eq!(driver.network.inline_record_count, 5);
+
+    driver.send_response(0, WriterResponse::Committed { head: driver.network.last_append.unwrap() });
+    assert_eq!(driver.network.last_append.map(|point| point.index), Some(5));
+    assert!(driver.network.servers.iter().all(|server| server.last_batch_id == 0));
 }
 
 #[test]

@@ -1,9 +1,11 @@
-//! Compares the row store and the undo log with a map.
+//! Compares the row store and the undo log with a map, in memory and on a disk with faults.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
-use livejoin_writer::{RowStore, UndoLog};
+use livejoin_disk::MemoryDisk;
+use livejoin_writer::{RowFile, RowFileConfig, RowStore, UndoLog, WritePressure};
 use rand::prelude::*;
 
 const TABLE: TableId = TableId(1);
@@ -20,6 +22,42 @@ fn create_store() -> RowStore {
     let mut store = RowStore::new(7);
     store.set_tables(&[TABLE]);
     store
+}
+
+const CACHE_BYTES: usize = 64 << 10;
+
+/// The file of a store, with the clock and the jobs that its owner provides.
+struct TestFile {
+    file: RowFile,
+    disk: MemoryDisk,
+    now: Instant,
+}
+
+impl TestFile {
+    fn create_with_store() -> (Self, RowStore) {
+        let (disk, mut store) = (MemoryDisk::default(), RowStore::new(7));
+        let config = RowFileConfig { cache_bytes: CACHE_BYTES, ..RowFileConfig::default() };
+        let file = RowFile::create(Box::new(disk.clone()), config).unwrap();
+        store.set_file(file.clone());
+        store.set_tables(&[TABLE]);
+        (Self { file, disk, now: Instant::now() }, store)
+    }
+
+    /// Runs the job of the previous call, which has been pending during the changes since.
+    fn advance_writes(&mut self) {
+        if self.disk.get_queued_job_count() > 0 {
+            self.disk.run_job(0);
+        }
+        self.now += Duration::from_millis(300);
+        self.file.poll(self.now);
+    }
+
+    fn insert_rows(&mut self, store: &mut RowStore, keys: std::ops::Range<u32>) {
+        for key in keys {
+            store.apply_change(get_stream(key), Change { position: 1, key: &key.to_be_bytes(), row: Some(&[7; 40]) });
+            self.advance_writes();
+        }
+    }
 }
 
 fn generate_row(random: &mut StdRng) -> Vec<u8> {
@@ -42,13 +80,19 @@ fn assert_equal(store: &RowStore, reference: &Reference) {
 
 #[test]
 fn match_a_map_through_changes_undo_and_cleared_streams() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut store, mut undo_log) = (create_store(), UndoLog::new(0));
+        let (mut file, disk_store) = TestFile::create_with_store();
+        let (mut store, mut undo_log) = (if seed < 3 { create_store() } else { disk_store }, UndoLog::new(0));
         let mut history = vec![Reference::new()];
         for _ in 0..60 {
             let (position, mut reference) = (history.len() as u64, history[history.len() - 1].clone());
+            file.disk.set_full(random.random_bool(0.2));
+            let job_probability = [0.0, 0.1, 1.0][random.random_range(0..3)];
             for _ in 0..random.random_range(0..2000) {
+                if random.random_bool(job_probability) {
+                    file.advance_writes();
+                }
                 let key = random.random_range(0..KEY_COUNT);
                 let row = random.random_bool(0.7).then(|| generate_row(&mut random));
                 let change = Change { position, key: &key.to_be_bytes(), row: row.as_deref() };
@@ -69,9 +113,11 @@ fn match_a_map_through_changes_undo_and_cleared_streams() {
         }
         assert!(!undo_log.can_restore(0), "the undo log was never trimmed");
         let mut reference = history.pop().unwrap();
-        store.clear_stream(get_stream(2));
-        reference.retain(|key, _| get_stream(*key) != get_stream(2));
-        assert_equal(&store, &reference);
+        for stream in (0..PARTITION_COUNT).map(get_stream) {
+            store.clear_stream(stream);
+            reference.retain(|key, _| get_stream(*key) != stream);
+            assert_equal(&store, &reference);
+        }
     }
 }
 
@@ -95,4 +141,53 @@ fn bound_memory_under_repeated_updates() {
         store.apply_change(get_stream(key), Change { position, key: &key.to_be_bytes(), row: Some(&row) });
     }
     assert!(store.count_allocated_bytes() < KEY_COUNT as usize * 200 * 2, "{}", store.count_allocated_bytes());
+}
+
+#[test]
+fn keep_a_few_bytes_of_each_row_in_memory_and_read_two_blocks_for_it() {
+    const ROW_COUNT: u32 = 200_000;
+    let (mut file, mut store) = TestFile::create_with_store();
+    file.insert_rows(&mut store, 0..ROW_COUNT);
+    let byte_count = store.count_allocated_bytes();
+    assert!(byte_count < CACHE_BYTES + 4 * ROW_COUNT as usize, "{byte_count}");
+    assert!(file.file.get_read_count() < u64::from(ROW_COUNT) / 8, "{}", file.file.get_read_count());
+
+    let read_count = file.file.get_read_count();
+    assert!((0..ROW_COUNT).step_by(200).all(|key| store.get_row(TABLE, &key.to_be_bytes()).is_some()));
+    assert!(file.file.get_read_count() - read_count <= 2000);
+}
+
+#[test]
+fn reuse_the_disk_space_of_a_dropped_table() {
+    let (mut file, mut store) = TestFile::create_with_store();
+    file.insert_rows(&mut store, 0..20_000);
+    let used_bytes = file.disk.get_used_bytes();
+    for _ in 0..3 {
+        store.set_tables(&[]);
+        store.set_tables(&[TABLE]);
+        file.insert_rows(&mut store, 0..20_000);
+    }
+    assert!((20_000 * 40..used_bytes * 11 / 10).contains(&file.disk.get_used_bytes()));
+}
+
+#[test]
+fn report_a_full_disk_until_its_writes_succeed() {
+    let (mut file, mut store) = TestFile::create_with_store();
+    file.disk.set_full(true);
+    file.insert_rows(&mut store, 0..KEY_COUNT);
+    assert_eq!(store.get_write_pressure(), WritePressure::Failing);
+    file.disk.set_full(false);
+    (0..100).for_each(|_| file.advance_writes());
+    assert_eq!(store.get_write_pressure(), WritePressure::None);
+    assert_equal(&store, &(0..KEY_COUNT).map(|key| (key, vec![7; 40])).collect());
+}
+
+#[test]
+#[should_panic(expected = "the checksum differs")]
+fn never_return_a_row_of_a_corrupt_block() {
+    let (mut file, mut store) = TestFile::create_with_store();
+    file.insert_rows(&mut store, 0..KEY_COUNT);
+    let mut random = StdRng::seed_from_u64(1);
+    (0..20).for_each(|_| _ = file.disk.corrupt_random_file(&mut random));
+    assert_equal(&store, &(0..KEY_COUNT).map(|key| (key, vec![7; 40])).collect());
 }

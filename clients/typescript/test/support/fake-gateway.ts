@@ -3,6 +3,7 @@
 import { LiveClient, type QueryResult, type TokenSource, type Version } from "livejoin";
 import { onTestFinished, vi } from "vitest";
 
+import { parseJson } from "../../src/json.js";
 import type { ClientMessage, ResultDelta, ServerMessage } from "../../src/protocol.js";
 
 export class FakeSocket {
@@ -17,7 +18,7 @@ export class FakeSocket {
   }
 
   send(data: string): void {
-    this.#messages.push(JSON.parse(data) as ClientMessage);
+    this.#messages.push(parseJson(data) as ClientMessage);
   }
 
   close(): void {
@@ -93,7 +94,9 @@ export function buildChange(id: number, value: number): ResultDelta {
   return { id, handle: `handle-${id}-${value}`, update: { k0: { value } } };
 }
 
-/** Returns an unsigned JWT that expires after `lifetimeMs`. */
-export function createToken(lifetimeMs: number): string {
-  return `header.${Buffer.from(JSON.stringify({ exp: (Date.now() + lifetimeMs) / 1000 })).toString("base64url")}.signature`;
+/** Returns an unsigned JWT that expires after `lifetimeMs`, unless `claims` has its own `exp`. */
+export function createToken(lifetimeMs: number, claims: object = {}): string {
+  const payload = JSON.stringify({ exp: (Date.now() + lifetimeMs) / 1000, ...claims });
+  const base64 = btoa(String.fromCharCode(...new TextEncoder().encode(payload)));
+  return `header.${base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}.signature`;
 }

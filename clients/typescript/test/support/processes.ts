@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { resolve } from "node:path";
 import { type Browser, chromium } from "playwright-core";
+import puppeteer from "puppeteer-core";
 
 export const PACKAGE_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const BINARY_PATH = process.env.LIVEJOIN_BINARY ?? resolve(PACKAGE_DIRECTORY, "../../target/debug/livejoin");
@@ -30,8 +31,20 @@ export async function startLivejoin(args: string[], readyPattern: RegExp, env: N
   return { match, stopProcess };
 }
 
+const findExecutable = (name: string) => execFileSync("which", [name], { encoding: "utf8" }).trim();
+const findChromium = () => process.env.CHROMIUM_PATH ?? findExecutable("chromium");
+const CHROMIUM_ARGS = ["--disable-gpu", "--disable-quic"];
+
 /** Launches the browser at `CHROMIUM_PATH`, or else the `chromium` on the path. */
 export function launchChromium(): Promise<Browser> {
-  const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath: findChromium(), args: CHROMIUM_ARGS });
+}
+
+/** Playwright drives only its own build of Firefox. Puppeteer drives the one at `FIREFOX_PATH`, or else `firefox-esr`. */
+export function launchWithPuppeteer(browser: "chrome" | "firefox", extraPrefsFirefox = {}) {
+  const options =
+    browser === "chrome"
+      ? { executablePath: findChromium(), args: [...CHROMIUM_ARGS, "--no-sandbox"] }
+      : { executablePath: process.env.FIREFOX_PATH ?? findExecutable("firefox-esr") };
+  return puppeteer.launch({ browser, extraPrefsFirefox, timeout: 150_000, ...options });
 }

@@ -14,14 +14,14 @@ use crate::{DataType, Datum, Interval};
 ///
 /// All arithmetic is exact, so the result depends only on the current multiset of inputs, never on the order of
 /// updates or on inputs that were retracted. An overflow is an error of the result, and ends when its cause does.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Accumulator {
     /// The number of inputs that are not NULL.
     count: i64,
     state: State,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 enum State {
     Count,
     /// Counts the inputs equal to `decisive_value`: true for `bool_or`, and false for `bool_and`.
@@ -38,7 +38,7 @@ enum State {
 }
 
 /// Kept on the heap, so that the state of the most common aggregate, `count`, stays small.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 enum WideSum {
     Integer(i128),
     Numeric(NumericSum),

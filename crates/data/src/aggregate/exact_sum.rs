@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::numeric::Number;
 
 /// The multiplicities of NaN and the infinities, which cannot be subtracted from a sum.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct NonFiniteCounts([i64; 3]);
 
 impl NonFiniteCounts {
@@ -27,7 +27,7 @@ impl NonFiniteCounts {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct NumericSum {
     sum: BigDecimal,
     /// The number of inputs of each scale. The result has the greatest scale that is present.
@@ -57,7 +57,7 @@ impl NumericSum {
 }
 
 /// The sum is `mantissa` × 2^`exponent`. The exponent is the least one seen, so the mantissa has at most 2,200 bits.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct FloatSum {
     mantissa: BigInt,
     exponent: i32,

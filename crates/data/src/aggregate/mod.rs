@@ -25,7 +25,10 @@ pub enum AggregateFunction {
     BoolAnd,
     BoolOr,
     ArrayAgg,
-    JsonAgg,
+    /// `has_rows` tells whether each input is a whole row, converted to JSON. It affects only whitespace.
+    JsonAgg {
+        has_rows: bool,
+    },
     JsonbAgg,
     /// Holds the separator, which is text or NULL.
     StringAgg(Value),
@@ -79,7 +82,8 @@ impl AggregateFunction {
     fn from_name(name: &str) -> Option<Self> {
         use AggregateFunction::*;
         let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
-        [Count, Sum, Avg, Min, Max, BoolAnd, BoolOr, ArrayAgg, JsonAgg, JsonbAgg, StringAgg(Value::new(Datum::Null))]
+        let (json_agg, string_agg) = (JsonAgg { has_rows: false }, StringAgg(Value::new(Datum::Null)));
+        [Count, Sum, Avg, Min, Max, BoolAnd, BoolOr, ArrayAgg, json_agg, JsonbAgg, string_agg]
             .into_iter()
             .find(|function| function.get_name() == name)
             .or((name == "every").then_some(BoolAnd))
@@ -95,7 +99,7 @@ impl AggregateFunction {
             Self::BoolAnd => "bool_and",
             Self::BoolOr => "bool_or",
             Self::ArrayAgg => "array_agg",
-            Self::JsonAgg => "json_agg",
+            Self::JsonAgg { .. } => "json_agg",
             Self::JsonbAgg => "jsonb_agg",
             Self::StringAgg(_) => "string_agg",
         }
@@ -114,7 +118,7 @@ impl AggregateFunction {
             (Self::Min | Self::Max, data_type) if data_type.is_comparable() => data_type,
             (Self::BoolAnd | Self::BoolOr, Boolean) => Boolean,
             (Self::ArrayAgg, data_type) => data_type.into_array(),
-            (Self::JsonAgg, _) => Json,
+            (Self::JsonAgg { .. }, _) => Json,
             (Self::JsonbAgg, _) => Jsonb,
             _ => return None,
         })
@@ -122,7 +126,7 @@ impl AggregateFunction {
 
     /// Returns whether the result depends on the order of the inputs.
     pub fn depends_on_order(&self) -> bool {
-        matches!(self, Self::ArrayAgg | Self::JsonAgg | Self::JsonbAgg | Self::StringAgg(_))
+        matches!(self, Self::ArrayAgg | Self::JsonAgg { .. } | Self::JsonbAgg | Self::StringAgg(_))
     }
 
     /// Computes the result of a function that [depends on order](Self::depends_on_order) from all its inputs, NULLs
@@ -139,7 +143,8 @@ impl AggregateFunction {
             Self::Min => Ok(inputs.next().into()),
             Self::Max => Ok(inputs.last().into()),
             Self::ArrayAgg => collect_array(inputs.map(Ok), arena),
-            Self::JsonAgg | Self::JsonbAgg => finish_json(&write_json_array(inputs)?, *self == Self::JsonbAgg, arena),
+            Self::JsonAgg { has_rows } => finish_json(&write_json_array(inputs, *has_rows)?, false, arena),
+            Self::JsonbAgg => finish_json(&write_json_array(inputs, false)?, true, arena),
             Self::StringAgg(separator) => {
                 join_texts(inputs, separator.as_datum().as_str().unwrap_or("").as_bytes(), arena)
             }
@@ -148,13 +153,14 @@ impl AggregateFunction {
     }
 }
 
-/// Formats as `json_agg` does, with a line break before each element that is an SQL array, except the first.
-fn write_json_array<'a>(elements: impl Iterator<Item = Datum<'a>>) -> Result<Vec<u8>> {
+/// Formats as `json_agg` does, with a line break before each element that is an SQL array or a row, except the first.
+fn write_json_array<'a>(elements: impl Iterator<Item = Datum<'a>>, has_rows: bool) -> Result<Vec<u8>> {
     let mut text = Vec::new();
     for element in elements {
         text.extend_from_slice(match element {
             _ if text.is_empty() => b"[",
             Datum::Array(_) => b", \n ",
+            Datum::Json(_) if has_rows => b", \n ",
             _ => b", ",
         });
         append_postgres_json(&mut text, element);

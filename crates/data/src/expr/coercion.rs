@@ -85,9 +85,17 @@ fn infer_type<C>(expression: Expr<C>, target: &DataType) -> Result<Expr<C>, Type
     if expression.data_type != DataType::Unknown {
         return Ok(expression);
     }
-    Ok(match expression.as_literal().and_then(Datum::as_str) {
-        Some(text) => Expr::new_literal(parse_text(text, target, &Bump::new())?, target.clone()),
-        None => Expr { kind: expression.kind, data_type: target.clone() },
+    let Some(text) = expression.as_literal().and_then(Datum::as_str) else {
+        return Ok(Expr { kind: expression.kind, data_type: target.clone() });
+    };
+    let arena = Bump::new();
+    let datum = parse_text(text, target, &arena).map_err(|error| TypeError::from_literal(error, target))?;
+    Ok(match target.get_element_type().unwrap_or(target) {
+        // The value depends on `TimeZone` or `IntervalStyle`, so `SettingsBinder` computes it.
+        DataType::TimestampTz(_) | DataType::Interval => {
+            Expr::new_call(Function::Cast, vec![Expr::new_literal(text.into(), DataType::Text)], target.clone())
+        }
+        _ => Expr::new_literal(datum, target.clone()),
     })
 }
 

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use super::{Comparison, Expr, ExprKind, Function};
 
 impl Function {
-    fn get_name(&self) -> &str {
+    pub fn get_name(&self) -> &str {
         match self {
             Self::And => "AND",
             Self::Or => "OR",
@@ -22,6 +22,9 @@ impl Function {
             Self::Least => "least",
             Self::Array => "ARRAY",
             Self::Cast => "CAST",
+            Self::Configured(function) => function.get_name(),
+            Self::Collated(function, _) => function.get_name(),
+            Self::Collate(_) => "COLLATE",
             Self::Builtin(builtin) => &builtin.signature.name,
         }
     }
@@ -54,7 +57,13 @@ impl<C: Display> Display for Expr<C> {
         };
         let name = function.get_name();
         match (function, arguments) {
-            (Function::Cast, [source]) => write!(formatter, "{}::{}", format_operand(source), self.data_type),
+            (_, [source]) if function.is_cast() => write!(formatter, "{}::{}", format_operand(source), self.data_type),
+            (Function::Collated(_, collation), [left, right]) if function.is_operator() => {
+                write!(formatter, "{} {name} {} COLLATE {collation}", format_operand(left), format_operand(right))
+            }
+            (Function::Collated(_, collation), _) => {
+                write!(formatter, "{name}({} COLLATE {collation})", join_items(arguments.iter(), ", "))
+            }
             (Function::IsNull, [operand]) => write!(formatter, "{} {name}", format_operand(operand)),
             (Function::Any(predicate) | Function::All(predicate), [left, array]) => {
                 write!(formatter, "{} {} {name}({array})", format_operand(left), predicate.get_name())

@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 use super::{Comparison, Expr, ExprKind, Function, cast_datum};
 use crate::error::Result;
 use crate::functions::Call;
+use crate::settings::DEFAULT_SETTINGS;
 use crate::text::collect_array;
-use crate::{DataType, Datum};
+use crate::{DataType, Datum, EvaluationError, Row};
 
 /// A value of three-valued logic: `None` is NULL.
 type Truth = Option<bool>;
@@ -80,7 +81,7 @@ impl<C> Expr<C> {
                 apply_function(
                     function,
                     argument_type,
-                    &Call { arguments: &datums, result_type: &self.data_type, arena },
+                    &Call { arguments: &datums, result_type: &self.data_type, arena, settings: &DEFAULT_SETTINGS },
                 )
             }
         }
@@ -96,6 +97,9 @@ fn apply_function<'a>(function: &Function, argument_type: &DataType, call: &Call
             Ok(Datum::Null)
         }
         (Function::Builtin(builtin), _) => (builtin.implementation)(call),
+        (Function::Configured(function), _) => function.apply_function(call),
+        (Function::Collated(function, collation), _) => function.apply(*collation, argument_type, call),
+        (Function::Collate(_), &[operand]) => Ok(operand),
         (Function::Cast, &[source]) => cast_datum(source, call.result_type, call.arena),
         (Function::Compare(comparison), &[left, right]) => Ok(comparison.apply(left, right, argument_type).into()),
         (Function::IsDistinctFrom, &[left, right]) => Ok(left.compare(right).is_ne().into()),
@@ -108,6 +112,9 @@ fn apply_function<'a>(function: &Function, argument_type: &DataType, call: &Call
         }
         (Function::Any(_) | Function::All(_), [_, Datum::Null]) => Ok(Datum::Null),
         (Function::Any(predicate) | Function::All(predicate), &[left, Datum::Array(elements)]) => {
+            if predicate.is_fallible() {
+                check_quantified_work(left, elements)?;
+            }
             let truths = elements.iter().map(|element| match **predicate {
                 Function::Compare(comparison) => Ok(comparison.apply(left, element, argument_type)),
                 _ => apply_function(predicate, argument_type, &Call { arguments: &[left, element], ..*call })
@@ -117,6 +124,21 @@ fn apply_function<'a>(function: &Function, argument_type: &DataType, call: &Call
         }
         (_, arguments) => panic!("{function:?} is not defined for the arguments {arguments:?}"),
     }
+}
+
+/// Bounds `LIKE ANY` and its relatives, which read all of `left` for each of the `patterns`.
+fn check_quantified_work(left: Datum<'_>, patterns: Row<'_>) -> Result<()> {
+    const COMPARED_BYTES_MAX: usize = 64 << 20;
+    let Datum::Text(text) = left else { return Ok(()) };
+    let (text_bytes, pattern_count) = (text.len(), patterns.count_values());
+    if text_bytes * pattern_count <= COMPARED_BYTES_MAX {
+        return Ok(());
+    }
+    let message = format!(
+        "matching {pattern_count} patterns against a value of {text_bytes} bytes exceeds the limit of \
+         {COMPARED_BYTES_MAX} compared bytes"
+    );
+    Err(EvaluationError::OutOfRange(message.into()))
 }
 
 #[inline]
@@ -149,13 +171,18 @@ impl Comparison {
             }
             _ => left.compare_as(right, data_type),
         };
-        Some(match self {
+        Some(self.is_satisfied_by(ordering))
+    }
+
+    #[inline(always)]
+    pub(super) fn is_satisfied_by(self, ordering: Ordering) -> bool {
+        match self {
             Self::Equal => ordering.is_eq(),
             Self::NotEqual => ordering.is_ne(),
             Self::Less => ordering.is_lt(),
             Self::LessOrEqual => ordering.is_le(),
             Self::Greater => ordering.is_gt(),
             Self::GreaterOrEqual => ordering.is_ge(),
-        })
+        }
     }
 }

@@ -2,23 +2,27 @@
 
 mod cast;
 mod coercion;
+mod collated;
 mod display;
 mod evaluate;
 mod overload;
 mod resolve;
+mod settings;
 
 use bumpalo::Bump;
 
 pub(crate) use cast::cast_datum;
 pub use coercion::{coerce_implicitly, find_common_type, resolve_cast, resolve_condition, resolve_default};
+pub use collated::CollatedFunction;
 pub(crate) use overload::Signature;
 pub(crate) use resolve::create_undefined_error;
 pub use resolve::{
     resolve_array, resolve_case, resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
 };
+pub use settings::{ConfiguredFunction, SettingsBinder};
 
-use crate::functions::Builtin;
-use crate::{DataType, Datum, TypeError, Value, parse_text};
+use crate::functions::{Builtin, may_exceed_containment_budget};
+use crate::{Collation, DataType, Datum, EvaluationError, TypeError, Value, parse_text};
 
 /// A well-typed expression over column references of type `C`. Build it with the `resolve_*` functions.
 ///
@@ -61,6 +65,13 @@ pub enum Function {
     /// Converts its argument to the type of the call.
     Cast,
     Builtin(&'static Builtin),
+    /// A cast or built-in function that [`SettingsBinder`] has bound to the database's settings.
+    Configured(Box<ConfiguredFunction>),
+    /// Replaces a function above where its collation is not `C`.
+    Collated(CollatedFunction, Collation),
+    /// Returns its argument. Marks `COLLATE name`, or without a name the cast of a foreign type to text. Only the
+    /// binder uses it; no plan contains it.
+    Collate(Option<Box<str>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +96,28 @@ impl Comparison {
         }
     }
 
+    /// Returns the comparison that holds for `b, a` exactly if this one holds for `a, b`.
+    pub fn swap_operands(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+            Self::Equal | Self::NotEqual => self,
+        }
+    }
+
+    pub fn negate(self) -> Self {
+        match self {
+            Self::Equal => Self::NotEqual,
+            Self::NotEqual => Self::Equal,
+            Self::Less => Self::GreaterOrEqual,
+            Self::LessOrEqual => Self::Greater,
+            Self::Greater => Self::LessOrEqual,
+            Self::GreaterOrEqual => Self::Less,
+        }
+    }
+
     fn from_symbol(symbol: &str) -> Option<Self> {
         [Self::Equal, Self::NotEqual, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual]
             .into_iter()
@@ -94,19 +127,34 @@ impl Comparison {
 }
 
 impl Function {
+    /// Makes this function, or its predicate, use `collation`. `collated` is its [`CollatedFunction::from_function`].
+    pub fn set_collation(&mut self, collated: CollatedFunction, collation: Collation) {
+        match self {
+            _ if collation.is_c() => {}
+            Self::Any(predicate) | Self::All(predicate) => predicate.set_collation(collated, collation),
+            _ => *self = Self::Collated(collated, collation),
+        }
+    }
+
     /// Returns whether the result is NULL whenever any argument is NULL.
     pub fn is_strict(&self) -> bool {
         match self {
-            Self::Not | Self::Compare(_) | Self::Cast => true,
+            Self::Not | Self::Compare(_) | Self::Cast | Self::Configured(_) | Self::Collate(_) => true,
+            Self::Collated(function, _) => !matches!(function, CollatedFunction::Greatest | CollatedFunction::Least),
             Self::Builtin(builtin) => builtin.is_strict,
             _ => false,
         }
     }
 
+    /// Returns whether the function is a cast, whether or not it reads the settings.
+    pub fn is_cast(&self) -> bool {
+        *self == Self::Cast || matches!(self, Self::Configured(function) if function.is_cast())
+    }
+
     /// Returns false only if no argument values make the function itself fail.
     pub fn is_fallible(&self) -> bool {
         match self {
-            Self::Cast | Self::Array => true,
+            Self::Cast | Self::Array | Self::Configured(_) | Self::Collated(CollatedFunction::ILike { .. }, _) => true,
             Self::Any(predicate) | Self::All(predicate) => predicate.is_fallible(),
             Self::Builtin(builtin) => builtin.is_fallible,
             _ => false,
@@ -147,14 +195,27 @@ impl<C> Expr<C> {
         Ok(Self::new_literal(parse_text(text, &data_type, &Bump::new())?, data_type))
     }
 
-    /// Creates a call without checking types. A call on literals becomes a literal, unless its evaluation fails.
+    /// Creates a call without checking types. A call on literals becomes a literal, unless its evaluation fails or
+    /// depends on the settings or a collation.
     pub fn new_call(function: Function, arguments: Vec<Self>, data_type: DataType) -> Self {
-        let is_constant = arguments.iter().all(|argument| argument.as_literal().is_some());
-        let call = Self { kind: ExprKind::Call(function, arguments), data_type };
-        if is_constant && let Ok(datum) = call.evaluate(&|_| Datum::Null, &Bump::new()) {
-            return Self::new_literal(datum, call.data_type.clone());
+        let needs_collation =
+            arguments.first().is_some_and(|it| CollatedFunction::from_function(&function, &it.data_type).is_some());
+        let mut call = Self { kind: ExprKind::Call(function, arguments), data_type };
+        if !needs_collation && !call.depends_on_settings() {
+            _ = call.fold_constant();
         }
         call
+    }
+
+    /// Replaces a call on literals, other than a `COLLATE` marker, by its value. Returns whether it did.
+    pub fn fold_constant(&mut self) -> Result<bool, EvaluationError> {
+        let is_constant = self.as_call().is_some_and(|(function, arguments)| {
+            !matches!(function, Function::Collate(_)) && arguments.iter().all(|it| it.as_literal().is_some())
+        });
+        if is_constant {
+            self.kind = ExprKind::Literal(Value::new(self.evaluate(&|_| Datum::Null, &Bump::new())?));
+        }
+        Ok(is_constant)
     }
 
     /// Creates the conjunction of boolean operands, flattening nested conjunctions.
@@ -210,9 +271,10 @@ impl<C> Expr<C> {
     /// Returns false only if evaluation succeeds for all column values.
     pub fn is_fallible(&self) -> bool {
         self.as_call().is_some_and(|(function, arguments)| match (function, arguments) {
-            (Function::Cast, [source]) if coercion::is_infallible_cast(&source.data_type, &self.data_type) => {
+            (_, [source]) if function.is_cast() && coercion::is_infallible_cast(&source.data_type, &self.data_type) => {
                 source.is_fallible()
             }
+            (Function::Builtin(builtin), _) if may_exceed_containment_budget(builtin.get_name(), arguments) => true,
             _ => function.is_fallible() || arguments.iter().any(Self::is_fallible),
         })
     }

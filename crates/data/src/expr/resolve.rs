@@ -59,7 +59,7 @@ pub fn resolve_operator<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
 ///
 /// Special syntax maps to `extract(field, source)`, `strpos`, `substring`, `btrim`, `ltrim`, `rtrim`,
 /// `like_escape(pattern, escape)` and `timezone(zone, source)`.
-pub fn resolve_function<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<C> {
+pub fn resolve_function<C: Clone>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<C> {
     let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
     if VOLATILE_FUNCTIONS.split_ascii_whitespace().any(|volatile_name| volatile_name == name) {
         return Err(TypeError::Volatile(format!("volatile function {name}")));
@@ -85,8 +85,14 @@ pub fn resolve_function<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
 }
 
 /// The result has the type of the first argument, after any conversion that PostgreSQL's `=` operator needs.
-fn resolve_null_if<C>(arguments: Vec<Expr<C>>) -> Resolved<C> {
+fn resolve_null_if<C: Clone>(arguments: Vec<Expr<C>>) -> Resolved<C> {
     let first_type = arguments[0].data_type.clone();
+    // A local time that a transition skips does not survive a conversion to UTC and back.
+    if let (DataType::Date | DataType::Timestamp(_), DataType::TimestampTz(_)) = (&first_type, &arguments[1].data_type)
+    {
+        let first = arguments[0].clone();
+        return resolve_case(vec![(resolve_operator("=", arguments)?, Expr::new_null())], Some(first));
+    }
     let arguments = coerce_equality_operands(arguments)?;
     let operand_type = arguments[0].data_type.clone();
     let call = Expr::new_call(Function::NullIf, arguments, operand_type);

@@ -1,5 +1,7 @@
 //! Arithmetic on dates, timestamps and intervals, and their constructors.
 
+use std::borrow::Cow;
+
 use bigdecimal::ToPrimitive;
 use chrono::{Months, NaiveDate};
 
@@ -8,8 +10,16 @@ use crate::datetime::{
     MICROSECONDS_PER_SECOND, check_timestamp, convert_timestamp_to_date, is_infinite, join_timestamp, split_timestamp,
 };
 use crate::datum::MICROSECONDS_PER_DAY;
-use crate::error::{Result, abbreviate_input};
-use crate::{Datum, EvaluationError, Interval};
+use crate::error::Result;
+use crate::{Datum, EvaluationError, Interval, ZoneRules};
+
+impl Call<'_, '_> {
+    /// Returns the zone in which the date or timestamp at `index` has its fields.
+    pub(super) fn get_source_zone(&self, index: usize) -> &ZoneRules {
+        static UTC: ZoneRules = ZoneRules::UTC;
+        if matches!(self.arguments[index], Datum::TimestampTz(_)) { &self.settings.time_zone } else { &UTC }
+    }
+}
 
 pub(super) fn register_functions(catalog: &mut Catalog) {
     catalog.add("+(date, int4) -> date", |call| add_days(call.get_timestamp(0), call.get_integer(1)));
@@ -19,12 +29,7 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
     for (source, result) in [("date", "timestamp"), ("timestamp", "timestamp"), ("timestamptz", "timestamptz")] {
         catalog.add(&format!("+({source}, interval) -> {result}"), add_interval);
         catalog.add(&format!("+(interval, {source}) -> {result}"), |call| call.swap_arguments(add_interval));
-        catalog.add(&format!("-({source}, interval) -> {result}"), |call| {
-            call.create_timestamp(shift_timestamp(
-                call.get_timestamp(0),
-                combine_intervals(Interval::default(), call.get_interval(1), -1)?,
-            )?)
-        });
+        catalog.add(&format!("-({source}, interval) -> {result}"), subtract_interval);
         catalog.add(&format!("isfinite({source}) -> bool"), |call| {
             Ok(Datum::Boolean(!is_infinite(call.get_timestamp(0))))
         });
@@ -33,6 +38,7 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
         catalog
             .add(&format!("-({source}, {source}) -> interval"), |call| subtract_timestamps(call).map(Datum::Interval));
         catalog.add(&format!("timezone(text, {source}) -> {other}"), convert_time_zone);
+        catalog.add(&format!("timezone(interval, {source}) -> {other}"), convert_time_zone);
         catalog.add(&format!("date_bin(interval, {source}, {source}) -> {source}"), bin_timestamp);
     }
     catalog.add("to_timestamp(float8) -> timestamptz", |call| convert_epoch(call.get_float(0)).map(Datum::TimestampTz));
@@ -65,8 +71,26 @@ fn add_days(midnight: i64, days: i64) -> Result<Datum<'static>> {
     shifted.map(convert_timestamp_to_date).map(Datum::Date).map_err(|_| EvaluationError::from_overflow("date"))
 }
 
+/// Months and days are added to the local time of a `timestamp with time zone`, each with its own conversion to UTC.
 fn add_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
-    call.create_timestamp(shift_timestamp(call.get_timestamp(0), call.get_interval(1))?)
+    let mut timestamp = call.get_timestamp(0);
+    let interval = call.get_interval(1);
+    let zone = call.get_source_zone(0);
+    if zone.is_utc() || is_infinite(timestamp) {
+        return call.create_timestamp(shift_timestamp(timestamp, interval)?);
+    }
+    let zero = Interval::default();
+    for step in [Interval { months: interval.months, ..zero }, Interval { days: interval.days, ..zero }] {
+        if step != zero {
+            timestamp = zone.convert_to_utc(shift_timestamp(zone.convert_to_local(timestamp), step)?);
+        }
+    }
+    call.create_timestamp(check_timestamp(timestamp.checked_add(interval.microseconds))?)
+}
+
+fn subtract_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
+    let negated = combine_intervals(Interval::default(), call.get_interval(1), -1)?;
+    add_interval(&Call { arguments: &[call.arguments[0], Datum::Interval(negated)], ..*call })
 }
 
 /// Adds months, clamping the day to the length of the month, then days, then time.
@@ -119,13 +143,28 @@ pub(crate) fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> 
     Interval::from_fields(fields.map(|field| field.to_i128().unwrap_or(i128::MAX))).map(Datum::Interval)
 }
 
+/// Implements `AT TIME ZONE`.
 fn convert_time_zone<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
-    let zone = call.get_text(0);
-    if !["utc", "gmt", "etc/utc", "z"].iter().any(|name| zone.eq_ignore_ascii_case(name)) {
-        let zone = abbreviate_input(zone);
-        return Err(EvaluationError::from_argument(format_args!("time zone \"{zone}\" is not supported; only UTC is")));
+    let source = call.get_timestamp(1);
+    if is_infinite(source) {
+        return call.create_timestamp(source);
     }
-    call.create_timestamp(call.get_timestamp(1))
+    let zone = match call.arguments[0] {
+        Datum::Interval(Interval { months: 0, days: 0, microseconds }) => {
+            let offset_seconds = (microseconds / MICROSECONDS_PER_SECOND).to_i32();
+            Cow::Owned(ZoneRules::from_offset(
+                offset_seconds.ok_or_else(|| EvaluationError::from_overflow("timestamp"))?,
+            ))
+        }
+        interval @ Datum::Interval(_) => {
+            let message = format_args!("interval time zone \"{interval}\" must not include months or days");
+            return Err(EvaluationError::from_argument(message));
+        }
+        _ => call.settings.named_zones.find_zone(call.get_text(0))?,
+    };
+    let is_instant = matches!(call.arguments[1], Datum::TimestampTz(_));
+    let converted = if is_instant { zone.convert_to_local(source) } else { zone.convert_to_utc(source) };
+    call.create_timestamp(check_timestamp(Some(converted))?)
 }
 
 fn bin_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {

@@ -5,8 +5,8 @@ use chrono::{Datelike, Days, NaiveDate};
 
 use super::{Call, Catalog};
 use crate::datetime::{
-    MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, is_infinite, join_timestamp,
-    split_timestamp,
+    MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, check_timestamp, is_infinite,
+    join_timestamp, split_timestamp,
 };
 use crate::datum::MICROSECONDS_PER_DAY;
 use crate::error::{Result, abbreviate_input};
@@ -22,6 +22,7 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
     for source in ["timestamp", "timestamptz"] {
         catalog.add(&format!("date_trunc(text, {source}) -> {source}"), truncate_timestamp);
     }
+    catalog.add("date_trunc(text, timestamptz, text) -> timestamptz", truncate_timestamp);
     catalog.add("date_trunc(text, interval) -> interval", truncate_interval);
     for source in ["date", "timestamp", "timestamptz", "interval"] {
         catalog.add(&format!("extract(text, {source}) -> numeric"), extract_field);
@@ -31,7 +32,9 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
 
 fn create_unit_error(call: &Call<'_, '_>) -> EvaluationError {
     let unit = abbreviate_input(call.get_text(0));
-    EvaluationError::from_argument(format_args!("unit \"{unit}\" is not recognized or not supported for this type"))
+    EvaluationError::from_argument(format_args!(
+        "unit \"{unit}\" is not recognized or not supported for this type; use one such as hour, day, month or year"
+    ))
 }
 
 fn get_unit(call: &Call<'_, '_>) -> Result<TimeUnit> {
@@ -42,8 +45,15 @@ fn truncate_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     if is_infinite(call.get_timestamp(1)) {
         return Ok(call.arguments[1]);
     }
-    let (unit, (date, time)) = (get_unit(call)?, split_timestamp(call.get_timestamp(1)));
+    let named_zone = call.has_argument(2).then(|| call.settings.named_zones.find_zone(call.get_text(2))).transpose()?;
+    let zone = named_zone.as_deref().unwrap_or(call.get_source_zone(1));
+    let unit = get_unit(call)?;
+    let (date, time) = split_timestamp(zone.convert_to_local(call.get_timestamp(1)));
     let length = unit.get_length();
+    if unit < TimeUnit::Day {
+        // The source's offset stays, so a repeated hour is truncated to its own start.
+        return call.create_timestamp(check_timestamp(Some(call.get_timestamp(1) - time % length))?);
+    }
     let start_date = match unit {
         TimeUnit::Week => date.checked_sub_days(Days::new(date.weekday().num_days_from_monday().into())),
         _ if unit >= TimeUnit::Month => {
@@ -54,7 +64,7 @@ fn truncate_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
         }
         _ => Some(date),
     };
-    call.create_timestamp(join_timestamp(start_date, if unit < TimeUnit::Day { time - time % length } else { 0 })?)
+    call.create_timestamp(check_timestamp(Some(zone.convert_to_utc(join_timestamp(start_date, 0)?)))?)
 }
 
 fn truncate_interval<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
@@ -77,8 +87,15 @@ fn extract_field<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     let value = match call.arguments[1] {
         Datum::Interval(interval) => extract_interval_field(interval, &name, unit),
         _ if is_pure_date && unit.is_some_and(|unit| unit < TimeUnit::Day) => None,
+        Datum::TimestampTz(instant) if let Some(get_field) = find_offset_field(&name) => {
+            if is_infinite(instant) {
+                return Ok(Datum::Null);
+            }
+            Some((get_field(call.settings.time_zone.get_offset(instant)).into(), 0))
+        }
         _ if is_infinite(call.get_timestamp(1)) => return extract_infinite_field(call, &name, unit),
-        _ => extract_timestamp_field(call.get_timestamp(1), &name, unit),
+        _ if name == "epoch" => Some((call.get_timestamp(1).into(), 6)),
+        _ => extract_timestamp_field(call.get_source_zone(1).convert_to_local(call.get_timestamp(1)), &name, unit),
     };
     let (digits, scale) = value.ok_or_else(|| create_unit_error(call))?;
     if is_double {
@@ -86,6 +103,16 @@ fn extract_field<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     }
     Number::Finite(BigDecimal::new(digits.into(), scale).with_scale(if is_pure_date { 0 } else { scale }))
         .into_datum(call.arena)
+}
+
+/// Returns the function that computes the field `name` from a UTC offset in seconds.
+fn find_offset_field(name: &str) -> Option<fn(i32) -> i32> {
+    match name {
+        "timezone" => Some(|offset_seconds| offset_seconds),
+        "timezone_hour" => Some(|offset_seconds| offset_seconds / 3600),
+        "timezone_minute" => Some(|offset_seconds| offset_seconds / 60 % 60),
+        _ => None,
+    }
 }
 
 /// Rounds at the same steps as PostgreSQL. `unit` is `None` for the epoch.

@@ -1,13 +1,15 @@
 //! Operators and functions of json and jsonb.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
 use bumpalo::Bump;
 
-use super::{Call, Catalog};
+use super::{Call, Catalog, json_containment};
 use crate::datum::decode_utf8;
 use crate::error::Result;
 use crate::json::{append_json_array, append_json_string, append_postgres_json};
 use crate::jsonb::{JsonNode, Member, canonicalize_jsonb};
-use crate::numeric::compare_numerics;
 use crate::text::allocate_bytes;
 use crate::{DataType, Datum, EvaluationError, append_text};
 
@@ -18,22 +20,25 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
         catalog.add(&format!("{json}_build_object(any...) -> {json}"), build_object).accept_nulls();
         catalog.add(&format!("{json}_build_array(any...) -> {json}"), build_array).accept_nulls();
     }
+    // The binder replaces the row by the name and the value of each field.
+    catalog.add("row_to_json(any...) -> json", convert_row).accept_nulls();
     catalog.add("array_to_json(anyarray) -> json", convert_argument);
     catalog.add("[](jsonb, text) -> jsonb", |call| extract_path(call, call.arguments[1..].iter().copied()));
     catalog.add("[](jsonb, int4) -> jsonb", |call| {
         extract_path(call, [call.get_integer(1).to_string().as_str().into()].into_iter())
     });
+    // `Expr::is_fallible` tells by the arguments whether these two can exceed their budget.
     catalog.add("@>(jsonb, jsonb) -> bool", contains_document).mark_infallible();
     catalog.add("<@(jsonb, jsonb) -> bool", |call| call.swap_arguments(contains_document)).mark_infallible();
     catalog
-        .add("?(jsonb, text) -> bool", |call| Ok(has_key(&get_node(call, 0), call.get_text(1)).into()))
+        .add("?(jsonb, text) -> bool", |call| Ok(list_keys(call).contains(&call.get_text(1).into()).into()))
         .mark_infallible();
     catalog.add("?|(jsonb, text[]) -> bool", |call| Ok(probe_keys(call).any(|is_present| is_present).into()));
     catalog.add("?&(jsonb, text[]) -> bool", |call| Ok(probe_keys(call).all(|is_present| is_present).into()));
     catalog.add("||(jsonb, jsonb) -> jsonb", concatenate_documents);
-    catalog.add("-(jsonb, text) -> jsonb", |call| delete_keys(call, &[call.get_text(1)]));
+    catalog.add("-(jsonb, text) -> jsonb", |call| delete_keys(call, &[call.get_text(1)].into()));
     catalog.add("-(jsonb, text[]) -> jsonb", |call| {
-        delete_keys(call, &call.get_array(1).iter().filter_map(Datum::as_str).collect::<Vec<_>>())
+        delete_keys(call, &call.get_array(1).iter().filter_map(Datum::as_str).collect())
     });
     catalog.add("-(jsonb, int4) -> jsonb", delete_element);
 }
@@ -84,6 +89,19 @@ fn convert_argument<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
 
 fn build_array<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     write_result(call, |output| append_json_array(output, call.arguments.iter().copied(), b", ", append_postgres_json))
+}
+
+fn convert_row<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
+    write_result(call, |output| {
+        output.push(b'{');
+        for (index, &[name, value]) in call.arguments.as_chunks().0.iter().enumerate() {
+            output.extend_from_slice(if index > 0 { b"," } else { b"" });
+            append_postgres_json(output, name);
+            output.push(b':');
+            append_postgres_json(output, value);
+        }
+        output.push(b'}');
+    })
 }
 
 fn build_object<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
@@ -161,50 +179,26 @@ fn extract_path<'a, 'b>(call: &Call<'a, '_>, mut path: impl Iterator<Item = Datu
 }
 
 fn contains_document<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
-    let (container, content) = (get_node(call, 0), get_node(call, 1));
-    let is_scalar = !matches!(content, JsonNode::Array(_) | JsonNode::Object(_));
-    // Only at the top level does an array contain a scalar.
-    let wraps_content = is_scalar && matches!(container, JsonNode::Array(_));
-    let content = if wraps_content { JsonNode::Array(vec![call.get_text(1)]) } else { content };
-    Ok(contains_node(&container, &content).into())
+    json_containment::contains_document(call.get_text(0), call.get_text(1)).map(Datum::Boolean)
 }
 
-fn contains_node(container: &JsonNode<'_>, content: &JsonNode<'_>) -> bool {
-    match (container, content) {
-        (JsonNode::Null, JsonNode::Null) => true,
-        (JsonNode::Boolean(left), JsonNode::Boolean(right)) => left == right,
-        (JsonNode::Number(left), JsonNode::Number(right)) => {
-            compare_numerics(left.as_bytes(), right.as_bytes()).is_eq()
-        }
-        (JsonNode::String(left), JsonNode::String(right)) => left == right,
-        (JsonNode::Array(elements), JsonNode::Array(probes)) => {
-            let elements: Vec<_> = elements.iter().map(|element| JsonNode::from_valid(element)).collect();
-            let mut probes = probes.iter().map(|probe| JsonNode::from_valid(probe));
-            probes.all(|probe| elements.iter().any(|element| contains_node(element, &probe)))
-        }
-        (JsonNode::Object(_), JsonNode::Object(members)) => members.iter().all(|(key, value)| {
-            find_member(container, key)
-                .is_some_and(|member| contains_node(&JsonNode::from_valid(member), &JsonNode::from_valid(value)))
-        }),
-        _ => false,
-    }
+fn parse_string(element: &str) -> Option<Cow<'_, str>> {
+    if let JsonNode::String(string) = JsonNode::from_valid(element) { Some(string) } else { None }
 }
 
-fn is_string_among(element: &str, strings: &[&str]) -> bool {
-    matches!(JsonNode::from_valid(element), JsonNode::String(string) if strings.contains(&&*string))
-}
-
-fn has_key(node: &JsonNode<'_>, key: &str) -> bool {
-    match node {
-        JsonNode::String(string) => string == key,
-        JsonNode::Array(elements) => elements.iter().any(|element| is_string_among(element, &[key])),
-        _ => find_member(node, key).is_some(),
+/// Returns the strings that `?` finds in the first argument.
+fn list_keys<'a>(call: &Call<'a, '_>) -> Vec<Cow<'a, str>> {
+    match get_node(call, 0) {
+        JsonNode::String(string) => vec![string],
+        JsonNode::Array(elements) => elements.into_iter().filter_map(parse_string).collect(),
+        JsonNode::Object(members) => members.into_iter().map(|(key, _)| key).collect(),
+        _ => Vec::new(),
     }
 }
 
 fn probe_keys<'a>(call: &Call<'a, '_>) -> impl Iterator<Item = bool> + use<'a> {
-    let node = get_node(call, 0);
-    call.get_array(1).iter().filter_map(Datum::as_str).map(move |key| has_key(&node, key))
+    let keys = BTreeSet::from_iter(list_keys(call));
+    call.get_array(1).iter().filter_map(Datum::as_str).map(move |key| keys.contains(key))
 }
 
 fn write_array<'a>(call: &Call<'a, '_>, elements: impl IntoIterator<Item = &'a str>) -> Result<Datum<'a>> {
@@ -233,11 +227,12 @@ fn concatenate_documents<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     }
 }
 
-fn delete_keys<'a>(call: &Call<'a, '_>, keys: &[&str]) -> Result<Datum<'a>> {
+fn delete_keys<'a>(call: &Call<'a, '_>, keys: &BTreeSet<&str>) -> Result<Datum<'a>> {
     match get_node(call, 0) {
-        JsonNode::Object(members) => write_object(call, members.into_iter().filter(|(key, _)| !keys.contains(&&**key))),
+        JsonNode::Object(members) => write_object(call, members.into_iter().filter(|(key, _)| !keys.contains(&**key))),
         JsonNode::Array(elements) => {
-            write_array(call, elements.into_iter().filter(|element| !is_string_among(element, keys)))
+            let is_deleted = |element| parse_string(element).is_some_and(|string| keys.contains(&*string));
+            write_array(call, elements.into_iter().filter(|element| !is_deleted(element)))
         }
         _ => Err(EvaluationError::from_argument("cannot delete from scalar")),
     }

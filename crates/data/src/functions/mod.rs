@@ -4,10 +4,12 @@ mod array;
 mod datetime;
 mod datetime_fields;
 mod json;
+mod json_containment;
 mod like;
 mod math;
 mod string;
 mod to_char;
+mod work_budget;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,13 +19,16 @@ use std::sync::LazyLock;
 use bumpalo::Bump;
 pub(crate) use datetime::scale_interval;
 pub(crate) use json::finish_json;
+pub(crate) use json_containment::may_exceed_containment_budget;
+pub(crate) use like::{match_folded_pattern, match_pattern};
+use work_budget::WorkBudget;
 
 use crate::datum::decode_utf8;
 use crate::error::Result;
 use crate::expr::Signature;
 use crate::numeric::Number;
 use crate::text::allocate_bytes;
-use crate::{DataType, Datum, Interval, Row};
+use crate::{DataType, Datum, Interval, Row, SessionSettings};
 
 type Implementation = for<'a> fn(&Call<'a, '_>) -> Result<Datum<'a>>;
 
@@ -119,6 +124,8 @@ pub(crate) struct Call<'a, 'b> {
     pub arguments: &'b [Datum<'a>],
     pub result_type: &'b DataType,
     pub arena: &'a Bump,
+    /// The defaults, unless the call is that of a `ConfiguredFunction`.
+    pub settings: &'b SessionSettings,
 }
 
 macro_rules! define_accessor {

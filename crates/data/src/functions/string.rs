@@ -1,12 +1,15 @@
-//! String operators and functions. Under collation C, case conversion changes only ASCII letters.
+//! String operators and functions. Case conversion here is that of collation C, and the others are in `expr::collated`.
+
+use std::collections::BTreeMap;
 
 use md5::{Digest, Md5};
+use smallvec::SmallVec;
 
 use super::{Call, Catalog};
 use crate::error::Result;
 use crate::expr::cast_datum;
 use crate::text::{check_value_size, join_texts, split_characters};
-use crate::{DataType, Datum, EvaluationError};
+use crate::{CaseConversion, Collation, DataType, Datum, EvaluationError};
 
 pub(super) fn register_functions(catalog: &mut Catalog) {
     for parameters in ["text, text", "text, anynonarray", "anynonarray, text"] {
@@ -69,13 +72,13 @@ fn register_slicing_functions(catalog: &mut Catalog) {
     });
     for parameters in ["text", "text, text"] {
         catalog.add(&format!("btrim({parameters}) -> text"), |call| {
-            Ok(call.get_text(0).trim_matches(|character| get_fill(call, 1).contains(character)).into())
+            Ok(call.get_text(0).trim_matches(create_fill_test(call)).into())
         });
         catalog.add(&format!("ltrim({parameters}) -> text"), |call| {
-            Ok(call.get_text(0).trim_start_matches(|character| get_fill(call, 1).contains(character)).into())
+            Ok(call.get_text(0).trim_start_matches(create_fill_test(call)).into())
         });
         catalog.add(&format!("rtrim({parameters}) -> text"), |call| {
-            Ok(call.get_text(0).trim_end_matches(|character| get_fill(call, 1).contains(character)).into())
+            Ok(call.get_text(0).trim_end_matches(create_fill_test(call)).into())
         });
     }
     catalog.add("split_part(text, text, int4) -> text", select_field);
@@ -84,18 +87,22 @@ fn register_slicing_functions(catalog: &mut Catalog) {
 fn register_mapping_functions(catalog: &mut Catalog) {
     catalog.add("lower(text) -> text", |call| map_bytes(call, <[u8]>::make_ascii_lowercase)).mark_infallible();
     catalog.add("upper(text) -> text", |call| map_bytes(call, <[u8]>::make_ascii_uppercase)).mark_infallible();
-    catalog.add("initcap(text) -> text", |call| map_bytes(call, capitalize_words)).mark_infallible();
+    catalog
+        .add("initcap(text) -> text", |call| {
+            call.create_text(Collation::C.convert_case(CaseConversion::InitCap, call.get_text(0)))
+        })
+        .mark_infallible();
     catalog.add("reverse(text) -> text", |call| call.create_text(call.get_text(0).chars().rev().collect::<String>()));
     catalog.add("replace(text, text, text) -> text", |call| {
         let fields = split_fields(call.get_text(0), call.get_text(1)).into_iter().map(Datum::from);
         join_texts(fields, call.get_bytes(2), call.arena)
     });
     catalog.add("translate(text, text, text) -> text", |call| {
-        let (sources, targets) = (call.get_text(1), call.get_text(2));
-        let translate = |character| match sources.chars().position(|source| source == character) {
-            Some(index) => targets.chars().nth(index),
-            None => Some(character),
-        };
+        let (mut targets, mut replacements) = (call.get_text(2).chars(), BTreeMap::new());
+        for source in call.get_text(1).chars() {
+            replacements.entry(source).or_insert(targets.next());
+        }
+        let translate = |character| replacements.get(&character).copied().unwrap_or(Some(character));
         call.create_text(call.get_text(0).chars().filter_map(translate).collect::<String>())
     });
     catalog.add("repeat(text, int4) -> text", |call| {
@@ -118,7 +125,14 @@ fn register_mapping_functions(catalog: &mut Catalog) {
 
 fn concatenate_operands<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     let convert = |index: usize| cast_datum(call.arguments[index], &DataType::Text, call.arena);
-    join_texts([convert(0)?, convert(1)?], b"", call.arena)
+    let (Datum::Text(left), Datum::Text(right)) = (convert(0)?, convert(1)?) else {
+        unreachable!("the operands are not NULL")
+    };
+    check_value_size(left.len() + right.len())?;
+    let text = call.arena.alloc_slice_fill_copy(left.len() + right.len(), 0);
+    text[..left.len()].copy_from_slice(left);
+    text[left.len()..].copy_from_slice(right);
+    Ok(Datum::Text(text))
 }
 
 fn join_arguments<'a>(call: &Call<'a, '_>, separator: &[u8], first_index: usize) -> Result<Datum<'a>> {
@@ -136,6 +150,13 @@ fn split_at_character(text: &str, character_count: i64) -> (&str, &str) {
 /// Returns the optional argument at `index` that lists the characters to trim or to pad with.
 fn get_fill<'a>(call: &Call<'a, '_>, index: usize) -> &'a str {
     if call.has_argument(index) { call.get_text(index) } else { " " }
+}
+
+/// Returns a test for the characters to trim.
+fn create_fill_test(call: &Call<'_, '_>) -> impl Fn(char) -> bool + use<> {
+    let mut characters: SmallVec<[char; 8]> = get_fill(call, 1).chars().collect();
+    characters.sort_unstable();
+    move |character| characters.binary_search(&character).is_ok()
 }
 
 fn extract_substring<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
@@ -168,14 +189,6 @@ fn map_bytes<'a>(call: &Call<'a, '_>, map: fn(&mut [u8])) -> Result<Datum<'a>> {
     let text = call.arena.alloc_slice_copy(call.get_bytes(0));
     map(text);
     Ok(Datum::Text(text))
-}
-
-fn capitalize_words(text: &mut [u8]) {
-    let mut is_inside_word = false;
-    for byte in text {
-        *byte = if is_inside_word { byte.to_ascii_lowercase() } else { byte.to_ascii_uppercase() };
-        is_inside_word = byte.is_ascii_alphanumeric();
-    }
 }
 
 fn pad_text<'a>(call: &Call<'a, '_>, pads_left: bool) -> Result<Datum<'a>> {

@@ -26,6 +26,8 @@ const MONTH_NAMES: [&str; 12] = [
     "November",
     "December",
 ];
+const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+const JULIAN_DAY_OF_EPOCH: i64 = 2_440_588;
 const DAY_NAMES: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 
 pub(super) fn register_functions(catalog: &mut Catalog) {
@@ -41,6 +43,12 @@ pub(super) fn register_functions(catalog: &mut Catalog) {
 enum Field {
     Number(i64, usize),
     Name(&'static str, usize),
+    /// Digits that are the same with `FM`.
+    Digits(String),
+    /// Text that takes no prefix or suffix.
+    Verbatim(String),
+    /// A UTC offset in seconds.
+    Offset(i32),
 }
 
 fn format_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
@@ -48,6 +56,9 @@ fn format_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     if is_infinite(timestamp) || template.is_empty() {
         return Ok(Datum::Null);
     }
+    let zone = call.get_source_zone(0);
+    let local_time = zone.convert_to_local(timestamp);
+    let offset_seconds = zone.get_offset(timestamp);
     let mut output = String::new();
     while !template.is_empty() {
         let prefix = take_keyword(&mut template, "FM TM");
@@ -56,17 +67,16 @@ fn format_timestamp<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
             continue;
         };
         let suffix = take_keyword(&mut template, "TH SP");
-        let field = get_field(timestamp, &pattern.to_ascii_uppercase());
-        let field = field.filter(|_| suffix.is_none() && prefix.is_none_or(|prefix| prefix.eq_ignore_ascii_case("FM")));
+        let is_translated = prefix.is_some_and(|prefix| prefix.eq_ignore_ascii_case("TM"));
+        let field = get_field(local_time, offset_seconds, &pattern.to_ascii_uppercase()).filter(|_| !is_translated);
         let field = field.ok_or_else(|| {
-            let pattern = [prefix.unwrap_or(""), pattern, suffix.unwrap_or("")].concat();
+            let rewrite = if is_translated { "remove TM, which depends on lc_time" } else { "use OF for the offset" };
+            let prefix = prefix.unwrap_or_default();
             EvaluationError::from_argument(format_args!(
-                "to_char pattern {pattern} is not supported; quote literal text"
+                "to_char pattern {prefix}{pattern} is not supported; {rewrite}, or quote literal text"
             ))
         })?;
-        // Fractions of a second are padded even with `FM`.
-        let is_padded = prefix.is_none() || ["MS", "US"].contains(&pattern.to_ascii_uppercase().as_str());
-        output.push_str(&format_field(field, pattern, is_padded));
+        output.push_str(&format_field(field, pattern, prefix.is_none(), suffix));
         check_value_size(output.len())?;
     }
     call.create_text(output)
@@ -98,15 +108,33 @@ fn copy_literal(template: &mut &str, output: &mut String) {
     *template = characters.as_str();
 }
 
-fn get_field(timestamp: i64, uppercase_pattern: &str) -> Option<Field> {
+fn get_field(timestamp: i64, offset_seconds: i32, uppercase_pattern: &str) -> Option<Field> {
     let (date, time) = split_timestamp(timestamp);
     let ((is_common_era, year), seconds) = (date.year_ce(), time / 1_000_000);
     let month_name = MONTH_NAMES[date.month0() as usize];
     let day_name = DAY_NAMES[date.weekday().num_days_from_monday() as usize];
+    let iso_year = i64::from(date.iso_week().year());
+    let iso_year = if iso_year > 0 { iso_year } else { 1 - iso_year };
+    let century = i64::from(year.div_ceil(100)) * if is_common_era { 1 } else { -1 };
+    let format_fraction =
+        |digit_count: usize| Field::Digits(format!("{:06}", time % 1_000_000)[..digit_count].to_owned());
     Some(match uppercase_pattern {
         "YYYY" => Field::Number(year.into(), 4),
+        "Y,YYY" => Field::Digits(format!("{},{:03}", year / 1000, year % 1000)),
+        "YYY" => Field::Number((year % 1000).into(), 3),
         "YY" => Field::Number((year % 100).into(), 2),
-        "IYYY" if is_common_era && year > 1 => Field::Number(date.iso_week().year().into(), 4),
+        "Y" => Field::Number((year % 10).into(), 1),
+        "IYYY" => Field::Number(iso_year, 4),
+        "IYY" => Field::Number(iso_year % 1000, 3),
+        "IY" => Field::Number(iso_year % 100, 2),
+        "I" => Field::Number(iso_year % 10, 1),
+        "CC" => Field::Number(century, if is_common_era { 2 } else { 3 }),
+        "AD" | "BC" => Field::Name(if is_common_era { "AD" } else { "BC" }, 0),
+        "A.D." | "B.C." => Field::Name(if is_common_era { "A.D." } else { "B.C." }, 0),
+        "J" => Field::Number(i64::from(date.to_epoch_days()) + JULIAN_DAY_OF_EPOCH, 1),
+        "RM" => Field::Name(ROMAN_MONTHS[date.month0() as usize], 4),
+        "W" => Field::Number((date.day0() / 7 + 1).into(), 1),
+        "IDDD" => Field::Number((date.iso_week().week0() * 7 + date.weekday().number_from_monday()).into(), 3),
         "Q" => Field::Number(date.quarter().into(), 1),
         "MM" => Field::Number(date.month().into(), 2),
         "IW" => Field::Number(date.iso_week().week().into(), 2),
@@ -119,8 +147,18 @@ fn get_field(timestamp: i64, uppercase_pattern: &str) -> Option<Field> {
         "HH12" | "HH" => Field::Number((seconds / 3600 + 11) % 12 + 1, 2),
         "MI" => Field::Number(seconds / 60 % 60, 2),
         "SS" => Field::Number(seconds % 60, 2),
-        "MS" => Field::Number(time / 1000 % 1000, 3),
-        "US" => Field::Number(time % 1_000_000, 6),
+        "SSSS" | "SSSSS" => Field::Number(seconds, 1),
+        "FF1" => format_fraction(1),
+        "FF2" => format_fraction(2),
+        "FF3" | "MS" => format_fraction(3),
+        "FF4" => format_fraction(4),
+        "FF5" => format_fraction(5),
+        "FF6" | "US" => format_fraction(6),
+        "OF" => Field::Offset(offset_seconds),
+        "TZH" => Field::Verbatim(format!("{}{:02}", get_sign(offset_seconds), offset_seconds.abs() / 3600)),
+        "TZM" => Field::Verbatim(format!("{:02}", offset_seconds.abs() / 60 % 60)),
+        "FX" => Field::Verbatim(String::new()),
+        "A.M." | "P.M." => Field::Name(if seconds < 12 * 3600 { "A.M." } else { "P.M." }, 0),
         "MONTH" => Field::Name(month_name, 9),
         "MON" => Field::Name(&month_name[..3], 0),
         "DAY" => Field::Name(day_name, 9),
@@ -130,11 +168,39 @@ fn get_field(timestamp: i64, uppercase_pattern: &str) -> Option<Field> {
     })
 }
 
+fn get_sign(offset_seconds: i32) -> char {
+    if offset_seconds < 0 { '-' } else { '+' }
+}
+
+/// Appends the English ordinal ending, in the letter case of `suffix`, if that is `TH`.
+fn append_ordinal_ending(digits: String, suffix: Option<&str>) -> String {
+    let ending = match digits.as_bytes() {
+        [.., b'1', _] => "th",
+        [.., b'1'] => "st",
+        [.., b'2'] => "nd",
+        [.., b'3'] => "rd",
+        _ => "th",
+    };
+    match suffix {
+        Some("th") => digits + ending,
+        Some("TH") => digits + &ending.to_ascii_uppercase(),
+        _ => digits,
+    }
+}
+
 /// A name takes the letter case of `pattern`.
-fn format_field(field: Field, pattern: &str, is_padded: bool) -> String {
+fn format_field(field: Field, pattern: &str, is_padded: bool, suffix: Option<&str>) -> String {
     let get_width = |width| if is_padded { width } else { 0 };
     match field {
-        Field::Number(value, width) => format!("{value:0width$}", width = get_width(width)),
+        Field::Number(value, width) => {
+            append_ordinal_ending(format!("{value:0width$}", width = get_width(width)), suffix)
+        }
+        Field::Digits(digits) => append_ordinal_ending(digits, suffix),
+        Field::Verbatim(text) => text,
+        Field::Offset(seconds) => {
+            let hours = format!("{}{:0width$}", get_sign(seconds), seconds.abs() / 3600, width = get_width(2));
+            if seconds % 3600 == 0 { hours } else { format!("{hours}:{:02}", seconds.abs() / 60 % 60) }
+        }
         Field::Name(name, width) => {
             let name = format!("{name:width$}", width = get_width(width));
             match pattern.as_bytes() {

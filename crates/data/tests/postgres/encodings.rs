@@ -40,7 +40,7 @@ fn order_sort_keys_as_postgres_does() {
             for suffix in [0, u8::MAX] {
                 let actual = rank_by_encoding(&operands, |datum| {
                     let mut key = Vec::new();
-                    append_sort_key(&mut key, datum, &data_type, SortOrder { descending, nulls_first });
+                    append_sort_key(&mut key, datum, &data_type, SortOrder::new(descending, Some(nulls_first)));
                     [key, vec![suffix; 4]].concat()
                 });
                 let expected = oracle.query_column(&sql);

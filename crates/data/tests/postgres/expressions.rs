@@ -1,10 +1,12 @@
 //! Every operator, function and cast, on combinations of argument types: the same calls resolve as in PostgreSQL, to
 //! the same type, and give the same value or an error.
 
+use std::sync::Arc;
+
 use livejoin_data::*;
 use rand::seq::IndexedRandom;
 
-use crate::oracle::{Oracle, Outcome};
+use crate::oracle::{Oracle, Outcome, TIME_ZONES};
 use crate::values::{Operand, choose_text, create_operand, generate_operand, generate_text, list_types};
 
 type Resolver = Box<dyn Fn(Vec<Expr<usize>>) -> Result<Expr<usize>, TypeError>>;
@@ -32,12 +34,18 @@ impl Construct {
     }
 
     /// Typed operands are columns, and untyped operands are literals.
-    fn resolve_operands(&self, operands: &[Operand]) -> Result<Expr<usize>, TypeError> {
+    fn resolve_operands(
+        &self,
+        operands: &[Operand],
+        settings: &Arc<SessionSettings>,
+    ) -> Result<Expr<usize>, TypeError> {
         let arguments = operands.iter().enumerate().map(|(index, operand)| match &operand.data_type {
             DataType::Unknown => Expr::new_literal(operand.value.as_datum(), DataType::Unknown),
             data_type => Expr::new_column(index, data_type.clone()),
         });
-        (self.resolve)(arguments.collect())
+        let mut expression = (self.resolve)(arguments.collect())?;
+        SettingsBinder::new(settings.clone()).bind_expression(&mut expression)?;
+        Ok(expression)
     }
 }
 
@@ -45,6 +53,12 @@ impl Construct {
 fn generate_operands(oracle: &mut Oracle, types: &[DataType], inferred_types: &[DataType]) -> Vec<Operand> {
     let generate = |(data_type, inferred_type): (&DataType, &DataType)| match data_type {
         DataType::Unknown => create_operand(Some(&generate_text(&mut oracle.random, inferred_type)), data_type),
+        // The text of a stored value has an offset, so the session's zone does not change it.
+        _ if matches!(data_type.get_element_type().unwrap_or(data_type), DataType::TimestampTz(_)) => {
+            let value = generate_operand(&mut oracle.random, data_type).value;
+            let text = (!value.as_datum().is_null()).then(|| value.as_datum().to_string());
+            create_operand(text.as_deref(), data_type)
+        }
         _ => generate_operand(&mut oracle.random, data_type),
     };
     types.iter().zip(inferred_types).map(generate).collect()
@@ -66,7 +80,7 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
         sql = sql.replace(&format!("${index}"), &operand.sql);
     }
     let arena = Bump::new();
-    let (actual, message) = match construct.resolve_operands(operands) {
+    let (actual, message) = match construct.resolve_operands(operands, &oracle.settings) {
         Ok(expression) => {
             let result = expression.evaluate(&|&index| operands[index].value.as_datum(), &arena);
             assert!(result.is_ok() || expression.is_fallible(), "{sql} failed, but is marked infallible");
@@ -81,6 +95,13 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
         return;
     }
     let expected = oracle.evaluate_expression(&sql, "");
+    // A constant that fails for every finite value is refused, whereas PostgreSQL fails only when it meets such a value.
+    let has_no_finite_value = operands.iter().any(|it| it.sql.contains("NULL") || it.sql.contains("infinity"));
+    let is_constant_error =
+        |message: &str| ["unit ", "time zone ", "the stride"].iter().any(|it| message.starts_with(it));
+    if has_no_finite_value && message.as_deref().is_some_and(is_constant_error) {
+        return;
+    }
     if !is_documented_difference(&sql, operands, &actual, &expected) {
         oracle.compare_results(
             &construct.template,
@@ -101,8 +122,6 @@ fn is_documented_difference(sql: &str, operands: &[Operand], actual: &Outcome, e
         (_, Outcome::TypeError) => {
             has_operand(DataType::Integer.into_array()) && has_operand(DataType::Numeric(None).into_array())
         }
-        // A pattern that ends with the escape character.
-        (Outcome::Value { .. }, Outcome::EvaluationError) => sql.contains("~~") && sql.contains("_\\'"),
         (Outcome::EvaluationError, Outcome::Value { type_name, text: Some(text) }) => {
             let year = text.split('-').next().and_then(|year| year.parse::<u32>().ok());
             // PostgreSQL ignores punctuation in an interval, and so reads the array literal `{"1"}` as one.
@@ -117,27 +136,29 @@ fn is_documented_difference(sql: &str, operands: &[Operand], actual: &Outcome, e
 fn check_constructs(constructs: impl IntoIterator<Item = Construct>) {
     let mut oracle = Oracle::connect();
     let all_types = [list_types(), vec![DataType::Unknown]].concat();
-    for construct in constructs {
-        let mut combinations = vec![Vec::new()];
-        for _ in 0..construct.count_arguments() {
-            let extend = |prefix: &Vec<DataType>| {
-                all_types.iter().map(|next| [prefix, &[next.clone()][..]].concat()).collect::<Vec<_>>()
-            };
-            combinations = combinations.iter().flat_map(extend).collect();
-        }
-        let (accepted, refused): (Vec<_>, Vec<_>) =
-            combinations.into_iter().partition(|types| infer_types(&construct, types).is_some());
-        assert!(!accepted.is_empty(), "{} accepts no argument types", construct.template);
-        for (combinations, sample_count) in [(&accepted, 200), (&refused, 30)] {
-            for _ in 0..sample_count * oracle.scale {
-                let Some(types) = combinations.choose(&mut oracle.random) else { break };
-                let operands =
-                    generate_operands(&mut oracle, types, &infer_types(&construct, types).unwrap_or(types.clone()));
-                check_call(&mut oracle, &construct, &operands);
-            }
+    constructs.into_iter().for_each(|construct| check_construct(&mut oracle, &construct, &all_types, 200));
+    oracle.assert_no_differences();
+}
+
+/// Compares `accepted_count` calls that resolve, and a few that are refused.
+fn check_construct(oracle: &mut Oracle, construct: &Construct, all_types: &[DataType], accepted_count: usize) {
+    let mut combinations = vec![Vec::new()];
+    for _ in 0..construct.count_arguments() {
+        let extend = |prefix: &Vec<DataType>| {
+            all_types.iter().map(|next| [prefix, &[next.clone()][..]].concat()).collect::<Vec<_>>()
+        };
+        combinations = combinations.iter().flat_map(extend).collect();
+    }
+    let (accepted, refused): (Vec<_>, Vec<_>) =
+        combinations.into_iter().partition(|types| infer_types(construct, types).is_some());
+    assert!(!accepted.is_empty(), "{} accepts no argument types", construct.template);
+    for (combinations, sample_count) in [(&accepted, accepted_count), (&refused, accepted_count * 3 / 20)] {
+        for _ in 0..sample_count * oracle.scale {
+            let Some(types) = combinations.choose(&mut oracle.random) else { break };
+            let operands = generate_operands(oracle, types, &infer_types(construct, types).unwrap_or(types.clone()));
+            check_call(oracle, construct, &operands);
         }
     }
-    oracle.assert_no_differences();
 }
 
 fn list_binary_operators(names: &'static str) -> impl Iterator<Item = Construct> {
@@ -211,41 +232,111 @@ fn match_string_functions() {
     check_constructs(list_binary_operators("|| || ~~ ~~ ~~* !~~ !~~* ^@").chain(functions).chain([escape]));
 }
 
-#[test]
-fn match_date_and_time_functions() {
+fn list_time_functions() -> impl Iterator<Item = Construct> {
     let units = "microseconds milliseconds second minute hour day week month quarter year decade century millennium \
-                 epoch dow isodow doy isoyear";
+                 epoch dow isodow doy isoyear timezone timezone_hour timezone_minute";
     let with_field = |template: String, name: &'static str, field: &'static str| {
         Construct::new(template, move |mut arguments| {
             resolve_function(name, vec![Expr::new_string(field), arguments.remove(0)])
         })
     };
-    let fields = units.split_ascii_whitespace().flat_map(|unit| {
+    let fields = units.split_ascii_whitespace().flat_map(move |unit| {
         [
             with_field(format!("extract({unit} FROM $0)"), "extract", unit),
             with_field(format!("date_part('{unit}', $0)"), "date_part", unit),
             with_field(format!("date_trunc('{unit}', $0)"), "date_trunc", unit),
         ]
     });
-    let time_zone = with_field("$0 AT TIME ZONE 'UTC'".into(), "timezone", "UTC");
-    check_constructs(
-        list_functions("isfinite/1 to_timestamp/1 make_date/3 date_bin/3 date/1").chain(fields).chain([time_zone]),
-    );
+    list_functions("isfinite/1 date_bin/3 date/1").chain(fields)
 }
 
 #[test]
-fn match_timestamp_templates() {
+fn match_date_and_time_functions() {
+    check_constructs(list_time_functions().chain(list_templates()).chain(list_functions("to_timestamp/1 make_date/3")));
+}
+
+fn list_time_types() -> Vec<DataType> {
+    use DataType::*;
+    vec![Date, Timestamp(None), TimestampTz(None), Interval, TimestampTz(None).into_array(), Text, Unknown]
+}
+
+#[test]
+fn match_named_time_zones() {
+    let names = TIME_ZONES
+        .into_iter()
+        .chain("UTC europe/BERLIN CET pdt UTC+3 -05:30 <+03>-3:0:1 7 Etc/GMT-14 No/Where +0530".split(' '));
+    let mut oracle = Oracle::connect();
+    oracle.set_time_zone(TIME_ZONES[0]);
+    for zone in names {
+        let conversion = Construct::new(format!("$0 AT TIME ZONE '{zone}'"), move |mut arguments| {
+            resolve_function("timezone", vec![Expr::new_string(zone), arguments.remove(0)])
+        });
+        let truncations = ["hour", "day", "month"].map(|unit| {
+            Construct::new(format!("date_trunc('{unit}', $0, '{zone}')"), move |mut arguments| {
+                resolve_function(
+                    "date_trunc",
+                    vec![Expr::new_string(unit), arguments.remove(0), Expr::new_string(zone)],
+                )
+            })
+        });
+        check_construct(&mut oracle, &conversion, &list_time_types(), 200);
+        truncations.iter().for_each(|construct| check_construct(&mut oracle, construct, &list_time_types(), 50));
+    }
+    let by_interval = Construct::new("timezone($0, $1)", |arguments| resolve_function("timezone", arguments));
+    check_construct(&mut oracle, &by_interval, &list_time_types()[..4], 200);
+    oracle.assert_no_differences();
+}
+
+#[test]
+fn match_expressions_under_other_time_zones() {
+    let targets =
+        list_time_types().into_iter().filter(|target| !matches!(target, DataType::Unknown | DataType::Interval));
+    let arrays = [DataType::Text, DataType::Date].map(DataType::into_array);
+    let casts =
+        targets.chain(arrays).chain([DataType::Varchar(Some(21)), DataType::TimestampTz(Some(0))]).map(create_cast);
+    let functions = list_functions(
+        "coalesce/2 nullif/2 greatest/2 concat/2 concat_ws/3 array_to_string/2 to_json/1 to_jsonb/1 array_to_json/1 \
+         json_build_object/2 jsonb_build_array/2 array_append/2",
+    );
+    let operators = list_binary_operators("= < >= + + + - - - || ||");
+    let constructs =
+        Vec::from_iter(casts.chain(functions).chain(operators).chain(list_time_functions()).chain(list_templates()));
+    let mut oracle = Oracle::connect();
+    for zone in TIME_ZONES {
+        oracle.set_time_zone(zone);
+        constructs.iter().for_each(|construct| check_construct(&mut oracle, construct, &list_time_types(), 40));
+    }
+    oracle.assert_no_differences();
+}
+
+/// The library's abbreviations are PostgreSQL's.
+#[test]
+fn match_abbreviations() {
+    let mut oracle = Oracle::connect();
+    let sql = "SELECT abbrev || ' ' || extract(epoch FROM utc_offset)::int FROM pg_timezone_abbrevs";
+    for row in oracle.query_column(sql) {
+        let (name, offset) = row.split_once(' ').unwrap();
+        if let Some(actual) = ZoneRules::from_library_name(name) {
+            oracle.compare_results("abbreviation", name, actual, ZoneRules::from_offset(offset.parse().unwrap()));
+        }
+    }
+    oracle.assert_no_differences();
+}
+
+fn list_templates() -> impl Iterator<Item = Construct> {
     let templates = [
         r#"YYYY-MM-DD"T"HH24:MI:SS.MS"Z" US yy q"#,
         "Day, FMDay DY dy Dy Month FMMonth MONTH mon Mon FMDD FMHH12 hh:mi am PM FMMS FMUS FMSS FMYY FMYYYY",
         r#"IW WW DDD D ID é \" \\ "a\"b\\" FM- "open"#,
+        "OF FMOF TZH:TZM FF1 FF4 FMFF6 SSSS FMSSSSS J W RM rm FMRM FX CC FMCC AD b.c. A.M. p.m. IDDD FMIDDD",
+        "Y,YYY YYY Y IYYY IYY IY I FMIYYY FMYYY DDth FMDDTH MSth HH24th Monthth DDSP CCth Y,YYYth",
         "",
     ];
-    check_constructs(templates.map(|template| {
+    templates.into_iter().map(|template| {
         Construct::new(format!("to_char($0, '{template}')"), move |mut arguments| {
             resolve_function("to_char", vec![arguments.remove(0), Expr::new_string(template)])
         })
-    }));
+    })
 }
 
 #[test]
@@ -266,9 +357,11 @@ fn match_casts() {
     let modified =
         [Numeric(Some((6, 2))), Numeric(Some((3, -1))), Varchar(Some(2)), Timestamp(Some(0)), TimestampTz(Some(3))];
     let arrays = [Varchar(Some(2)), Double, Date, Jsonb].map(DataType::into_array);
-    check_constructs(list_types().into_iter().chain(modified).chain(arrays).map(|target| {
-        Construct::new(format!("$0::{target}"), move |mut arguments| resolve_cast(arguments.remove(0), &target))
-    }));
+    check_constructs(list_types().into_iter().chain(modified).chain(arrays).map(create_cast));
+}
+
+fn create_cast(target: DataType) -> Construct {
+    Construct::new(format!("$0::{target}"), move |mut arguments| resolve_cast(arguments.remove(0), &target))
 }
 
 /// Mutated input is either refused, or parsed to the same value as in PostgreSQL, which accepts more date formats.

@@ -1,9 +1,11 @@
 //! The PostgreSQL connection, and the comparison of outcomes.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use livejoin_data::{DataType, Datum, EvaluationError, Row, TypeError, encode_row};
+use livejoin_data::{
+    DataType, Datum, EvaluationError, Row, SessionSettings, TypeError, ZoneRules, encode_row, list_library_zone_names,
+};
 use livejoin_test_postgres::postgres::Client;
 use livejoin_test_postgres::{TestPostgres, query_text_rows};
 use rand::SeedableRng;
@@ -13,6 +15,19 @@ static SERVER: LazyLock<TestPostgres> = LazyLock::new(|| {
     let server = TestPostgres::start_with_settings(&[("log_min_messages", "fatal")]);
     server.connect().batch_execute("CREATE TYPE priority AS ENUM ('low', 'medium', 'high')").unwrap();
     server
+});
+
+/// Their transitions skip or repeat an hour, half an hour, midnight and a whole day.
+pub const TIME_ZONES: [&str; 4] = ["America/Los_Angeles", "Australia/Lord_Howe", "America/Sao_Paulo", "Pacific/Apia"];
+
+/// UTC, with every named zone.
+static SETTINGS: LazyLock<Arc<SessionSettings>> = LazyLock::new(|| {
+    let mut settings = SessionSettings::default();
+    settings.named_zones.is_complete = true;
+    for name in list_library_zone_names() {
+        ZoneRules::from_library_name(&name).into_iter().for_each(|rules| settings.named_zones.add_zone(&name, rules));
+    }
+    Arc::new(settings)
 });
 
 #[derive(Clone, Debug, PartialEq)]
@@ -42,6 +57,8 @@ pub struct Oracle {
     client: Client,
     pub random: StdRng,
     pub scale: usize,
+    pub settings: Arc<SessionSettings>,
+    time_zone: &'static str,
     comparison_count: usize,
     /// The differences by the construct that was tested.
     differences: BTreeMap<String, Vec<String>>,
@@ -57,9 +74,18 @@ impl Oracle {
             client: SERVER.connect(),
             random: StdRng::seed_from_u64(read_setting("LIVEJOIN_TEST_SEED")),
             scale: read_setting("LIVEJOIN_TEST_SCALE") as usize,
+            settings: SETTINGS.clone(),
+            time_zone: "UTC",
             comparison_count: 0,
             differences: BTreeMap::new(),
         }
+    }
+
+    /// Applies to the expressions that are evaluated. Results are still shown in UTC.
+    pub fn set_time_zone(&mut self, name: &'static str) {
+        Arc::make_mut(&mut self.settings).time_zone = ZoneRules::from_library_zone(name).unwrap();
+        self.time_zone = name;
+        self.client.batch_execute(&format!("SET TimeZone = '{name}'")).unwrap();
     }
 
     pub fn query_column(&mut self, sql: &str) -> Vec<String> {
@@ -71,13 +97,27 @@ impl Oracle {
     pub fn evaluate_expression(&mut self, expression: &str, from_clause: &str) -> Outcome {
         let sql = format!("SELECT v, pg_typeof(v) FROM (SELECT {expression} AS v {from_clause}) s");
         match query_text_rows(&mut self.client, &sql) {
-            Ok(rows) => Outcome::Value { type_name: rows[0][1].clone().unwrap(), text: rows[0][0].clone() },
+            Ok(rows) => {
+                let type_name = rows[0][1].clone().unwrap();
+                let text = rows[0][0].clone().map(|text| self.format_in_utc(text, &type_name));
+                Outcome::Value { type_name, text }
+            }
             Err(error) => match error.code().unwrap_or_else(|| panic!("{sql}: {error}")).code() {
                 "42601" => panic!("{sql}: {error:?}"),
                 code if code.starts_with("42") => Outcome::TypeError,
                 _ => Outcome::EvaluationError,
             },
         }
+    }
+
+    fn format_in_utc(&mut self, text: String, type_name: &str) -> String {
+        if self.time_zone == "UTC" || !type_name.starts_with("timestamp with time zone") {
+            return text;
+        }
+        self.client.batch_execute("BEGIN; SET LOCAL TimeZone = UTC").unwrap();
+        let text = self.query_column(&format!("SELECT '{text}'::{type_name}")).remove(0);
+        self.client.batch_execute("COMMIT").unwrap();
+        text
     }
 
     pub fn compare_results<T: PartialEq + std::fmt::Debug>(
@@ -89,7 +129,8 @@ impl Oracle {
     ) {
         self.comparison_count += 1;
         if actual != expected {
-            let difference = format!("{sql}\n    actual:   {actual:?}\n    expected: {expected:?}");
+            let difference =
+                format!("{sql} in {}\n    actual:   {actual:?}\n    expected: {expected:?}", self.time_zone);
             self.differences.entry(construct.to_owned()).or_default().push(difference.chars().take(600).collect());
         }
     }

@@ -81,6 +81,7 @@ pub fn generate_text(random: &mut StdRng, data_type: &DataType) -> String {
         }
         Uuid => format!("{:032x}", random.random::<u128>()),
         Date | Timestamp(_) | TimestampTz(_) if is_boundary => choose_text(random, BOUNDARY_TIMESTAMPS),
+        Date | Timestamp(_) | TimestampTz(_) if random.random() => generate_time_near_transition(random),
         Date | Timestamp(_) | TimestampTz(_) => generate_timestamp(random),
         Interval if is_boundary => choose_text(random, BOUNDARY_INTERVALS),
         Interval => {
@@ -119,6 +120,22 @@ fn generate_timestamp(random: &mut StdRng) -> String {
     let [separator, fraction, offset] = [" |T", "|.5|.125|.000001|.9996", "|Z| UTC|+02|-0330|+05:45"]
         .map(|alternatives| choose_text(random, alternatives));
     format!("{year}-{month:02}-{day:02}{separator}{hour:02}:{minute:02}:{second:02}{fraction}{offset}")
+}
+
+/// Dates of transitions in the tested zones, with the day before and the month before some of them.
+const TRANSITION_DATES: &str = "2024-03-10|2024-03-09|2024-02-10|2024-11-03|2024-11-02|2024-04-07|2024-04-06|2024-10-06|\
+    2024-10-05|2018-11-04|2018-11-03|2018-02-17|2018-02-18|2017-10-15|2011-12-29|2011-12-30|2011-12-31|1883-11-18|\
+    2040-03-11|2100-03-14|2400-11-05|9999-03-14|9999-10-03";
+
+fn generate_time_near_transition(random: &mut StdRng) -> String {
+    let [date, hour, rest, offset] = [
+        TRANSITION_DATES,
+        "00|01|01|02|02|03|09|10|12|15|23",
+        "00|30|45|59:59.999999",
+        "|||Z|-08|-07|+11|+10:30|-03|-02",
+    ]
+    .map(|alternatives| choose_text(random, alternatives));
+    format!("{date} {hour}:{rest}{offset}")
 }
 
 fn generate_json(random: &mut StdRng, depth_max: usize) -> String {

@@ -28,7 +28,7 @@ pub fn measure_cpu_time(run: impl FnOnce()) -> Duration {
 
 pub struct Driver {
     pub dataflow: Dataflow,
-    application: Arc<Application>,
+    pub application: Arc<Application>,
     position: u64,
     pub delta_count: usize,
 }
@@ -69,7 +69,7 @@ impl Driver {
         let query = &self.application.list_queries()[0];
         let parameters = encode_row(parameters.iter().map(|&value| value.into()));
         let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&parameters) };
-        let view = self.dataflow.create_view(plan, &parameters).unwrap();
+        let view = self.dataflow.create_view(plan, &parameters, &"".into()).unwrap();
         self.run_until_idle();
         view
     }

@@ -6,13 +6,14 @@
 
 use std::ops::Range;
 
-use livejoin_data::{Change, EncodedValue, Row};
+use livejoin_data::{Change, Row};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::index::SlotChange;
 use super::{Arrangement, RecordId, Update};
 use crate::bytes::are_bytes_equal;
-use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element};
+use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
@@ -21,7 +22,8 @@ struct StagedChange {
     /// `None` during a load, which keeps no history.
     record: Option<RecordId>,
     position: u64,
-    hash: u32,
+    /// Of the primary key.
+    hash: u64,
     new: Option<StoredRow>,
     /// A range of [`ChangeBatch::deleted_keys`]. Empty if `new` holds the key.
     deleted_key: Range<usize>,
@@ -52,8 +54,8 @@ impl ChangeBatch {
         Change { position, key, row }: Change<'_>,
         hasher: &KeyedHasher,
     ) {
-        let hash = hasher.hash_bytes(key) as u32;
-        let new = row.map(|row| StoredRow::new(target.select_columns(Row::new(row), &mut self.buffer), key));
+        let hash = hasher.hash_bytes(key);
+        let new = row.map(|row| StoredRow::new(target.layout.select_columns(Row::new(row), &mut self.buffer), key));
         let key_start = self.deleted_keys.len();
         if new.is_none() {
             self.deleted_keys.extend_from_slice(key);
@@ -74,17 +76,32 @@ impl ChangeBatch {
             let has_key = |slot: Slot| {
                 arrangement.rows[slot as usize].as_ref().is_some_and(|row| are_bytes_equal(row.get_key(), key))
             };
-            let slot =
-                likely_slot.filter(|&slot| has_key(slot)).or_else(|| arrangement.primary_index.find(hash, has_key));
+            let slot = likely_slot
+                .filter(|&slot| has_key(slot))
+                .or_else(|| arrangement.primary_index.find(hash as u32, has_key));
+            let is_unresolved =
+                slot.is_none() && arrangement.residency.as_ref().is_some_and(|it| it.is_row_unknown(hash));
             let is_unchanged = match (slot.map(|slot| arrangement.get_row(slot)), &new) {
                 (Some(old), Some(new)) => are_bytes_equal(old.get_values().as_bytes(), new.get_values().as_bytes()),
-                (old, new) => old.is_none() && new.is_none(),
+                (old, new) => old.is_none() && new.is_none() && !is_unresolved,
             };
-            if !is_unchanged {
-                let old = arrangement.replace_row(slot, hash, new.as_ref(), hasher, &mut self.buffer);
-                let update = Update { position, old, new };
-                history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update));
+            if is_unchanged {
+                continue;
             }
+            let has_row = slot.is_some() || new.is_some();
+            if let Some(residency) = &mut arrangement.residency {
+                residency.changed_keys.record_update(hash, arrangement.history.get_end(), is_unresolved);
+                if !has_row {
+                    residency.record_unresolved_delete(arrangement.history.get_end(), key);
+                }
+            }
+            let old =
+                has_row.then(|| arrangement.replace_row(slot, hash as u32, new.as_ref(), hasher, &mut self.buffer));
+            let update = Update { position, old: old.flatten(), new };
+            let next_cursor = record.map_or(0, |_| arrangement.history.get_end() + 1);
+            arrangement.unreadable_rows.apply_update(&update, next_cursor);
+            let is_stored = arrangement.residency.is_some();
+            history_bytes += record.map_or(0, |record| arrangement.history.append_update(record, update, is_stored));
         }
         self.deleted_keys.clear();
         history_bytes
@@ -97,13 +114,15 @@ impl ChangeBatch {
             arrangement.history.prefetch_end();
             arrangement.slots.prefetch_next();
             arrangement.prefetch_indexes();
-            changes.iter().for_each(|change| arrangement.primary_index.prefetch(change.hash));
+            arrangement.residency.as_deref().into_iter().for_each(prefetch_value);
+            changes.iter().for_each(|change| arrangement.primary_index.prefetch(change.hash as u32));
         }
         for change in &mut self.changes {
             let arrangement = &arrangements[change.arrangement];
-            change.likely_slot = arrangement.primary_index.find(change.hash, |_| true);
+            change.likely_slot = arrangement.primary_index.find(change.hash as u32, |_| true);
             let slot = change.likely_slot.unwrap_or_else(|| arrangement.slots.peek_slot());
             prefetch_element(&arrangement.rows, slot);
+            arrangement.residency.iter().for_each(|residency| residency.changed_keys.prefetch_key(change.hash));
             arrangement.iter_secondary_indexes().for_each(|(_, slots)| slots.get_links().prefetch(slot));
         }
         for change in &self.changes {
@@ -133,7 +152,7 @@ impl ChangeBatch {
 impl Arrangement {
     /// Inserts, updates or deletes the row whose primary key has `hash`, and returns the old row.
     #[inline]
-    fn replace_row(
+    pub(super) fn replace_row(
         &mut self,
         existing_slot: Option<Slot>,
         hash: u32,
@@ -149,30 +168,10 @@ impl Arrangement {
             self.primary_index.remove(hash, slot);
             self.slots.free_slot(slot);
         }
-        self.indexes.iter_mut().flatten().for_each(|index| index.replace_row(slot, old.as_ref(), new, hasher, buffer));
-        self.row_bytes += new.map_or(0, StoredRow::get_allocated_bytes);
-        self.row_bytes -= old.as_ref().map_or(0, StoredRow::get_allocated_bytes);
+        let change = SlotChange { slot, old: old.as_ref(), rows: &self.rows };
+        self.indexes.iter_mut().flatten().for_each(|index| index.replace_row(change, hasher, buffer));
+        let [old_bytes, new_bytes] = [old.as_ref(), new].map(|row| row.map_or(0, StoredRow::get_allocated_bytes));
+        self.set_row_bytes(self.row_bytes - old_bytes + new_bytes);
         old
-    }
-
-    /// Returns `row` with NULL for each unused column, and without those at its end.
-    #[inline]
-    fn select_columns<'a>(&self, row: Row<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        buffer.clear();
-        let (mut run_start, mut offset) = (0, 0);
-        for (value, &is_used) in row.iter_encoded().zip(&self.layout.is_column_used) {
-            let end = offset + value.as_bytes().len();
-            if !is_used {
-                buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
-                buffer.extend_from_slice(EncodedValue::NULL.as_bytes());
-                run_start = end;
-            }
-            offset = end;
-        }
-        if run_start == 0 {
-            return &row.as_bytes()[..offset];
-        }
-        buffer.extend_from_slice(&row.as_bytes()[run_start..offset]);
-        buffer
     }
 }

@@ -35,9 +35,16 @@ impl Update {
         }
     }
 
-    /// A new row is counted by the arrangement, and then by the update that replaces it.
-    fn get_retained_bytes(&self) -> usize {
-        size_of::<Self>() + self.old.as_ref().map_or(0, StoredRow::get_allocated_bytes)
+    /// Returns `None` for a delete of a row that is not in memory.
+    pub fn get_primary_key(&self) -> Option<&[u8]> {
+        self.new.as_ref().or(self.old.as_ref()).map(StoredRow::get_key)
+    }
+
+    /// A new row is counted by the arrangement, and then by the update that replaces it. In a stored input, only the
+    /// history keeps an inserted row from being merged and evicted, so the insert counts it too.
+    fn get_retained_bytes(&self, is_stored: bool) -> usize {
+        let row = self.old.as_ref().or(self.new.as_ref().filter(|_| is_stored));
+        size_of::<Self>() + row.map_or(0, StoredRow::get_allocated_bytes)
     }
 }
 
@@ -61,16 +68,26 @@ pub(crate) struct History {
     records: VecDeque<Record>,
     start: Cursor,
     appended_bytes: usize,
-    /// The oldest version from which later records can be replayed.
-    oldest_version: Version,
+    /// The version of the state at `start`.
+    compacted_version: Version,
+    /// The records up to this version may each combine several of the log, so no plan can start below it.
+    combined_version: Version,
     /// The oldest position whose state can be read.
     oldest_position: u64,
 }
 
 impl History {
-    pub fn new(oldest_version: Version, oldest_position: u64) -> Self {
+    pub fn new(version: Version, oldest_position: u64) -> Self {
         let (updates, records) = Default::default();
-        Self { updates, records, start: 0, appended_bytes: 0, oldest_version, oldest_position }
+        Self {
+            updates,
+            records,
+            start: 0,
+            appended_bytes: 0,
+            compacted_version: version,
+            combined_version: version,
+            oldest_position,
+        }
     }
 
     pub fn get_start(&self) -> Cursor {
@@ -82,8 +99,36 @@ impl History {
         self.start + self.updates.len() as u64
     }
 
+    /// Returns the oldest version from which later records can be replayed.
     pub fn get_oldest_version(&self) -> Version {
-        self.oldest_version
+        self.compacted_version.max(self.combined_version)
+    }
+
+    pub fn get_compacted_version(&self) -> Version {
+        self.compacted_version
+    }
+
+    pub fn set_combined_version(&mut self, version: Version) {
+        self.combined_version = version;
+    }
+
+    pub fn get_first_record_version(&self) -> Option<Version> {
+        self.records.front().map(|record| record.id.version)
+    }
+
+    /// Returns the version of the record that contains the first `update_count` updates or the last of fewer.
+    pub fn find_version_of_prefix(&self, update_count: usize) -> Option<Version> {
+        let last_index = update_count.min(self.updates.len()).checked_sub(1)?;
+        Some(self.get_record_of(self.start + last_index as Cursor).version)
+    }
+
+    pub fn get_oldest_position(&self) -> u64 {
+        self.oldest_position
+    }
+
+    /// Resolves an update. The row does not count toward the retained bytes.
+    pub fn set_old_row(&mut self, cursor: Cursor, row: StoredRow) {
+        self.updates[(cursor - self.start) as usize].old = Some(row);
     }
 
     #[inline]
@@ -115,13 +160,13 @@ impl History {
 
     /// Returns the increase of the retained bytes.
     #[inline]
-    pub fn append_update(&mut self, id: RecordId, update: Update) -> usize {
+    pub fn append_update(&mut self, id: RecordId, update: Update, is_stored: bool) -> usize {
         let previous_bytes = self.appended_bytes;
         if self.records.back().is_none_or(|record| record.id.version != id.version) {
             self.records.push_back(Record { id, start: self.get_end(), start_bytes: self.appended_bytes });
             self.appended_bytes += size_of::<Record>();
         }
-        self.appended_bytes += update.get_retained_bytes();
+        self.appended_bytes += update.get_retained_bytes(is_stored);
         self.updates.push_back(update);
         self.appended_bytes - previous_bytes
     }
@@ -140,6 +185,11 @@ impl History {
         self.records.get(self.count_records_through(version)).map(|record| record.id)
     }
 
+    /// Returns the record that contains the update at `cursor`.
+    pub fn get_record_of(&self, cursor: Cursor) -> RecordId {
+        self.records[self.records.partition_point(|record| record.start <= cursor) - 1].id
+    }
+
     /// Returns the cursor after the commit at `position`, unless that state was compacted.
     pub fn find_position(&self, position: u64) -> Option<Cursor> {
         let update_count = self.updates.partition_point(|update| update.position <= position);
@@ -155,17 +205,22 @@ impl History {
         self.get_bytes_from(self.count_records_through(version))
     }
 
-    /// Discards the records at or below `version`, and appends their rows to `released_rows`.
-    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<[Option<StoredRow>; 2]>) {
+    /// Returns the updates that `compact` would discard.
+    pub fn find_compacted_updates(&self, version: Version) -> Range<Cursor> {
+        let first_kept = self.records.iter().find(|record| record.id.version > version);
+        self.start..first_kept.map_or(self.get_end(), |record| record.start)
+    }
+
+    /// Discards the records at or below `version`, and passes their updates to `release_update`.
+    pub fn compact(&mut self, version: Version, mut release_update: impl FnMut(Update)) {
         while let Some(record) = self.records.pop_front_if(|record| record.id.version <= version) {
-            self.oldest_version = self.oldest_version.max(record.id.version);
+            self.compacted_version = self.compacted_version.max(record.id.version);
         }
         let start = self.records.front().map_or(self.get_end(), |record| record.start);
-        let updates = self.updates.drain(..(start - self.start) as usize);
-        released_rows.extend(updates.map(|Update { position, old, new }| {
-            self.oldest_position = position;
-            [old, new]
-        }));
+        for update in self.updates.drain(..(start - self.start) as usize) {
+            self.oldest_position = update.position;
+            release_update(update);
+        }
         self.start = start;
         shrink_if_sparse(&mut self.updates);
         shrink_if_sparse(&mut self.records);
@@ -173,10 +228,10 @@ impl History {
 
     /// Lowers the positions above `position` to it and returns those updates, unless that state was compacted. The
     /// caller appends their inverse at `position` too, so that no position names a state between the two.
-    pub fn discard_positions_above(&mut self, position: u64) -> Option<impl Iterator<Item = &Update>> {
+    pub fn discard_positions_above(&mut self, position: u64) -> Option<Range<Cursor>> {
         let index = (self.find_position(position)? - self.start) as usize;
         self.updates.range_mut(index..).for_each(|update| update.position = position);
-        Some(self.updates.range(index..))
+        Some(self.start + index as Cursor..self.get_end())
     }
 
     fn get_bytes_from(&self, record_index: usize) -> usize {

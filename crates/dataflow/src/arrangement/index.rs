@@ -1,14 +1,17 @@
-//! Access paths of an arrangement, and their reads of older states.
+//! One access path of an arrangement.
+//!
+//! The rows of a key are in an unordered list, which costs O(1) per change. A *large* key is also in a B-tree, so that a
+//! read can start anywhere in it and be suspended. A small one is sorted by the reads that need its order.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use livejoin_data::Table;
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
+use super::filled_keys::FilledKeys;
 use super::history::{Cursor, History};
-use crate::bytes::are_bytes_equal;
+use super::update_index::{IndexedHistory, UpdateIndex};
+use super::{IndexDefinition, IndexKey, SortPosition};
 use crate::collections::{MultiIndex, Slot};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
@@ -16,136 +19,106 @@ use crate::stored_row::StoredRow;
 /// A read scans up to this many later updates. Beyond it, the updates are indexed by key.
 const SCANNED_UPDATES_MAX: u64 = if cfg!(test) { 1 } else { 8 };
 
-/// Ascending column indexes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ColumnSet(SmallVec<[u32; 4]>);
+/// Lists store no lengths, so an insert counts its list with this probability times the inverse of the limit.
+const COUNTS_PER_LIMIT: usize = 2;
 
-impl FromIterator<usize> for ColumnSet {
-    fn from_iter<I: IntoIterator<Item = usize>>(columns: I) -> Self {
-        Self(BTreeSet::from_iter(columns).into_iter().map(|column| column as u32).collect())
-    }
-}
-
-impl ColumnSet {
-    fn encode_key<'a>(&self, row: &StoredRow, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        buffer.clear();
-        self.0.iter().for_each(|&column| row.get_column(column).append_key(buffer));
-        buffer
-    }
-
-    /// Returns whether these columns have the same representation in two versions of a row.
-    #[inline]
-    pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
-        self.0
-            .iter()
-            .all(|&column| are_bytes_equal(old.get_column(column).as_bytes(), new.get_column(column).as_bytes()))
-    }
-}
-
-/// The columns by which a scan selects rows.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum IndexKey {
-    Primary,
-    /// Empty for a full scan.
-    Columns(ColumnSet),
-    /// Adjacent columns whose row encoding is their key encoding, so that a key is a slice of its row.
-    Slice(Range<u32>),
-}
-
-impl IndexKey {
-    /// Returns the secondary key on `columns` of `table`.
-    pub fn from_columns(columns: ColumnSet, table: &Table) -> Self {
-        let is_verbatim = columns.0.iter().all(|&column| table.columns[column as usize].data_type.is_key_lossless());
-        match columns.0[..] {
-            [first, ..] if is_verbatim && columns.0.is_sorted_by(|left, right| left + 1 == *right) => {
-                Self::Slice(first..first + columns.0.len() as u32)
-            }
-            _ => Self::Columns(columns),
-        }
-    }
-
-    /// Returns the columns that a row must store for this key.
-    pub fn list_columns(&self) -> Vec<u32> {
-        match self {
-            Self::Primary => Vec::new(),
-            Self::Slice(columns) => columns.clone().collect(),
-            Self::Columns(columns) => columns.0.to_vec(),
-        }
-    }
-
-    /// Returns the key of `row`, encoded in `buffer` if necessary. It may contain NULL, which no lookup's key does.
-    #[inline(always)]
-    pub fn extract_key<'a>(&self, row: &'a StoredRow, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        match self {
-            Self::Primary => row.get_key(),
-            Self::Slice(columns) => row.get_columns(columns.clone()).as_bytes(),
-            Self::Columns(columns) => columns.encode_key(row, buffer),
-        }
-    }
-
-    #[inline]
-    pub fn has_key(&self, row: &StoredRow, key: &[u8], buffer: &mut Vec<u8>) -> bool {
-        are_bytes_equal(self.extract_key(row, buffer), key)
-    }
-
-    /// Returns whether two versions of a row have the same key. It may return false for equal keys.
-    #[inline]
-    pub fn is_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
-        match self {
-            Self::Primary => true,
-            Self::Slice(columns) => are_bytes_equal(
-                old.get_columns(columns.clone()).as_bytes(),
-                new.get_columns(columns.clone()).as_bytes(),
-            ),
-            Self::Columns(columns) => columns.is_unchanged(old, new),
-        }
-    }
-
-    #[inline]
-    pub fn hash_row(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> u32 {
-        hasher.hash_bytes(self.extract_key(row, buffer)) as u32
-    }
-}
+/// The memory of a row of a large key with a short position, including the unused part of its node.
+const SORTED_ROW_BYTES: usize = 64;
 
 pub(super) struct Index {
-    pub key: IndexKey,
-    /// `None` for the primary key and for a full scan, which use the arrangement's own containers.
+    pub definition: Arc<IndexDefinition>,
+    /// `None` for the primary key, which uses the arrangement's own container.
     pub slots: Option<MultiIndex>,
-    /// Built by the first read that lags far behind, so that applying an update never maintains it.
-    updates: Option<Box<UpdateIndex>>,
+    /// By the hash of the key.
+    pub large_keys: FxHashMap<u32, BTreeMap<SortPosition, Slot>>,
+    /// The slots from here on are not indexed yet. `None` once the index is built.
+    pub first_unindexed_slot: Option<Slot>,
+    pub updates: Option<Box<UpdateIndex>>,
+    /// Empty unless the input is stored.
+    pub filled_keys: FilledKeys,
 }
 
-/// The cursors in `range` by the key hashes of their old and new rows, ascending.
-struct UpdateIndex {
-    range: Range<Cursor>,
-    cursors: FxHashMap<u32, SmallVec<[Cursor; 2]>>,
+/// A change of the row in one slot, which the arrangement's rows already reflect.
+#[derive(Clone, Copy)]
+pub(super) struct SlotChange<'a> {
+    pub slot: Slot,
+    pub old: Option<&'a StoredRow>,
+    pub rows: &'a [Option<StoredRow>],
 }
 
 impl Index {
-    pub fn new(key: IndexKey) -> Self {
-        let has_columns = !key.list_columns().is_empty();
-        Self { key, slots: has_columns.then(MultiIndex::default), updates: None }
+    pub fn new(definition: Arc<IndexDefinition>, has_rows: bool) -> Self {
+        let slots = (definition.key != IndexKey::Primary).then(MultiIndex::default);
+        let first_unindexed_slot = (has_rows && slots.is_some()).then_some(0);
+        Self {
+            definition,
+            slots,
+            large_keys: FxHashMap::default(),
+            first_unindexed_slot,
+            updates: None,
+            filled_keys: FilledKeys::default(),
+        }
+    }
+
+    /// Makes this a built index of no rows.
+    pub fn clear_rows(&mut self) {
+        self.slots.iter_mut().for_each(|slots| *slots = MultiIndex::default());
+        self.large_keys.clear();
+        self.first_unindexed_slot = None;
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        let sorted_row_count: usize = self.large_keys.values().map(BTreeMap::len).sum();
+        self.slots.as_ref().map_or(0, MultiIndex::get_allocated_bytes)
+            + sorted_row_count * SORTED_ROW_BYTES
+            + self.filled_keys.get_allocated_bytes()
     }
 
     #[inline]
     pub fn replace_row(
         &mut self,
-        slot: Slot,
-        old: Option<&StoredRow>,
-        new: Option<&StoredRow>,
+        SlotChange { slot, old, rows }: SlotChange<'_>,
         hasher: &KeyedHasher,
         buffer: &mut Vec<u8>,
     ) {
-        let Some(slots) = &mut self.slots else { return };
-        if old.zip(new).is_some_and(|(old, new)| self.key.is_unchanged(old, new)) {
+        let (definition, new) = (&*self.definition, rows[slot as usize].as_ref());
+        let Some(slots) = self.slots.as_mut().filter(|_| self.first_unindexed_slot.is_none_or(|first| slot < first))
+        else {
+            return;
+        };
+        if old.zip(new).is_some_and(|(old, new)| definition.is_entry_unchanged(old, new)) {
             return;
         }
-        if let Some(hash) = old.map(|row| self.key.hash_row(row, hasher, buffer)) {
-            slots.remove(hash, slot);
+        let [old, new] = [old, new].map(|row| {
+            let row = row.filter(|row| definition.contains_row(row))?;
+            Some((definition.key.hash_row(row, hasher, buffer), row))
+        });
+        let [old_hash, new_hash] = [old, new].map(|entry| entry.map(|(hash, _)| hash));
+        if old_hash != new_hash {
+            old_hash.into_iter().for_each(|hash| slots.remove(hash, slot));
+            new_hash.into_iter().for_each(|hash| slots.insert(hash, slot));
         }
-        if let Some(hash) = new.map(|row| self.key.hash_row(row, hasher, buffer)) {
-            slots.insert(hash, slot);
+        if let Some((hash, row)) = old {
+            self.remove_sorted_row(hash, row, hasher, buffer);
         }
+        if let Some((hash, row)) = new {
+            match self.large_keys.get_mut(&hash) {
+                Some(sorted) => _ = sorted.insert(self.definition.compute_position(row, hasher, buffer), slot),
+                None if old_hash != new_hash => self.sort_key_if_large(hash, row, rows, hasher, buffer),
+                None => {}
+            }
+        }
+    }
+
+    /// Indexes further rows of a new index, and subtracts the work from `fuel`. Returns whether the index is built.
+    pub fn build(&mut self, rows: &[Option<StoredRow>], hasher: &KeyedHasher, fuel: &mut usize) -> bool {
+        let mut buffer = Vec::new();
+        while let Some(slot) = self.first_unindexed_slot.filter(|_| *fuel > 0) {
+            self.first_unindexed_slot = Some(slot + 1).filter(|&next| (next as usize) < rows.len());
+            self.replace_row(SlotChange { slot, old: None, rows }, hasher, &mut buffer);
+            *fuel -= 1;
+        }
+        self.first_unindexed_slot.is_none()
     }
 
     /// Turns `rows`, which holds the newest rows for `hash`, into the rows at `cursor`. It may add rows of other keys.
@@ -168,39 +141,53 @@ impl Index {
         };
         if history.get_end() - cursor <= SCANNED_UPDATES_MAX {
             (cursor..history.get_end()).for_each(undo_update);
-        } else if let Some(cursors) = self.index_updates(history, cursor, hasher).cursors.get(&hash) {
-            cursors[cursors.partition_point(|&earlier| earlier < cursor)..].iter().copied().for_each(undo_update);
+        } else {
+            self.list_updates(history, cursor, hash, hasher).iter().copied().for_each(undo_update);
         }
         if !later_rows.is_empty() {
             rows.retain(|row| !later_rows.contains(&row.get_address()));
         }
     }
 
-    /// Frees the update index once half of it is compacted, which amortizes rebuilding it.
-    pub fn compact(&mut self, history_start: Cursor) {
-        self.updates.take_if(|updates| history_start >= updates.range.start.midpoint(updates.range.end));
+    /// Returns the updates from `cursor` on whose old or new row has a key with `hash`, ascending.
+    pub fn list_updates(&mut self, history: &History, cursor: Cursor, hash: u32, hasher: &KeyedHasher) -> &[Cursor] {
+        let source = IndexedHistory { history, definition: &self.definition, hasher };
+        self.updates.get_or_insert_default().list_updates(source, cursor, hash)
     }
 
-    fn index_updates(&mut self, history: &History, cursor: Cursor, hasher: &KeyedHasher) -> &UpdateIndex {
-        // Rebuilding for an older cursor at least doubles the range, so that repeated rebuilds cost O(range) in all.
-        let start = match self.updates.take_if(|updates| !updates.range.contains(&cursor)) {
-            Some(updates) if cursor < updates.range.start => cursor.saturating_sub(history.get_end() - cursor),
-            _ => cursor,
-        };
-        let start = start.max(history.get_start());
-        let updates = self
-            .updates
-            .get_or_insert_with(|| Box::new(UpdateIndex { range: start..start, cursors: FxHashMap::default() }));
-        let mut buffer = Vec::new();
-        for cursor in updates.range.end..history.get_end() {
-            let update = history.get_update(cursor);
-            let [old_hash, new_hash] =
-                [&update.old, &update.new].map(|row| Some(self.key.hash_row(row.as_ref()?, hasher, &mut buffer)));
-            for hash in old_hash.into_iter().chain(new_hash.filter(|_| new_hash != old_hash)) {
-                updates.cursors.entry(hash).or_default().push(cursor);
-            }
+    pub fn compact(&mut self, history_start: Cursor) {
+        self.updates.take_if(|updates| updates.is_outdated(history_start));
+    }
+
+    #[inline]
+    fn remove_sorted_row(&mut self, hash: u32, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
+        let Some(sorted) = self.large_keys.get_mut(&hash) else { return };
+        sorted.remove(&self.definition.compute_position(row, hasher, buffer));
+        if sorted.len() < self.definition.small_key_rows_max.div_ceil(4) {
+            self.large_keys.remove(&hash);
         }
-        updates.range.end = history.get_end();
-        updates
+    }
+
+    /// Must follow each insert of a `row` into a small key.
+    #[inline]
+    fn sort_key_if_large(
+        &mut self,
+        hash: u32,
+        row: &StoredRow,
+        rows: &[Option<StoredRow>],
+        hasher: &KeyedHasher,
+        buffer: &mut Vec<u8>,
+    ) {
+        let rows_max = self.definition.small_key_rows_max;
+        let is_sampled = (hasher.hash_bytes(row.get_key()) >> 32) as usize % rows_max < COUNTS_PER_LIMIT;
+        let Some(slots) = self.slots.as_ref().filter(|slots| is_sampled && slots.iter(hash).nth(rows_max).is_some())
+        else {
+            return;
+        };
+        let entries = slots.iter(hash).map(|slot| {
+            let row = rows[slot as usize].as_ref().expect("an indexed slot holds a row");
+            (self.definition.compute_position(row, hasher, buffer), slot)
+        });
+        self.large_keys.insert(hash, entries.collect());
     }
 }

@@ -2,64 +2,53 @@
 //!
 //! The indexes hold only the newest rows, so history never slows down a current read. A read at an older [`Cursor`]
 //! undoes the later updates of its key. A row costs its used columns, a header of 7 bytes plus 1 per column, an 8-byte
-//! slot, about 14 bytes in the primary index, and 8 bytes per secondary index plus about 14 per distinct key.
+//! slot, about 14 bytes in the primary index, and 8 bytes per secondary index plus about 14 per distinct key. A
+//! row of a large key costs about 64 more in that index.
 
+mod changed_keys;
 mod changes;
+mod filled_keys;
 mod history;
 mod index;
+mod index_definition;
+mod index_key;
+mod layout;
 mod probes;
+mod range_read;
+mod release;
+mod residency;
+mod sparse_read;
+mod unreadable_rows;
+mod update_index;
+mod watchers;
 
-use std::collections::{BTreeMap, HashSet};
-use std::rc::Rc;
+use std::collections::HashSet;
+use std::sync::Arc;
 
 use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
 use smallvec::SmallVec;
 
 pub(crate) use self::changes::ChangeBatch;
+pub(crate) use self::filled_keys::PositionRange;
 pub(crate) use self::history::{Cursor, History, RecordId, Update};
 use self::index::Index;
-pub(crate) use self::index::{ColumnSet, IndexKey};
+pub(crate) use self::index_definition::{IndexDefinition, SortPosition};
+pub(crate) use self::index_key::{ColumnSet, IndexKey};
+pub(crate) use self::layout::Layout;
 pub(crate) use self::probes::KeyProbes;
-use crate::collections::{
-    BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, add_count, get_or_grow, prefetch_front,
-};
+pub(crate) use self::range_read::{RangeRead, ReadOutcome};
+pub(crate) use self::residency::{KeyDemand, Residency, SharedResidency};
+pub(crate) use self::sparse_read::LoadedRange;
+use self::unreadable_rows::UnreadableRows;
+use self::watchers::Watchers;
+use crate::collections::{BATCH_LENGTH, HashIndex, MultiIndex, Slot, SlotAllocator, prefetch_front};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
 
-/// What the plans of an application need from one table.
-#[derive(Clone, Default)]
-pub(crate) struct Layout {
-    /// Whether each column is stored. Other columns keep their index and hold NULL.
-    is_column_used: Vec<bool>,
-    index_keys: Vec<IndexKey>,
-}
-
-impl Layout {
-    pub fn add_scan(&mut self, columns: impl Iterator<Item = usize>, key: &IndexKey) {
-        columns.for_each(|column| *get_or_grow(&mut self.is_column_used, column as u32) = true);
-        key.list_columns().into_iter().for_each(|column| *get_or_grow(&mut self.is_column_used, column) = true);
-        if !self.index_keys.contains(key) {
-            self.index_keys.push(key.clone());
-        }
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        other.index_keys.iter().for_each(|key| self.add_scan(other.iter_used_columns(), key));
-    }
-
-    fn iter_used_columns(&self) -> impl Iterator<Item = usize> {
-        (0..self.is_column_used.len()).filter(|&column| self.is_column_used[column])
-    }
-
-    pub fn has_columns_of(&self, other: &Self) -> bool {
-        other.iter_used_columns().all(|column| self.is_column_used.get(column) == Some(&true))
-    }
-}
-
 pub(crate) struct Arrangement {
     /// The layout at the start of the load. Only its columns are fixed; indexes follow the application.
-    layout: Rc<Layout>,
+    layout: Arc<Layout>,
     rows: Vec<Option<StoredRow>>,
     slots: SlotAllocator,
     primary_index: HashIndex,
@@ -67,35 +56,57 @@ pub(crate) struct Arrangement {
     indexes: Vec<Option<Index>>,
     row_bytes: usize,
     pub history: History,
+    pub unreadable_rows: UnreadableRows,
     /// The version of the load or of the newest record. `None` while loading.
     pub newest_version: Option<Version>,
+    /// The version of its entry in the compaction queue, if it has one.
+    pub queued_version: Option<Version>,
     /// The plan instances that every update activates.
     pub readers: SmallVec<[Slot; 6]>,
-    /// For the other instances: the number of their bindings by (key hash, instance).
-    watchers: BTreeMap<(u32, Slot), i64>,
+    /// The other instances, with the keys that they read.
+    watchers: Watchers,
+    /// `None` unless the input is stored, in which case `rows` may be any subset that it allows.
+    pub residency: Option<Box<Residency>>,
 }
 
 impl Arrangement {
-    pub fn new(layout: Rc<Layout>) -> Self {
+    pub fn new(layout: Arc<Layout>) -> Self {
         Self {
             rows: Vec::new(),
             slots: SlotAllocator::default(),
             primary_index: HashIndex::default(),
-            indexes: layout.index_keys.iter().map(|key| Some(Index::new(key.clone()))).collect(),
+            indexes: layout.iter_indexes().map(|definition| Some(Index::new(definition.clone(), false))).collect(),
             row_bytes: 0,
             history: History::new(Version::INITIAL, 0),
+            unreadable_rows: UnreadableRows::default(),
             newest_version: None,
+            queued_version: None,
             readers: SmallVec::new(),
-            watchers: BTreeMap::new(),
+            watchers: Watchers::default(),
+            residency: None,
             layout,
         }
     }
 
-    pub fn get_layout(&self) -> &Layout {
+    /// Returns an arrangement that is loading, with the same columns and indexes.
+    pub fn create_empty_copy(&self) -> Self {
+        let copy_index = |index: &Option<Index>| Some(Index::new(index.as_ref()?.definition.clone(), false));
+        Self { indexes: self.indexes.iter().map(copy_index).collect(), ..Self::new(self.layout.clone()) }
+    }
+
+    pub fn get_layout(&self) -> &Arc<Layout> {
         &self.layout
     }
 
-    pub fn into_rows(self) -> Vec<Option<StoredRow>> {
+    /// Makes this a stored input, with no row that differs from its base.
+    pub fn attach_base(&mut self, residency: Residency) {
+        residency.shared.row_bytes.update(|bytes| bytes + self.row_bytes);
+        self.residency = Some(Box::new(residency));
+    }
+
+    pub fn into_rows(mut self) -> Vec<Option<StoredRow>> {
+        self.set_row_bytes(0);
+        self.residency.iter_mut().for_each(|residency| _ = residency.take_unmerged_parts());
         self.rows
     }
 
@@ -106,39 +117,56 @@ impl Arrangement {
     /// Returns the bytes of the newest rows and their indexes.
     pub fn get_allocated_bytes(&self) -> usize {
         self.row_bytes
+            + self.residency.as_ref().map_or(0, |residency| residency.get_allocated_bytes())
             + self.rows.capacity() * size_of::<Option<StoredRow>>()
             + self.primary_index.get_allocated_bytes()
-            + self.iter_secondary_indexes().map(|(_, slots)| slots.get_allocated_bytes()).sum::<usize>()
+            + self.indexes.iter().flatten().map(Index::get_allocated_bytes).sum::<usize>()
     }
 
-    /// Returns the number of the index on `key`, which is built from the stored rows if it is missing.
-    pub fn ensure_index(&mut self, key: &IndexKey, hasher: &KeyedHasher) -> usize {
-        if let Some(number) = self.indexes.iter().position(|index| index.as_ref().is_some_and(|it| it.key == *key)) {
-            return number;
-        }
-        let (mut index, mut buffer) = (Index::new(key.clone()), Vec::new());
-        if let Some(slots) = &mut index.slots {
-            for (slot, row) in self.rows.iter().enumerate() {
-                if let Some(hash) = row.as_ref().map(|row| key.hash_row(row, hasher, &mut buffer)) {
-                    slots.insert(hash, slot as Slot);
-                }
-            }
-        }
-        self.indexes.push(Some(index));
-        self.indexes.len() - 1
+    /// Returns the number of an index. If it is missing, reads and `build_indexes` build it from the stored rows.
+    pub fn ensure_index(&mut self, definition: &Arc<IndexDefinition>) -> usize {
+        let is_match = |index: &Option<Index>| index.as_ref().is_some_and(|index| index.definition == *definition);
+        self.indexes.iter().position(is_match).unwrap_or_else(|| {
+            self.indexes.push(Some(Index::new(definition.clone(), !self.rows.is_empty())));
+            self.indexes.len() - 1
+        })
     }
 
-    /// Removes the indexes that `layout` does not list, and builds those that it adds unless columns are missing.
-    pub fn replace_indexes(&mut self, layout: &Layout, hasher: &KeyedHasher) {
+    /// Removes the indexes that `layout` does not list, and adds its other ones unless columns are missing.
+    pub fn replace_indexes(&mut self, layout: &Layout) {
         for index in &mut self.indexes {
-            index.take_if(|index| !layout.index_keys.contains(&index.key));
+            index.take_if(|index| layout.iter_indexes().all(|definition| *definition != index.definition));
         }
         if self.layout.has_columns_of(layout) {
-            layout.index_keys.iter().for_each(|key| _ = self.ensure_index(key, hasher));
+            layout.iter_indexes().for_each(|definition| _ = self.ensure_index(definition));
         }
     }
 
-    /// Visits a superset of the rows at `cursor` whose key has `hash`.
+    /// Indexes further rows of a new index, and subtracts the work from `fuel`. Returns whether the index is built.
+    pub fn build_index(&mut self, index_number: usize, hasher: &KeyedHasher, fuel: &mut usize) -> bool {
+        self.indexes[index_number].as_mut().is_none_or(|index| index.build(&self.rows, hasher, fuel))
+    }
+
+    /// As `build_index`, for all indexes.
+    pub fn build_indexes(&mut self, hasher: &KeyedHasher, fuel: &mut usize) -> bool {
+        (0..self.indexes.len()).all(|index_number| self.build_index(index_number, hasher, fuel))
+    }
+
+    /// Returns whether every key of an index is small.
+    #[inline]
+    pub fn has_only_small_keys(&self, index_number: usize) -> bool {
+        let index = self.get_index(index_number);
+        index.first_unindexed_slot.is_none() && index.large_keys.is_empty()
+    }
+
+    /// Returns whether `visit_rows` can read a key that is filled. Any other key needs `read_range`.
+    #[inline]
+    pub fn is_key_small(&self, index_number: usize, hash: u32) -> bool {
+        let index = self.get_index(index_number);
+        index.first_unindexed_slot.is_none() && !index.large_keys.contains_key(&hash)
+    }
+
+    /// Visits a superset of the rows at `cursor` whose key has `hash`, in one step. The index must be built.
     #[inline]
     pub fn visit_rows(
         &mut self,
@@ -160,16 +188,14 @@ impl Arrangement {
 
     #[inline]
     fn visit_newest_rows(&self, index_number: usize, hash: u32, mut visit: impl FnMut(&StoredRow)) {
-        let index = self.indexes[index_number].as_ref().expect("an index outlives its scans");
-        match (&index.slots, &index.key) {
-            (Some(slots), _) => self.visit_slots(slots.iter(hash), visit),
-            (None, IndexKey::Primary) => {
+        match &self.get_index(index_number).slots {
+            Some(slots) => self.visit_slots(slots.iter(hash), visit),
+            None => {
                 self.primary_index.find(hash, |slot| {
                     visit(self.get_row(slot));
                     false
                 });
             }
-            (None, _) => self.rows.iter().flatten().for_each(visit),
         }
     }
 
@@ -197,19 +223,28 @@ impl Arrangement {
     }
 
     /// Discards the records at or below `version`, and returns the bytes that they retained.
-    pub fn compact(&mut self, version: Version, released_rows: &mut Vec<[Option<StoredRow>; 2]>) -> usize {
+    pub fn compact(
+        &mut self,
+        version: Version,
+        released_rows: &mut Vec<[Option<StoredRow>; 2]>,
+        buffer: &mut Vec<u8>,
+    ) -> usize {
         let previous_bytes = self.history.get_retained_bytes();
-        self.history.compact(version, released_rows);
+        if let Some(residency) = &mut self.residency {
+            residency.append_unmerged(&self.history, self.history.find_compacted_updates(version), buffer);
+        }
+        self.history.compact(version, |update| released_rows.push([update.old, update.new]));
         self.indexes.iter_mut().flatten().for_each(|index| index.compact(self.history.get_start()));
+        self.unreadable_rows.compact(self.history.get_start());
         previous_bytes - self.history.get_retained_bytes()
     }
 
     /// Returns the encoded changes that restore the rows at `position`, which the caller must apply next. Returns
-    /// `None` without any change if the history does not reach back that far.
+    /// `None` without any change if the history does not reach back that far. Must follow `require_old_rows`.
     pub fn start_rewind(&mut self, position: u64) -> Option<Vec<u8>> {
         let (mut changes, mut restored_keys) = (Vec::new(), HashSet::new());
-        for Update { old, new, .. } in self.history.discard_positions_above(position)? {
-            let key = old.as_ref().or(new.as_ref()).expect("an update has a row").get_key();
+        for cursor in self.history.discard_positions_above(position)? {
+            let (key, old) = (self.get_primary_key(cursor), &self.history.get_update(cursor).old);
             if restored_keys.insert(key) {
                 let row = old.as_ref().map(|row| row.get_values().as_bytes());
                 append_change(&mut changes, Change { position, key, row });
@@ -218,37 +253,22 @@ impl Arrangement {
         Some(changes)
     }
 
-    /// Adds `weight` to the number of keys with `hash` that the instance `watcher` reads, if it is not a reader.
-    #[inline]
-    pub fn update_watcher(&mut self, hash: u32, watcher: Option<Slot>, weight: i64) {
-        if let Some(instance) = watcher {
-            add_count(&mut self.watchers, (hash, instance), weight);
-        }
-    }
-
-    pub fn has_watchers(&self) -> bool {
-        !self.watchers.is_empty()
-    }
-
-    /// Visits the watchers that the updates from `cursor` on may affect, some of them several times.
-    pub fn visit_watchers(&self, cursor: Cursor, hasher: &KeyedHasher, mut visit: impl FnMut(Slot)) {
-        let (mut hashes, mut buffer) = (Vec::new(), Vec::new());
-        for update in (cursor..self.history.get_end()).map(|cursor| self.history.get_update(cursor)) {
-            for row in update.old.iter().chain(&update.new) {
-                let indexes = self.indexes.iter().flatten();
-                hashes.extend(indexes.map(|index| index.key.hash_row(row, hasher, &mut buffer)));
-            }
-        }
-        hashes.sort_unstable();
-        hashes.dedup();
-        for hash in hashes {
-            self.watchers.range((hash, 0)..=(hash, Slot::MAX)).for_each(|(&(_, instance), _)| visit(instance));
-        }
-    }
-
     #[inline]
     fn iter_secondary_indexes(&self) -> impl Iterator<Item = (&IndexKey, &MultiIndex)> {
-        self.indexes.iter().flatten().filter_map(|index| Some((&index.key, index.slots.as_ref()?)))
+        self.indexes.iter().flatten().filter_map(|index| Some((&index.definition.key, index.slots.as_ref()?)))
+    }
+
+    #[inline]
+    fn set_row_bytes(&mut self, row_bytes: usize) {
+        if let Some(residency) = &self.residency {
+            residency.shared.row_bytes.update(|total| total - self.row_bytes + row_bytes);
+        }
+        self.row_bytes = row_bytes;
+    }
+
+    #[inline]
+    fn get_index(&self, index_number: usize) -> &Index {
+        self.indexes[index_number].as_ref().expect("an index outlives its scans")
     }
 
     #[inline]

@@ -1,21 +1,64 @@
-//! Finds the views that an error or an exceeded limit belongs to, by following the demand between bindings.
+//! Finds the views that an error, an exceeded limit or metered work belongs to, by following the demand between bindings.
+
+use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Circuit;
+use super::{Circuit, Resources};
 use crate::ViewError;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
+use crate::operator::delta_join::LookupReader;
+use crate::operator::unreadable::create_error;
 use crate::program::StepKind;
+use crate::stored_row::StoredRow;
 
 /// The right bindings of left changes that are still queued, by (join, left binding).
 type QueuedDemand = FxHashMap<(usize, Slot), Vec<Slot>>;
 
+/// Work for a binding that more left bindings than this share belongs to no view, since moving one would not remove it.
+const CHARGED_LEFT_ROW_COUNT_MAX: usize = 8;
+
 impl Circuit {
+    /// Stops metering, and returns the metered work by root binding. Takes time linear in that work.
+    #[cold]
+    pub fn take_view_work(&mut self) -> Vec<(Slot, usize)> {
+        let mut work: BTreeMap<_, _> = self.bindings.stop_metering().into_iter().flat_map(|work| *work).collect();
+        let mut queued_left_bindings = FxHashMap::<(ScopeId, Slot), Vec<Slot>>::default();
+        for ((join, left_binding), right_bindings) in self.list_queued_demand() {
+            for right_binding in right_bindings {
+                queued_left_bindings.entry((join + 1, right_binding)).or_default().push(left_binding);
+            }
+        }
+        while let Some(entry) = work.last_entry().filter(|entry| entry.key().0 != ROOT_SCOPE) {
+            let ((scope, binding), binding_work) = entry.remove_entry();
+            let join = &self.joins[scope - 1];
+            let queued = queued_left_bindings.get(&(scope, binding)).into_iter().flatten().copied();
+            let left_bindings = join.iter_left_bindings(binding).chain(queued);
+            let left_bindings: Vec<Slot> = left_bindings.take(CHARGED_LEFT_ROW_COUNT_MAX + 1).collect();
+            if left_bindings.len() <= CHARGED_LEFT_ROW_COUNT_MAX
+                || left_bindings.iter().all(|it| *it == left_bindings[0])
+            {
+                for &left_binding in &left_bindings {
+                    *work.entry((join.scope, left_binding)).or_default() += binding_work.div_ceil(left_bindings.len());
+                }
+            }
+        }
+        work.into_iter().map(|((_, binding), work)| (binding, work)).collect()
+    }
+
+    /// Returns false only if [`Circuit::find_failed_views`] would find none.
+    #[inline]
+    pub fn may_have_errors(&self, resources: &Resources) -> bool {
+        self.bindings.has_errors()
+            || self.inputs.iter().any(|input| !resources.arrangements[input.arrangement].unreadable_rows.is_empty())
+    }
+
     /// Returns each root binding that demands a binding with an error. No work may be left.
     #[cold]
-    pub fn find_failed_views(&self) -> Vec<(Slot, ViewError)> {
+    pub fn find_failed_views(&self, resources: &Resources) -> Vec<(Slot, ViewError)> {
         let (mut errors, mut failed_views) = (self.bindings.list_errors(), Vec::new());
+        self.add_unreadable_errors(&mut errors, resources);
         // A scope is above the scope that contains it, so every binding is visited once.
         while let Some(((scope, binding), error)) = errors.pop_last() {
             if scope == ROOT_SCOPE {
@@ -32,6 +75,39 @@ impl Circuit {
             }
         }
         failed_views
+    }
+
+    /// Takes time linear in the inputs' unreadable rows, and in the bindings of the scans that read their columns.
+    fn add_unreadable_errors(&self, errors: &mut BTreeMap<(ScopeId, Slot), ViewError>, resources: &Resources) {
+        for (input, definition) in self.inputs.iter().zip(&self.program.inputs) {
+            for &(step_id, lookup_index) in &definition.readers {
+                let step = &self.program.steps[step_id];
+                let (scope, bindings, hasher) = (step.output_scope, &self.bindings, &resources.hasher);
+                let rows = resources.arrangements[input.arrangement].unreadable_rows.iter_rows(input.pending.start);
+                // The row with the lowest key, so that replicas name the same one.
+                let mut first_reads = FxHashMap::<Slot, (StoredRow, u32)>::default();
+                let add_read = |binding, row: &StoredRow, column| {
+                    if first_reads.get(&binding).is_none_or(|(first, _)| row.get_key() < first.get_key()) {
+                        first_reads.insert(binding, (row.clone(), column));
+                    }
+                };
+                match step.kind {
+                    StepKind::Scan(scan) => {
+                        self.scans[scan].visit_unreadable_reads(rows, scope, bindings, hasher, add_read)
+                    }
+                    StepKind::DeltaJoin(join) => {
+                        let definition = &self.program.delta_joins[join];
+                        let reader = LookupReader { join: &self.delta_joins[join], definition, lookup_index };
+                        reader.visit_unreadable_reads(rows, scope, bindings, hasher, add_read);
+                    }
+                    _ => unreachable!("only scans and delta joins read inputs"),
+                }
+                // It replaces any other error, which the value's NULL may have caused.
+                for (binding, (row, column)) in first_reads {
+                    errors.insert((scope, binding), create_error(&definition.table, &row, column));
+                }
+            }
+        }
     }
 
     /// Returns whether the circuit has grown enough to pay for [`Circuit::find_oversized_views`].

@@ -5,35 +5,43 @@
 //! input at its cursor.
 
 mod attribution;
+mod chunk;
+mod clock;
 mod prefetch;
+mod suspension;
 
 use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
+use livejoin_progress::Version;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::arrangement::{Arrangement, IndexKey};
+use self::chunk::Chunk;
+use self::clock::CircuitClock;
+pub(crate) use self::clock::get_updated_time;
+use crate::arrangement::{Arrangement, IndexDefinition, RecordId, SharedResidency};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
+use crate::clock_watchers::ClockWatchers;
 use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
+use crate::eviction::{KeyId, KeyUse};
 use crate::hash::KeyedHasher;
-use crate::operator::delta_join::{DeltaJoin, DeltaJoinDefinition, LeftProbes, LookupIndex};
+use crate::operator::delta_join::{DeltaJoin, LookupIndex};
 use crate::operator::join::Join;
-use crate::operator::scan::Scan;
+use crate::operator::scan::{Scan, ScanInput};
 use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
 use crate::program::{Program, StepId, StepKind};
 use crate::tuple::RowChange;
-
-/// A step stops when it has consumed this many items in a sweep, or its consumer's queue holds this many. One item's
-/// output is never split, so a queue can exceed it by the rows of one binding.
-const CHUNK_LENGTH: usize = if cfg!(test) { 2 } else { 1024 };
 
 /// What all circuits share.
 pub(crate) struct Resources {
     pub arrangements: Slab<Arrangement>,
     pub buffers: Buffers,
     pub hasher: KeyedHasher,
+    pub clock_watchers: ClockWatchers,
+    pub shared_residency: Rc<SharedResidency>,
     /// Lent to the running circuits, so that an idle one holds no queue memory.
     spare_queues: Vec<Vec<Queue>>,
     created_bindings: VecDeque<Slot>,
@@ -42,7 +50,15 @@ pub(crate) struct Resources {
 impl Resources {
     pub fn new(hasher: KeyedHasher) -> Self {
         let (arrangements, buffers, spare_queues, created_bindings) = Default::default();
-        Self { arrangements, buffers, hasher, spare_queues, created_bindings }
+        Self {
+            arrangements,
+            buffers,
+            hasher,
+            clock_watchers: ClockWatchers::default(),
+            shared_residency: Rc::default(),
+            spare_queues,
+            created_bindings,
+        }
     }
 }
 
@@ -69,12 +85,18 @@ pub(crate) struct Circuit {
     delta_joins: Vec<DeltaJoin>,
     joins: Vec<Join>,
     operators: Vec<Box<dyn Operator>>,
+    clock: Option<Box<CircuitClock>>,
     /// One per step and one for the output, or none while idle.
     queues: Vec<Queue>,
+    /// The work of one step in one sweep. A queue can exceed it by the rows of one small key, or by the left rows that
+    /// one right change joins.
+    chunk_length: usize,
     has_queued_work: bool,
     has_large_queues: bool,
     /// The lowest total row count since views were last checked against their limit.
     checked_row_count: usize,
+    /// The work since `acquire_queues`.
+    task_work: usize,
 }
 
 impl Circuit {
@@ -85,49 +107,78 @@ impl Circuit {
         instance: Option<Slot>,
         resources: &mut Resources,
     ) -> Self {
-        let mut open_index = |input: usize, key: &IndexKey| {
-            let index_number = resources.arrangements[arrangements[input]].ensure_index(key, &resources.hasher);
-            (index_number, instance.filter(|_| program.is_replicated(&program.inputs[input])))
+        let inputs = arrangements.iter().zip(&program.inputs).map(|(&arrangement, definition)| {
+            let watcher = instance.filter(|_| program.is_replicated(definition));
+            CircuitInput { arrangement, watcher, pending: 0..0 }
+        });
+        let inputs: SmallVec<[CircuitInput; 3]> = inputs.collect();
+        let mut open_index = |input: usize, index: &Arc<IndexDefinition>| {
+            let index_number = resources.arrangements[arrangements[input]].ensure_index(index);
+            (index_number, inputs[input].watcher)
         };
         let scans = program.scans.iter().map(|definition| {
-            let (index_number, watcher) = open_index(definition.input, &definition.index_key);
+            let (index_number, watcher) = open_index(definition.input, &definition.index);
             Scan::new(definition.clone(), index_number, watcher)
         });
         let scans = scans.collect();
         let delta_joins = program.delta_joins.iter().map(|definition| {
             DeltaJoin::new(definition, |lookup| {
-                let (index_number, watcher) = open_index(lookup.input, &lookup.index_key);
+                let (index_number, watcher) = open_index(lookup.input, &lookup.index);
                 LookupIndex::new(index_number, watcher)
             })
         });
         Self {
             bindings: Bindings::new(program.stateful_steps.len()),
-            inputs: arrangements.iter().map(|&arrangement| CircuitInput { arrangement, pending: 0..0 }).collect(),
             scans,
             delta_joins: delta_joins.collect(),
+            inputs,
             joins: program.joins.clone(),
             operators: program.operator_factories.iter().map(|create_operator| create_operator()).collect(),
+            clock: program.clock.is_some().then(Box::default),
             queues: Vec::new(),
+            chunk_length: program.output.limits.slice_rows_max,
             has_queued_work: false,
             has_large_queues: false,
             checked_row_count: 0,
+            task_work: 0,
             program,
         }
     }
 
     pub fn remove_watchers(&self, resources: &mut Resources) {
-        for scan in &self.scans {
-            let arrangement = &mut resources.arrangements[self.inputs[scan.get_input()].arrangement];
-            scan.remove_watchers(arrangement, &resources.hasher);
+        for input in &self.inputs {
+            if let Some(instance) = input.watcher {
+                resources.arrangements[input.arrangement].remove_watcher(instance);
+                resources.clock_watchers.remove_instance(instance);
+            }
         }
-        let inputs = &mut InputReader { inputs: &self.inputs, arrangements: &mut resources.arrangements };
-        for (join, definition) in self.delta_joins.iter().zip(&self.program.delta_joins) {
-            join.remove_watchers(definition, inputs);
-        }
+    }
+
+    /// Frees about `row_count` rows of the joins, or else one other operator. Returns whether little is left to drop. The
+    /// circuit is unusable afterwards.
+    pub fn free_rows(&mut self, row_count: usize) -> bool {
+        let join_tables = self.joins.iter_mut().flat_map(Join::list_row_tables);
+        let mut tables = join_tables.chain(self.delta_joins.iter_mut().map(DeltaJoin::get_row_table));
+        !tables.any(|table| table.free_rows(row_count)) && self.operators.pop().is_none()
+    }
+
+    /// Returns the first record above `version` that may change the circuit's present state.
+    #[inline]
+    pub fn find_next_record(&mut self, version: Version, resources: &mut Resources) -> Option<RecordId> {
+        let records = self.inputs.iter().filter_map(|input| {
+            let arrangement = &mut resources.arrangements[input.arrangement];
+            let Some(instance) = input.watcher else { return arrangement.history.find_record_after(version) };
+            let later_updates = arrangement.history.find_updates(version).end..arrangement.history.get_end();
+            let cursor = arrangement.find_watched_update(instance, later_updates, &resources.hasher)?;
+            Some(arrangement.history.get_record_of(cursor))
+        });
+        let record = records.min();
+        if self.reads_clock() { self.find_next_tick(version, record, resources).or(record) } else { record }
     }
 
     #[inline]
     pub fn acquire_queues(&mut self, resources: &mut Resources) {
+        self.task_work = 0;
         self.queues = resources.spare_queues.pop().unwrap_or_default();
         if self.queues.len() <= self.program.steps.len() {
             self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
@@ -139,7 +190,7 @@ impl Circuit {
     pub fn release_queues(&mut self, resources: &mut Resources) {
         let mut queues = mem::take(&mut self.queues);
         if mem::take(&mut self.has_large_queues) {
-            queues.iter_mut().for_each(|queue| queue.changes.shrink_to(CHUNK_LENGTH));
+            queues.iter_mut().for_each(|queue| queue.changes.shrink_to(self.chunk_length));
             resources.buffers = Buffers::default();
         }
         resources.spare_queues.truncate(BATCH_LENGTH - 1);
@@ -165,13 +216,73 @@ impl Circuit {
 
     #[inline]
     pub fn has_work(&self) -> bool {
-        self.has_queued_work || self.inputs.iter().any(|input| !input.pending.is_empty())
+        self.has_queued_work || self.has_pending_updates() || self.bindings.has_unsettled_pages()
+    }
+
+    #[inline]
+    fn has_pending_updates(&self) -> bool {
+        self.inputs.iter().any(|input| !input.pending.is_empty())
     }
 
     /// Performs a bounded amount of work, and returns it as a number of rows.
     pub fn advance(&mut self, resources: &mut Resources) -> usize {
-        let work = if self.has_queued_work { 0 } else { self.feed_updates(false, resources) };
-        work + self.sweep_steps(false, resources)
+        let work = match (self.has_queued_work, self.has_pending_updates()) {
+            (true, _) => 0,
+            (false, true) => self.feed_updates(false, resources),
+            (false, false) => self.settle_pages(resources),
+        };
+        let work = work + self.sweep_steps(false, resources);
+        self.add_work(work);
+        work
+    }
+
+    #[inline]
+    pub fn add_work(&mut self, work: usize) {
+        self.task_work += work;
+        self.program.processed_row_count.update(|row_count| row_count + work as u64);
+    }
+
+    #[inline]
+    pub fn get_task_work(&self) -> usize {
+        self.task_work
+    }
+
+    /// Returns whether the circuit is woken only by some of the records that change its inputs.
+    #[inline]
+    pub fn has_watched_inputs(&self) -> bool {
+        self.inputs.iter().any(|input| input.watcher.is_some())
+    }
+
+    /// Returns whether a hydration may cost far more than the last one and than the rows that the operators hold.
+    pub fn may_read_uncounted_rows(&self) -> bool {
+        self.scans.iter().any(Scan::may_read_uncounted_rows)
+    }
+
+    /// Removes the operator state of a root `binding`, which can then be enqueued again. No work may be queued.
+    pub fn clear_view_state(&mut self, binding: Slot, resources: &mut Resources) {
+        self.remove_binding_state(ROOT_SCOPE, binding, resources);
+        self.bindings.clear_binding(ROOT_SCOPE, binding);
+        self.collect_garbage(resources);
+    }
+
+    /// Returns whether a call of `advance` that did no work has left steps that wait for the rows of a stored input.
+    pub fn is_awaiting_rows(&self, resources: &Resources) -> bool {
+        let mut residencies = self.inputs.iter().flat_map(|input| &resources.arrangements[input.arrangement].residency);
+        self.has_queued_work && residencies.any(|residency| residency.has_unanswered_requests())
+    }
+
+    /// Adds what the operators need of one key of `arrangement`.
+    pub fn add_key_use(&self, arrangement: usize, KeyId { index_number, hash }: KeyId, key_use: &mut KeyUse) {
+        let inputs = self.inputs.iter().zip(&self.program.inputs).filter(|(input, _)| input.arrangement == arrangement);
+        for &(step, lookup_index) in inputs.flat_map(|(_, definition)| &definition.readers) {
+            match self.program.steps[step].kind {
+                StepKind::Scan(scan) => self.scans[scan].add_key_use(index_number, hash as u32, key_use),
+                StepKind::DeltaJoin(join) => {
+                    key_use.is_whole |= self.delta_joins[join].is_key_watched(lookup_index, index_number, hash as u32);
+                }
+                _ => unreachable!("only scans and delta joins read inputs"),
+            }
+        }
     }
 
     /// Removes the state and the queued work of all bindings without references.
@@ -198,20 +309,33 @@ impl Circuit {
         let (Resources { arrangements, buffers, hasher, .. }, mut work) = (resources, 0);
         for (input, definition) in self.inputs.iter_mut().zip(&self.program.inputs) {
             let arrangement = &mut arrangements[input.arrangement];
-            while work < CHUNK_LENGTH && !input.pending.is_empty() {
+            while work < self.chunk_length && !input.pending.is_empty() {
+                if let Some(instance) = input.watcher.filter(|_| input.get_next_batch() != input.pending) {
+                    let next_update = arrangement.find_watched_update(instance, input.pending.clone(), hasher);
+                    input.pending.start = next_update.unwrap_or(input.pending.end);
+                }
                 let batch = input.get_next_batch();
                 input.pending.start = batch.end;
-                arrangement.history.prefetch_rows(input.get_next_batch());
-                for &(step, lookup_index) in &definition.readers {
-                    let step = &self.program.steps[step];
-                    let (bindings, output) = (&mut self.bindings, &mut self.queues[step.consumer].changes);
+                // The rows of a large record have left the cache since they were applied.
+                for update in input.get_next_batch().map(|cursor| arrangement.history.get_update(cursor)) {
+                    for row in [&update.old, &update.new].into_iter().flatten() {
+                        row.prefetch();
+                        row.prefetch_later_columns();
+                    }
+                }
+                for &(step_id, lookup_index) in &definition.readers {
+                    let step = &self.program.steps[step_id];
+                    let [queue, consumer] =
+                        self.queues.get_disjoint_mut([step_id, step.consumer]).expect("a consumer is later");
+                    let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
                     let previous_length = output.len();
                     let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
                     let updates = batch.clone().map(|cursor| arrangement.history.get_update(cursor));
                     match step.kind {
                         StepKind::Scan(scan) => {
-                            updates.for_each(|update| self.scans[scan].apply_update(update, context));
-                            work += self.scans[scan].enforce_limit(arrangement, batch.end, context);
+                            let scan = &mut self.scans[scan];
+                            updates.for_each(|update| work += scan.apply_update(update, context));
+                            queue.may_have_deferred_output = scan.has_reads();
                         }
                         StepKind::DeltaJoin(join) => {
                             let definition = &self.program.delta_joins[join];
@@ -225,12 +349,37 @@ impl Circuit {
                         }
                         _ => unreachable!("only scans and delta joins read inputs"),
                     }
-                    self.has_queued_work |= output.len() > previous_length;
+                    self.has_queued_work |= output.len() > previous_length || queue.may_have_deferred_output;
                     work += (batch.end - batch.start) as usize + output.len() - previous_length;
                 }
             }
         }
-        self.has_large_queues |= work >= CHUNK_LENGTH;
+        self.has_large_queues |= work >= self.chunk_length;
+        work
+    }
+
+    /// Lets a bounded number of pages start the reads that the record's updates made necessary. The queues must be empty.
+    fn settle_pages(&mut self, Resources { buffers, hasher, .. }: &mut Resources) -> usize {
+        let (mut work, mut start) = (0, (0, 0));
+        // A page that is marked again waits for the next call, by when its output has been processed.
+        while work < self.chunk_length
+            && let Some((scan, binding)) = self.bindings.take_unsettled_page(start)
+        {
+            start = (scan, binding + 1);
+            let step_id = self.program.scan_steps[scan];
+            let step = &self.program.steps[step_id];
+            let [queue, consumer] =
+                self.queues.get_disjoint_mut([step_id, step.consumer]).expect("a consumer is later");
+            let target = self.program.scans[scan].page.as_ref().and_then(|page| page.target);
+            let window = target.and_then(|target| self.operators[target.operator].get_window(binding));
+            let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
+            let previous_length = output.len();
+            let context = &mut Context { scope: step.output_scope, bindings, output, buffers, hasher };
+            self.scans[scan].settle_page(binding, window, context);
+            queue.may_have_deferred_output = self.scans[scan].has_reads();
+            self.has_queued_work |= output.len() > previous_length || queue.may_have_deferred_output;
+            work += 1 + output.len() - previous_length;
+        }
         work
     }
 
@@ -244,14 +393,26 @@ impl Circuit {
             if self.queues[step].has_work() {
                 let is_input_complete = last_unfinished_step < Some(self.program.steps[step].first_awaited_step);
                 work += self.run_step(step, is_input_complete, mem::take(&mut is_prefetched), resources);
+                self.pass_feedback(step);
                 if self.queues[step].has_work() {
                     last_unfinished_step = Some(step);
                 }
             }
         }
         self.has_queued_work = last_unfinished_step.is_some();
-        self.has_large_queues |= work >= CHUNK_LENGTH;
+        self.has_large_queues |= work >= self.chunk_length;
         work
+    }
+
+    /// Queues the feedback of a recursion at the start of its loop. Its own step stays unfinished until that has run.
+    #[inline]
+    fn pass_feedback(&mut self, step_id: StepId) {
+        let step = &self.program.steps[step_id];
+        if let (Some(consumer), StepKind::Operator(operator)) = (step.feedback_consumer, step.kind)
+            && self.operators[operator].take_feedback(&mut self.queues[consumer].changes)
+        {
+            self.queues[step_id].may_have_deferred_output = true;
+        }
     }
 
     fn run_step(
@@ -268,16 +429,13 @@ impl Circuit {
         let ignored_length = if step.consumer == self.program.steps.len() { consumer.changes.len() } else { 0 };
         let (bindings, output) = (&mut self.bindings, &mut consumer.changes);
         let context = Context { scope: step.output_scope, bindings, output, buffers, hasher };
-        let row_count_max = context.bindings.get_total_row_count() + CHUNK_LENGTH;
-        let mut chunk = Chunk { context, work: 0, output_length_max: ignored_length + CHUNK_LENGTH, row_count_max };
+        let mut chunk = Chunk::new(context, self.chunk_length, ignored_length);
         let inputs = &mut InputReader { inputs: &self.inputs, arrangements };
         match step.kind {
             StepKind::Scan(scan) => {
                 let scan = &mut self.scans[scan];
                 let (arrangement, cursor) = inputs.get_input(scan.get_input());
-                while let Some(binding) = chunk.take_item(&mut queue.new_bindings) {
-                    chunk.work += scan.add_binding(binding, arrangement, cursor, &mut chunk.context);
-                }
+                chunk.run_scan(scan, queue, &mut ScanInput { arrangement, cursor });
             }
             StepKind::Operator(operator) => {
                 chunk.run_operator(&mut *self.operators[operator], queue, is_input_complete)
@@ -305,7 +463,7 @@ impl Circuit {
                 }
             }
         }
-        if chunk.is_full() { chunk.work.max(CHUNK_LENGTH) } else { chunk.work }
+        if chunk.work > 0 && chunk.is_full() { chunk.work.max(self.chunk_length) } else { chunk.work }
     }
 
     fn remove_binding_state(&mut self, scope: ScopeId, binding: Slot, resources: &mut Resources) {
@@ -343,69 +501,6 @@ impl Circuit {
                 }
                 !is_removed
             });
-        }
-    }
-}
-
-/// One step's share of a sweep.
-struct Chunk<'a> {
-    context: Context<'a>,
-    work: usize,
-    output_length_max: usize,
-    /// Of all bindings. It ends a chunk of few but large computed rows.
-    row_count_max: usize,
-}
-
-impl Chunk<'_> {
-    #[inline]
-    fn is_full(&self) -> bool {
-        self.work >= CHUNK_LENGTH
-            || self.context.output.len() >= self.output_length_max
-            || self.context.bindings.get_total_row_count() >= self.row_count_max
-    }
-
-    #[inline]
-    fn take_item<T>(&mut self, items: &mut VecDeque<T>) -> Option<T> {
-        if self.is_full() || items.is_empty() {
-            return None;
-        }
-        self.work += 1;
-        items.pop_front()
-    }
-
-    fn run_delta_join(
-        &mut self,
-        join: &mut DeltaJoin,
-        definition: &DeltaJoinDefinition,
-        changes: &mut VecDeque<RowChange>,
-        mut is_prefetched: bool,
-        inputs: &mut InputReader<'_>,
-    ) {
-        while !changes.is_empty() && !self.is_full() {
-            if !mem::take(&mut is_prefetched) {
-                let Context { scope, bindings, buffers, hasher, .. } = &mut self.context;
-                let (mut probes, inputs) = (LeftProbes::default(), (inputs.inputs, &*inputs.arrangements));
-                probes.add_changes((join, definition), changes, (bindings, *scope), inputs, buffers, hasher);
-                probes.prefetch_rows();
-            }
-            for _ in 0..BATCH_LENGTH {
-                let Some(change) = self.take_item(changes) else { return };
-                self.work += join.apply_left_change(definition, change, inputs, &mut self.context);
-            }
-        }
-    }
-
-    fn run_operator(&mut self, operator: &mut dyn Operator, queue: &mut Queue, is_input_complete: bool) {
-        while let Some(binding) = self.take_item(&mut queue.new_bindings) {
-            operator.add_binding(binding, &mut self.context);
-        }
-        while let Some(change) = self.take_item(&mut queue.changes) {
-            operator.apply_change(change, &mut self.context);
-        }
-        queue.may_have_deferred_output = true;
-        while is_input_complete && queue.may_have_deferred_output && !self.is_full() {
-            queue.may_have_deferred_output = operator.flush(&mut self.context);
-            self.work += usize::from(queue.may_have_deferred_output);
         }
     }
 }

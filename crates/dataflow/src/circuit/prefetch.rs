@@ -1,9 +1,10 @@
 //! Prefetch hints for the state of a circuit, in the order of their dependencies. None has any other effect.
 
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::{Circuit, Resources};
-use crate::arrangement::Arrangement;
+use crate::arrangement::{Arrangement, IndexKey};
 use crate::collections::{BATCH_LENGTH, prefetch_front, prefetch_value};
 use crate::hash::KeyedHasher;
 use crate::operator::Buffers;
@@ -11,6 +12,9 @@ use crate::operator::delta_join::{LeftProbes, RightProbes};
 use crate::operator::scan::Scan;
 use crate::program::StepKind;
 use crate::tuple::RowChange;
+
+/// Scans, each with the hash of a key that an update changes.
+pub(crate) type ScanProbes<'a> = SmallVec<[(&'a Scan, u32); 4 * BATCH_LENGTH]>;
 
 impl Circuit {
     #[inline]
@@ -39,18 +43,30 @@ impl Circuit {
         }
     }
 
-    /// Adds the keys that the next batch of each input changes in the lookups of delta joins.
+    /// Adds the keys that the next batch of each input changes in the lookups of delta joins, and in scans.
     #[inline]
-    pub fn add_right_probes<'a>(&'a self, probes: &mut RightProbes<'a>, resources: &mut Resources) {
+    pub fn add_right_probes<'a>(
+        &'a self,
+        join_probes: &mut RightProbes<'a>,
+        scan_probes: &mut ScanProbes<'a>,
+        resources: &mut Resources,
+    ) {
         for (input, definition) in self.inputs.iter().zip(&self.program.inputs) {
-            for &(step, lookup_index) in &definition.readers {
-                let StepKind::DeltaJoin(join) = self.program.steps[step].kind else { continue };
-                let key = &self.program.delta_joins[join].lookups[lookup_index].index_key;
-                for cursor in input.get_next_batch() {
-                    let update = resources.arrangements[input.arrangement].history.get_update(cursor);
-                    for row in [&update.old, &update.new].into_iter().flatten() {
-                        let hash = key.hash_row(row, &resources.hasher, &mut resources.buffers.bytes);
-                        probes.add_key(&self.delta_joins[join], lookup_index, hash);
+            for cursor in input.get_next_batch() {
+                let update = resources.arrangements[input.arrangement].history.get_update(cursor);
+                // Most updates keep their keys.
+                let Some(row) = update.new.as_ref().or(update.old.as_ref()) else { continue };
+                let mut hash_key = |key: &IndexKey| key.hash_row(row, &resources.hasher, &mut resources.buffers.bytes);
+                for &(step, lookup_index) in &definition.readers {
+                    match self.program.steps[step].kind {
+                        StepKind::DeltaJoin(join) => {
+                            let hash = hash_key(&self.program.delta_joins[join].lookups[lookup_index].index.key);
+                            join_probes.add_key(&self.delta_joins[join], lookup_index, hash);
+                        }
+                        StepKind::Scan(scan) => {
+                            scan_probes.push((&self.scans[scan], hash_key(&self.program.scans[scan].index.key)));
+                        }
+                        _ => {}
                     }
                 }
             }

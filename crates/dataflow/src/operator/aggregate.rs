@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use bumpalo::Bump;
 use livejoin_data::{
-    Accumulator, AggregateFunction, DataType, Datum, EvaluationError, Row, SortOrder, append_datum, append_sort_key,
+    Accumulator, AggregateFunction, Collation, DataType, Datum, EvaluationError, Row, SortOrder, append_datum,
+    append_sort_key,
 };
 use smallvec::SmallVec;
 
@@ -21,6 +22,8 @@ pub(crate) struct AggregateDefinition {
     /// `None` for `count(*)`.
     pub argument: Option<Scalar>,
     pub is_distinct: bool,
+    /// Orders the argument.
+    pub collation: Collation,
     pub filter: Option<Scalar>,
     pub order: RowOrder,
 }
@@ -77,7 +80,8 @@ impl AggregateDefinition {
                     // Breaking ties by row keeps the elements of a group's arrays aligned with each other.
                     bytes.extend_from_slice(&id.to_be_bytes());
                 } else {
-                    append_sort_key(bytes, value, self.get_argument_type(), SortOrder::ASCENDING);
+                    let order = SortOrder { collation: self.collation, ..SortOrder::ASCENDING };
+                    append_sort_key(bytes, value, self.get_argument_type(), order);
                 }
                 let sort_key_length = bytes.len();
                 append_datum(bytes, value);
@@ -110,7 +114,7 @@ impl AggregateDefinition {
         self.function.finish_ordered(representatives.map(|(_, value)| decode_value(value)), arena)
     }
 
-    fn get_argument_type(&self) -> &DataType {
+    pub(super) fn get_argument_type(&self) -> &DataType {
         self.argument.as_ref().map_or(&DataType::Boolean, |argument| &argument.data_type)
     }
 }

@@ -1,9 +1,11 @@
 //! The last operator: reduces a record's output to one change per view and row, from its first old to its last new
-//! state, and keeps these changes until all results are updated.
+//! state, and keeps these changes until all results are updated. A large output is first divided among its views in
+//! slices, so that no step sorts more than the changes of one view.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::view_result::ResultUpdate;
+use crate::collections::Slot;
 use crate::tuple::RowChange;
 
 /// Larger buffers are freed after use.
@@ -18,11 +20,41 @@ pub(crate) struct Consolidator {
     /// The changes before this index belong to views that are updated.
     start: usize,
     update: ResultUpdate,
+    /// The changes of a large output that `advance_division` has not assigned to their views, and those that it has.
+    undivided_changes: VecDeque<RowChange>,
+    changes_by_view: BTreeMap<Slot, VecDeque<RowChange>>,
 }
 
 impl Consolidator {
     #[inline]
-    pub fn take_changes(&mut self, changes: &mut VecDeque<RowChange>) {
+    pub fn take_changes(&mut self, changes: &mut VecDeque<RowChange>, slice_length: usize) {
+        match changes.len() > slice_length {
+            true => self.undivided_changes = std::mem::take(changes),
+            false => self.consolidate_changes(changes),
+        }
+    }
+
+    /// Prepares the next view of a large output, or one slice of that. Returns its work, or `None` if nothing is left to
+    /// prepare while a view is being updated.
+    #[inline]
+    pub fn advance_division(&mut self, slice_length: usize) -> Option<usize> {
+        if !self.undivided_changes.is_empty() {
+            for change in self.undivided_changes.drain(..slice_length.min(self.undivided_changes.len())) {
+                self.changes_by_view.entry(change.binding).or_default().push_back(change);
+            }
+            if self.undivided_changes.is_empty() {
+                self.undivided_changes = VecDeque::new();
+            }
+            return Some(slice_length);
+        }
+        let (_, mut changes) = self.net_changes.is_empty().then(|| self.changes_by_view.pop_first())??;
+        let change_count = changes.len();
+        self.consolidate_changes(&mut changes);
+        Some(change_count)
+    }
+
+    #[inline]
+    fn consolidate_changes(&mut self, changes: &mut VecDeque<RowChange>) {
         if changes.len() == 1 {
             return self.net_changes.extend(changes.pop_front());
         }
@@ -59,7 +91,7 @@ impl Consolidator {
             self.start = 0;
             self.net_changes.clear();
             if self.net_changes.capacity() > RETAINED_CHANGES_MAX {
-                *self = Self::default();
+                *self = Self { changes_by_view: std::mem::take(&mut self.changes_by_view), ..Self::default() };
             }
         }
     }

@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use livejoin_data::EvaluationError;
+
 use super::{Context, INSERT, Operator, RETRACT};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, Scalar, Source};
@@ -18,6 +20,19 @@ impl Filter {
             Ok(environment.evaluate_predicate(&self.predicate, &buffers.arena)?)
         });
         is_true == Some(true)
+    }
+
+    /// Counts no error.
+    #[inline]
+    pub fn evaluate_row(
+        &self,
+        binding: Slot,
+        tuple: &[Source],
+        context: &mut Context<'_>,
+    ) -> Result<bool, EvaluationError> {
+        context.buffers.arena.reset();
+        let environment = context.bindings.get_environment(context.scope, binding, tuple);
+        environment.evaluate_predicate(&self.predicate, &context.buffers.arena)
     }
 }
 

@@ -10,11 +10,12 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use super::Context;
+use super::join_keys::{JoinKeys, MatchKey};
 use super::row_table::{RowHeader, RowTable};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::{Lists, NO_SLOT, Slot};
 use crate::hash::combine_hashes;
-use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple};
+use crate::tuple::{Environment, Location, RowChange, RowId, Source, Tuple, copy_tuple};
 
 /// Stands for the right row id of an unmatched left row.
 pub(super) const UNMATCHED_ID: RowId = u64::MAX;
@@ -38,6 +39,8 @@ pub(crate) struct Join {
     left: RowTable,
     left_slots_by_right_binding: Lists,
     right: RowTable,
+    /// Only for an inner join whose right side can have several rows.
+    pub keys: Option<Box<JoinKeys>>,
 }
 
 impl Join {
@@ -49,14 +52,23 @@ impl Join {
     ) -> Self {
         let [left, right] = [left, right].map(|shape| RowTable::new(shape.width, shape.is_single_row));
         let left_slots_by_right_binding = Lists::default();
-        Self { scope, right_scope, is_left_join, binding_locations, left, left_slots_by_right_binding, right }
+        Self {
+            scope,
+            right_scope,
+            is_left_join,
+            binding_locations,
+            left,
+            left_slots_by_right_binding,
+            right,
+            keys: None,
+        }
     }
 
     /// Acquires the right binding of a left change and forwards the change. Appends the binding to `created` if new.
     #[inline]
     pub fn demand_binding(&self, mut change: RowChange, created: &mut VecDeque<Slot>, context: &mut Context<'_>) {
         if let Some(new) = &change.new
-            && !change.old.as_ref().is_some_and(|old| self.binding_locations.iter().all(|it| it.is_unchanged(old, new)))
+            && !change.old.as_ref().is_some_and(|old| self.has_same_matches(old, new))
         {
             let environment = context.bindings.get_environment(self.scope, change.binding, new);
             let values = &mut context.buffers.bytes;
@@ -83,13 +95,19 @@ impl Join {
         }
         if let Some(tuple) = &new {
             let header = RowHeader { id, binding, right_binding };
-            self.left_slots_by_right_binding.insert(right_binding, self.left.insert_row(header, tuple));
+            let slot = self.left.insert_row(header, tuple);
+            self.left_slots_by_right_binding.insert(right_binding, slot);
+            let key = self.compute_left_key(header, tuple, context);
+            self.keys.iter_mut().for_each(|keys| keys.left.insert_row(slot, key));
             self.emit_matches(header, None, new, context);
         }
     }
 
     #[inline]
     pub fn apply_right_change(&mut self, change: RowChange, context: &mut Context<'_>) {
+        if self.keys.is_some() {
+            return self.apply_keyed_right_change(change, context);
+        }
         let was_unmatched = self.is_unmatched(change.binding);
         self.right.apply_change(&change);
         let is_unmatched = self.is_unmatched(change.binding);
@@ -108,13 +126,60 @@ impl Join {
         }
     }
 
+    fn apply_keyed_right_change(&mut self, change: RowChange, context: &mut Context<'_>) {
+        let keys = self.keys.as_mut().expect("the join has keys");
+        let old_key =
+            change.old.as_ref().and_then(|_| keys.right.remove_row(self.right.find_slot(change.binding, change.id)));
+        self.right.apply_change(&change);
+        let new_key = change.new.as_ref().and_then(|tuple| {
+            let row = Environment { binding: &None, tuple };
+            let key = keys.right.compute_key(change.binding, row, context.hasher, &mut context.buffers.bytes);
+            keys.right.insert_row(self.right.find_slot(change.binding, change.id), key);
+            key
+        });
+        let mut emit_change = |key: Option<MatchKey>, old: Option<&Tuple>, new: Option<&Tuple>| {
+            for slot in self.keys.iter().flat_map(|keys| keys.left.iter_slots(key)) {
+                let RowHeader { id, binding, .. } = self.left.get_header(slot);
+                let join_rows = |right: &Tuple| self.extend_tuple(copy_tuple(self.left.get_sources(slot)), Some(right));
+                context.emit_counted(binding, combine_hashes(id, change.id), old.map(join_rows), new.map(join_rows));
+            }
+        };
+        if old_key == new_key {
+            return emit_change(new_key, change.old.as_ref(), change.new.as_ref());
+        }
+        emit_change(old_key, change.old.as_ref(), None);
+        emit_change(new_key, None, change.new.as_ref());
+    }
+
+    /// Returns whether an update of a left row keeps its right binding and its key.
+    #[inline]
+    fn has_same_matches(&self, old: &[Source], new: &[Source]) -> bool {
+        let are_unchanged = |locations: &[Location]| locations.iter().all(|it| it.is_unchanged(old, new));
+        are_unchanged(&self.binding_locations)
+            && self.keys.as_ref().is_none_or(|keys| are_unchanged(&keys.left.columns))
+    }
+
+    #[inline]
+    fn compute_left_key(&self, left: RowHeader, tuple: &[Source], context: &mut Context<'_>) -> Option<MatchKey> {
+        let keys = self.keys.as_ref()?;
+        let row = context.bindings.get_environment(self.scope, left.binding, tuple);
+        keys.left.compute_key(left.right_binding, row, context.hasher, &mut context.buffers.bytes)
+    }
+
     pub fn remove_binding(&mut self, binding: Slot, bindings: &mut Bindings) {
         while let Some(slot) = self.left.get_first_slot(binding) {
             self.remove_left_row(slot, bindings);
         }
     }
 
+    pub fn list_row_tables(&mut self) -> [&mut RowTable; 2] {
+        [&mut self.left, &mut self.right]
+    }
+
     pub fn remove_right_binding(&mut self, right_binding: Slot) {
+        if let Some(keys) = &mut self.keys {
+            self.right.iter_slots(right_binding).for_each(|slot| _ = keys.right.remove_row(slot));
+        }
         self.right.remove_binding(right_binding);
     }
 
@@ -137,6 +202,7 @@ impl Join {
     fn remove_left_row(&mut self, slot: Slot, bindings: &mut Bindings) -> RowHeader {
         let header = self.left.remove_row(slot);
         self.left_slots_by_right_binding.remove(header.right_binding, slot);
+        self.keys.iter_mut().for_each(|keys| _ = keys.left.remove_row(slot));
         bindings.release_binding(self.right_scope, header.right_binding);
         header
     }
@@ -144,6 +210,7 @@ impl Join {
     /// Joins a change of the `left` row with all rows of its right binding.
     #[inline]
     fn emit_matches(&self, left: RowHeader, old: Option<Tuple>, new: Option<Tuple>, context: &mut Context<'_>) {
+        let key = old.as_ref().or(new.as_ref()).and_then(|tuple| self.compute_left_key(left, tuple, context));
         let mut emit_match = |right_slot: Option<Slot>, old: Option<Tuple>, new: Option<Tuple>| {
             // The only possible match keeps the left row's id, so that replacing it is an update of the result row.
             let id = match right_slot {
@@ -155,6 +222,9 @@ impl Join {
             let (old, new) = (old.map(|it| self.extend_tuple(it, right)), new.map(|it| self.extend_tuple(it, right)));
             context.emit_counted(left.binding, id, old, new);
         };
+        if let Some(keys) = &self.keys {
+            return keys.right.iter_slots(key).for_each(|slot| emit_match(Some(slot), old.clone(), new.clone()));
+        }
         let mut right_slots = self.right.iter_slots(left.right_binding);
         let first_slot = right_slots.next();
         for slot in right_slots {

@@ -4,22 +4,28 @@
 //! any interleaving of its inputs: the scheduling order affects only the amount of transient work.
 
 pub(crate) mod aggregate;
+pub(crate) mod compare_time;
 pub(crate) mod consolidate;
 pub(crate) mod delta_join;
 pub(crate) mod filter;
 pub(crate) mod join;
+pub(crate) mod join_keys;
 pub(crate) mod max_one_row;
 pub(crate) mod project;
-pub(crate) mod range_condition;
+pub(crate) mod recursion;
 pub(crate) mod reduce;
 mod result_rows;
 mod row_table;
 pub(crate) mod scan;
 pub(crate) mod sorted_rows;
+pub(crate) mod thresholds;
+pub(crate) mod time_window;
 pub(crate) mod top_k;
+pub(crate) mod unreadable;
 pub(crate) mod values;
 pub(crate) mod view_result;
 pub(crate) mod window;
+pub(crate) mod window_functions;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,6 +33,8 @@ use std::ops::Range;
 use bumpalo::Bump;
 use slab::Slab;
 
+use self::sorted_rows::LimitedRows;
+use self::thresholds::Thresholds;
 use crate::ViewError;
 use crate::arrangement::{Arrangement, Cursor};
 use crate::bindings::{Bindings, ScopeId};
@@ -53,6 +61,24 @@ pub(crate) trait Operator {
     fn flush(&mut self, _context: &mut Context<'_>) -> bool {
         false
     }
+
+    /// Moves the changes that a recursion feeds back to `queue`. Returns whether there were any.
+    fn take_feedback(&mut self, _queue: &mut VecDeque<RowChange>) -> bool {
+        false
+    }
+
+    /// Returns what the circuit has to advance with the time. `flush` then handles the crossed slots.
+    fn get_thresholds(&mut self) -> &mut [Thresholds] {
+        &mut []
+    }
+
+    /// Makes `flush` renew all windows with a shorter horizon, if the operator is a `TimeWindow`.
+    fn shorten_windows(&mut self) {}
+
+    /// Returns the sorted input rows of `binding`, if the operator needs only the first of them.
+    fn get_window(&self, _binding: Slot) -> Option<LimitedRows<'_>> {
+        None
+    }
 }
 
 /// Temporary storage that all operators share. No content outlives one call.
@@ -63,10 +89,14 @@ pub(crate) struct Buffers {
     /// The key of a changed row, while its consumers use the other buffers.
     pub key: Vec<u8>,
     pub arena: Bump,
+    /// The bytes that an operator has computed for the current change, which its chunk counts as work.
+    pub computed_bytes: usize,
 }
 
 pub(crate) struct CircuitInput {
     pub arrangement: usize,
+    /// The instance, if only the updates of the keys that it watches concern it.
+    pub watcher: Option<Slot>,
     /// The updates left to feed. Operators read the arrangement at `pending.start`.
     pub pending: Range<Cursor>,
 }

@@ -28,6 +28,7 @@ impl Project {
             for column in self.columns.iter() {
                 append_datum(&mut buffers.bytes, environment.evaluate(column, &buffers.arena)?);
             }
+            buffers.computed_bytes += buffers.bytes.len();
             Ok(StoredRow::new(&buffers.bytes, &[]))
         })?;
         context.count_bytes(binding, row.get_values().as_bytes().len(), weight);

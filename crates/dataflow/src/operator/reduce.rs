@@ -8,7 +8,7 @@ use std::rc::Rc;
 use livejoin_data::append_datum;
 
 use super::aggregate::{AggregateDefinition, AggregateState};
-use super::{Buffers, Context, INSERT, Operator, RETRACT};
+use super::{BYTES_PER_ROW, Buffers, Context, INSERT, Operator, RETRACT};
 use crate::ViewError;
 use crate::collections::{HashIndex, Lists, Slot, SlotAllocator, add_count, get_or_grow, grow_to};
 use crate::stored_row::StoredRow;
@@ -18,6 +18,8 @@ pub(crate) struct ReduceDefinition {
     /// If empty, each binding has exactly one group, even without input rows.
     pub group_key: Vec<Location>,
     pub aggregates: Vec<AggregateDefinition>,
+    /// Whether each group counts toward the limit on intermediate rows, because its input rows do not.
+    pub are_groups_counted: bool,
 }
 
 #[derive(Clone, Default)]
@@ -81,7 +83,7 @@ impl Reduce {
 
     fn apply_row(&mut self, binding: Slot, id: RowId, tuple: &[Source], weight: i64, context: &mut Context<'_>) {
         let group = match &mut self.directory {
-            Some(directory) => directory.count_row(&self.definition.group_key, binding, tuple, weight, context),
+            Some(directory) => directory.count_row(&self.definition, binding, tuple, weight, context),
             None => binding,
         };
         self.mark_dirty(group);
@@ -187,7 +189,7 @@ impl GroupDirectory {
     /// Adds `weight` to the row count of the group of `tuple`, which is created if necessary, and returns that group.
     fn count_row(
         &mut self,
-        group_key: &[Location],
+        definition: &ReduceDefinition,
         binding: Slot,
         tuple: &[Source],
         weight: i64,
@@ -197,7 +199,7 @@ impl GroupDirectory {
         key.clear();
         values.clear();
         let environment = context.bindings.get_environment(context.scope, binding, tuple);
-        for value in group_key.iter().map(|&location| environment.read(location)) {
+        for value in definition.group_key.iter().map(|&location| environment.read(location)) {
             value.append_key(key);
             values.extend_from_slice(value.as_bytes());
         }
@@ -205,7 +207,8 @@ impl GroupDirectory {
         let row_count = &mut self.keys[group as usize].row_count;
         let was_empty = *row_count == 0;
         *row_count = row_count.wrapping_add_signed(weight as i32);
-        let stored_bytes = if was_empty || *row_count == 0 { key.len() } else { 0 };
+        let group_bytes = key.len() + if definition.are_groups_counted { BYTES_PER_ROW } else { 0 };
+        let stored_bytes = if was_empty || *row_count == 0 { group_bytes } else { 0 };
         if values != key {
             add_count(self.representations.entry(group).or_default(), values.clone(), weight);
         }

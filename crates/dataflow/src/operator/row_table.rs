@@ -5,7 +5,7 @@ use crate::stored_row::StoredRow;
 use crate::tuple::{RowChange, RowId, Source, Tuple, hash_row_id, prefetch_tuple, take_tuple};
 
 #[derive(Clone, Copy)]
-pub(super) struct RowHeader {
+pub(crate) struct RowHeader {
     pub id: RowId,
     /// `NO_SLOT` in a free slot.
     pub binding: Slot,
@@ -16,7 +16,7 @@ pub(super) struct RowHeader {
 const FREE_HEADER: RowHeader = RowHeader { id: 0, binding: NO_SLOT, right_binding: NO_SLOT };
 
 #[derive(Clone)]
-pub(super) struct RowTable {
+pub(crate) struct RowTable {
     width: usize,
     headers: Vec<RowHeader>,
     sources: Vec<Source>,
@@ -165,6 +165,13 @@ impl RowTable {
             (Some(_), Some(new)) => self.set_sources(self.find_slot(binding, id), new),
             (_, None) => _ = self.remove_row(self.find_slot(binding, id)),
         }
+    }
+
+    /// Drops the last `row_count` sources of a table that is discarded. Returns whether it had any.
+    pub fn free_rows(&mut self, row_count: usize) -> bool {
+        let previous_length = self.sources.len();
+        self.sources.truncate(previous_length.saturating_sub(row_count.max(1)));
+        previous_length > 0
     }
 
     pub fn remove_binding(&mut self, binding: Slot) {

@@ -2,11 +2,14 @@
 //!
 //! Each element holds the first 16 bytes of its sort key, so a search rarely reads a stored row.
 
-use livejoin_data::{DataType, SortOrder, append_sort_key};
+use bumpalo::Bump;
+use livejoin_data::{SortOrder, append_sort_key};
+use livejoin_sql::plan::SortKey;
 
 use super::Buffers;
+use crate::arrangement::SortPosition;
 use crate::collections::Sequence;
-use crate::tuple::{Location, RowId, Source, Tuple};
+use crate::tuple::{Environment, Location, RowId, Scalar, Source, Tuple};
 
 const PREFIX_BYTES: usize = 16;
 
@@ -22,26 +25,97 @@ pub(crate) struct SortedRow {
 /// Two words instead of `u128`, whose alignment would pad every element.
 pub(crate) type SortPrefix = (u64, u64);
 
+impl SortedRow {
+    pub fn new(sort_key: &[u8], id: RowId, tuple: Tuple) -> Self {
+        let mut bytes = [0; PREFIX_BYTES];
+        let length = sort_key.len().min(PREFIX_BYTES);
+        bytes[..length].copy_from_slice(&sort_key[..length]);
+        Self { sort_prefix: read_prefix(&bytes), id, tuple }
+    }
+}
+
+/// The sorted input of an operator that needs only its first rows. The pages below that operator read accordingly.
+#[derive(Clone, Copy)]
+pub(crate) struct LimitedRows<'a> {
+    pub order: &'a RowOrder,
+    pub rows: &'a SortedRows,
+    /// May exceed the length of `rows`.
+    pub required_count: usize,
+}
+
+impl LimitedRows<'_> {
+    pub fn find_position(&self, index: usize) -> Option<SortPosition> {
+        self.rows.get(index).map(|row| self.order.compute_position(row))
+    }
+}
+
+#[inline]
+fn read_prefix(padded_key: &[u8]) -> SortPrefix {
+    let read_word = |offset: usize| u64::from_be_bytes(*padded_key[offset..].first_chunk().expect("the key is padded"));
+    (read_word(0), read_word(8))
+}
+
+#[derive(Clone, PartialEq)]
 pub(crate) struct SortColumn {
-    pub location: Location,
-    pub data_type: DataType,
+    /// Reads only the tuple. Only an index sorts by another expression than a column.
+    pub value: Scalar,
     pub order: SortOrder,
 }
 
-#[derive(Default)]
+impl SortColumn {
+    pub fn new(value: Scalar, key: &SortKey) -> Self {
+        Self {
+            value,
+            order: SortOrder {
+                descending: key.is_descending,
+                nulls_first: key.is_nulls_first,
+                collation: key.collation,
+            },
+        }
+    }
+
+    #[cold]
+    fn append_computed_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
+        let arena = Bump::new();
+        match (Environment { binding: &None, tuple }).evaluate(&self.value, &arena) {
+            Ok(value) => append_sort_key(output, value, &self.value.data_type, self.order),
+            // The row sorts first, so its page emits it, and the operator that computes the key raises the error.
+            Err(_) => output.push(0),
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct RowOrder(pub Vec<SortColumn>);
 
 impl RowOrder {
     #[inline]
     pub fn append_sort_key(&self, output: &mut Vec<u8>, tuple: &[Source]) {
-        for column in &self.0 {
-            append_sort_key(output, column.location.read(tuple).decode(), &column.data_type, column.order);
+        for column @ SortColumn { value, order } in &self.0 {
+            match value.as_column() {
+                Some(location) => append_sort_key(output, location.read(tuple).decode(), &value.data_type, *order),
+                None => column.append_computed_key(output, tuple),
+            }
         }
     }
 
+    /// Returns true only if the sort keys are equal.
     #[inline]
     pub fn is_unchanged(&self, old: &[Source], new: &[Source]) -> bool {
-        self.0.iter().all(|column| column.location.is_unchanged(old, new))
+        self.0.iter().all(|column| column.value.as_column().is_some_and(|location| location.is_unchanged(old, new)))
+    }
+
+    pub fn list_locations(&self) -> Vec<Location> {
+        let mut locations = Vec::new();
+        self.0.iter().for_each(|column| column.value.visit_columns(&mut |location, _| locations.push(*location)));
+        locations
+    }
+
+    pub fn compute_position(&self, row: &SortedRow) -> SortPosition {
+        let mut bytes = Vec::new();
+        self.append_sort_key(&mut bytes, &row.tuple);
+        bytes.extend_from_slice(&row.id.to_be_bytes());
+        SortPosition::from_vec(bytes)
     }
 
     /// Returns the index that a row has or would have in `rows`, and its sort prefix.
@@ -66,23 +140,17 @@ impl RowOrder {
         (index, prefix)
     }
 
-    /// Costs one sort, which is several times cheaper than one insertion per row.
-    pub fn sort_rows(
-        &self,
-        rows: impl Iterator<Item = (RowId, Tuple)>,
-        Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
-    ) -> SortedRows {
-        let create_row =
-            |(id, tuple): (RowId, Tuple)| SortedRow { sort_prefix: self.encode_padded_key(&tuple, key).1, id, tuple };
-        let mut rows: Vec<_> = rows.map(create_row).collect();
-        rows.sort_unstable_by(|left, right| {
-            left.sort_prefix.cmp(&right.sort_prefix).then_with(|| {
-                self.encode_padded_key(&left.tuple, key);
-                self.encode_padded_key(&right.tuple, other_key);
-                (&*key, left.id).cmp(&(&*other_key, right.id))
-            })
-        });
-        rows.into()
+    /// Returns the index that a row with the encoded `sort_key` has or would have in `rows`.
+    pub fn find_encoded_index(&self, rows: &SortedRows, id: RowId, sort_key: &[u8], buffer: &mut Vec<u8>) -> usize {
+        let prefix = SortedRow::new(sort_key, id, Tuple::EMPTY).sort_prefix;
+        rows.find_partition_point(|row| {
+            if sort_key.len() <= PREFIX_BYTES || row.sort_prefix != prefix {
+                return (row.sort_prefix, row.id) < (prefix, id);
+            }
+            buffer.clear();
+            self.append_sort_key(buffer, &row.tuple);
+            (buffer.as_slice(), row.id) < (sort_key, id)
+        })
     }
 
     /// Replaces `key` by the sort key followed by zeros. Returns the length without them, and the prefix.
@@ -92,7 +160,6 @@ impl RowOrder {
         self.append_sort_key(key, tuple);
         let key_length = key.len();
         key.extend_from_slice(&[0; PREFIX_BYTES]);
-        let read_word = |offset: usize| u64::from_be_bytes(*key[offset..].first_chunk().expect("the key is padded"));
-        (key_length, (read_word(0), read_word(8)))
+        (key_length, read_prefix(key))
     }
 }

@@ -100,10 +100,18 @@ impl ViewResult {
         self.checksum
     }
 
+    pub fn get_value_bytes(&self) -> usize {
+        self.value_bytes
+    }
+
     pub fn build_empty_delta(&self) -> Delta {
         let mut delta = Delta::default();
         (delta.row_count, delta.checksum) = (self.rows.len() as u32, self.checksum);
         delta
+    }
+
+    pub fn visit_rows(&self, visit: impl FnMut(RowId, &[Source])) {
+        self.rows.visit_rows(0..usize::MAX, visit);
     }
 
     /// Returns the rows at `indexes`, which may extend beyond the last row, as inserts.
@@ -171,9 +179,14 @@ impl ViewResult {
             Pass::Insertions => self.insert_new_rows(update, (changes, is_live), output, buffers),
             Pass::FinalIndexes => self.assign_final_indexes(update, changes, output, buffers),
             Pass::DeltaSlices => {
-                let slice = update.take_slice(update.delta.get_longest_list_length(), Pass::Finished, output);
-                visit_slice(&update.delta, slice.clone());
-                Ok(slice.len())
+                let slice_length = update.delta.find_slice_length(&output.limits).expect("the delta has slices");
+                let slice = update.item_count..update.item_count + slice_length;
+                update.item_count = slice.end;
+                if slice.end >= update.delta.get_longest_list_length() {
+                    update.pass = Pass::Finished;
+                }
+                visit_slice(&update.delta, slice);
+                Ok(output.limits.slice_rows_max)
             }
             Pass::Start | Pass::Finished => unreachable!("the update has started and is not finished"),
         }
@@ -300,7 +313,7 @@ impl ViewResult {
             self.update_checksum(output);
         }
         (delta.row_count, delta.checksum) = (self.rows.len() as u32, self.checksum);
-        if delta.get_longest_list_length() > output.limits.slice_rows_max {
+        if delta.find_slice_length(&output.limits).is_some() {
             update.pass = Pass::DeltaSlices;
         }
         Ok(())

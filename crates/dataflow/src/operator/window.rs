@@ -7,24 +7,47 @@ use super::sorted_rows::{RowOrder, SortedRow, SortedRows};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, RowId, Tuple, copy_tuple};
 
-/// Keeps all input rows in order, so a change costs O(log n), including the refill after a delete.
+/// Keeps its rows in order, so a change costs O(log n), including the refill after a delete.
 #[derive(Clone, Default)]
-pub(super) struct Window {
+pub(crate) struct Window {
     rows: SortedRows,
     /// The indexes of the emitted rows. Empty until `emit_range`, so that loading emits no evicted rows.
     range: Range<usize>,
 }
 
 impl Window {
-    pub fn emit_range(&mut self, binding: Slot, range: Range<usize>, context: &mut Context<'_>) {
-        (range.start..range.end.min(self.rows.len())).for_each(|index| self.emit_insert(binding, index, context));
-        self.range = range;
+    pub fn new(range: Range<usize>) -> Self {
+        Self { rows: SortedRows::default(), range }
     }
 
-    /// As `emit_range(0..limit)`, for a consumer that already has all rows.
-    pub fn retract_beyond(&mut self, binding: Slot, limit: usize, context: &mut Context<'_>) {
-        (limit..self.rows.len()).for_each(|index| self.emit_delete(binding, index, context));
-        self.range = 0..limit;
+    pub fn get_rows(&self) -> &SortedRows {
+        &self.rows
+    }
+
+    pub fn get_range(&self) -> &Range<usize> {
+        &self.range
+    }
+
+    pub fn emit_range(&mut self, binding: Slot, range: Range<usize>, context: &mut Context<'_>) {
+        self.range = range.start..range.start;
+        self.set_range_end(binding, range.end, context);
+    }
+
+    /// Emits or retracts the rows between the old and the new end.
+    pub fn set_range_end(&mut self, binding: Slot, end: usize, context: &mut Context<'_>) {
+        let previous_end = std::mem::replace(&mut self.range.end, end);
+        (previous_end..end.min(self.rows.len())).for_each(|index| self.emit_insert(binding, index, context));
+        (end..previous_end.min(self.rows.len())).for_each(|index| self.emit_delete(binding, index, context));
+    }
+
+    /// Adds a row that sorts after all others.
+    pub fn append_row(&mut self, binding: Slot, row: SortedRow, context: &mut Context<'_>) {
+        self.insert_row(binding, self.rows.len(), row, context);
+    }
+
+    /// Removes the rows from index `length` on.
+    pub fn truncate(&mut self, binding: Slot, length: usize, context: &mut Context<'_>) {
+        (length..self.rows.len()).rev().for_each(|index| self.remove_row(binding, index, context));
     }
 
     pub fn apply_change(&mut self, order: &RowOrder, change: RowChange, context: &mut Context<'_>) {
@@ -96,45 +119,5 @@ impl Window {
         if self.range.contains(&index) {
             context.emit(binding, id, Some(old), Some(copy_tuple(&row.tuple)));
         }
-    }
-}
-
-/// A constant `LIMIT` directly above a scan.
-pub(crate) struct ScanLimit {
-    pub order: RowOrder,
-    pub row_count: usize,
-}
-
-/// The window of a [`ScanLimit`]. Most bindings never reach their limit, and need neither their rows nor their order:
-/// the scan can read the rows again when the limit is first exceeded.
-pub(super) enum LazyWindow {
-    /// All rows were emitted, and this is their number.
-    Counted(usize),
-    Sorted(Box<Window>),
-}
-
-impl LazyWindow {
-    #[inline]
-    pub fn apply_change(&mut self, limit: &ScanLimit, change: RowChange, context: &mut Context<'_>) {
-        match self {
-            Self::Counted(row_count) => {
-                *row_count = row_count.wrapping_add_signed(change.get_row_count_change() as isize);
-                context.output.push_back(change);
-            }
-            Self::Sorted(window) => window.apply_change(&limit.order, change, context),
-        }
-    }
-
-    #[inline]
-    pub fn is_overfull(&self, limit: &ScanLimit) -> bool {
-        matches!(self, Self::Counted(row_count) if *row_count > limit.row_count)
-    }
-
-    /// Takes back the inserts from index `start` of the output, and returns a window that holds their rows.
-    pub fn sort_output(&mut self, limit: &ScanLimit, start: usize, context: &mut Context<'_>) -> &mut Window {
-        let rows = context.output.drain(start..).map(|change| (change.id, change.new.expect("a scan emits inserts")));
-        *self = Self::Sorted(Box::new(Window { rows: limit.order.sort_rows(rows, context.buffers), range: 0..0 }));
-        let Self::Sorted(window) = self else { unreachable!("it was just assigned") };
-        window
     }
 }

@@ -2,45 +2,54 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{ExprKind, Schema, SortOrder, Table};
+use livejoin_data::{Accumulator, DataType, ExprKind, Schema, Table};
 use livejoin_sql::plan::{self, JoinKind, Node, Plan, SortKey, Variable};
+use livejoin_sql::{JoinKey, KeyedJoin};
 use rustc_hash::FxHashMap;
 
-use super::{InputKind, Program, ProgramInput, Step, StepId, StepKind};
+use super::scans::{PageDemand, ScanDemand};
+use super::{InputKind, Program, ProgramInput, SharedOrders, Step, StepId, StepKind};
 use crate::Limits;
-use crate::arrangement::{IndexKey, Layout};
+use crate::arrangement::Layout;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::hash::KeyedHasher;
 use crate::operator::Operator;
 use crate::operator::aggregate::AggregateDefinition;
 use crate::operator::filter::Filter;
 use crate::operator::join::{Join, Shape};
+use crate::operator::join_keys::JoinKeys;
 use crate::operator::max_one_row::MaxOneRow;
 use crate::operator::project::Project;
-use crate::operator::range_condition::RangeCondition;
 use crate::operator::reduce::{Reduce, ReduceDefinition};
-use crate::operator::scan::ScanDefinition;
 use crate::operator::sorted_rows::{RowOrder, SortColumn};
-use crate::operator::top_k::{TopK, TopKDefinition};
 use crate::operator::values::Values;
 use crate::operator::view_result::OutputDefinition;
-use crate::operator::window::ScanLimit;
 use crate::tuple::{Location, Scalar};
 
-pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hasher: KeyedHasher) -> Program {
+pub(crate) fn compile_program(
+    plan: &Plan,
+    schema: &Schema,
+    shared_orders: &SharedOrders,
+    limits: Limits,
+    hasher: KeyedHasher,
+) -> Program {
     let is_ordered = plan.order.is_some();
     let program = Program {
         steps: Vec::new(),
         inputs: Vec::new(),
         stateful_steps: vec![Vec::new()],
         scans: Vec::new(),
+        scan_steps: Vec::new(),
         delta_joins: Vec::new(),
         joins: Vec::new(),
         operator_factories: Vec::new(),
+        clock: None,
+        has_parameters: !plan.parameters.is_empty(),
         processed_row_count: Default::default(),
         output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
     };
-    let mut compiler = Compiler { plan, schema, program };
+    let mut compiler =
+        Compiler { plan, schema, shared_orders, program, scan_demand: ScanDemand::AllRows, page_demands: Vec::new() };
     let root = compiler.compile_node(&plan.root, Scope { id: ROOT_SCOPE, variables: &plan.parameters });
     compiler.connect(&root, compiler.program.steps.len());
     compiler.program.output.columns = plan.output.iter().map(|&variable| root.locate(variable)).collect();
@@ -48,16 +57,32 @@ pub(crate) fn compile_program(plan: &Plan, schema: &Schema, limits: Limits, hash
     compiler.program
 }
 
-/// Returns the row count of a window that `scan` can apply itself.
-fn find_scan_limit(scan: &plan::Scan, limit: &Option<plan::Scalar>, offset: &Option<plan::Scalar>) -> Option<usize> {
-    let row_count = usize::try_from(limit.as_ref()?.as_literal()?.as_integer()?).ok()?;
-    (offset.is_none() && !scan.filter.as_ref().is_some_and(plan::Scalar::is_fallible)).then_some(row_count)
+/// Returns whether `node` stores no rows: it has only scans, filters, maps and unions.
+fn is_mapped_scan(node: &Node) -> bool {
+    match &node.operator {
+        plan::Operator::Filter { input, .. }
+        | plan::Operator::Map { input, .. }
+        | plan::Operator::CompareTime { input, .. } => is_mapped_scan(input),
+        plan::Operator::UnionAll { branches, .. } => branches.iter().all(|(branch, _)| is_mapped_scan(branch)),
+        operator => matches!(operator, plan::Operator::Scan(_)),
+    }
+}
+
+/// Returns whether `aggregate` stores none of its inputs.
+fn is_accumulated(aggregate: &plan::Aggregate) -> bool {
+    let data_type = aggregate.argument.as_ref().map_or(&DataType::Boolean, |argument| &argument.data_type);
+    !aggregate.is_distinct && Accumulator::new(&aggregate.function, data_type).is_some()
 }
 
 pub(super) struct Compiler<'a> {
-    plan: &'a Plan,
+    pub plan: &'a Plan,
     schema: &'a Schema,
+    pub shared_orders: &'a SharedOrders,
     pub program: Program,
+    /// Set by an operator directly before it compiles an input whose leftmost node is a scan.
+    pub scan_demand: ScanDemand,
+    /// The paged scans of the enclosing `TopK` operators.
+    pub page_demands: Vec<PageDemand<'a>>,
 }
 
 #[derive(Clone, Copy)]
@@ -98,7 +123,7 @@ impl Relation<'_> {
     }
 
     /// Replaces the tuple with one source that holds `variables`.
-    fn replace_sources(&mut self, variables: impl IntoIterator<Item = Variable>, is_single_row: bool) {
+    pub fn replace_sources(&mut self, variables: impl IntoIterator<Item = Variable>, is_single_row: bool) {
         self.locations.clear();
         self.shape = Shape { width: 0, is_single_row };
         self.add_source(variables.into_iter().enumerate());
@@ -106,9 +131,9 @@ impl Relation<'_> {
 }
 
 impl<'a> Compiler<'a> {
-    fn compile_node(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
+    pub fn compile_node(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
         match &node.operator {
-            plan::Operator::Scan(scan) => self.compile_scan(scan, None, scope),
+            plan::Operator::Scan(scan) => self.compile_scan(scan, scope, None),
             plan::Operator::SingleRow => self.add_operator(self.create_relation(scope), Values::SingleRow),
             plan::Operator::Elements { array, output } => {
                 let mut relation = self.create_relation(scope);
@@ -117,7 +142,7 @@ impl<'a> Compiler<'a> {
                 self.add_operator(relation, values)
             }
             plan::Operator::Filter { input, predicate } => {
-                let input = self.compile_node(input, scope);
+                let input = self.compile_keyed_join(node, scope).unwrap_or_else(|| self.compile_node(input, scope));
                 let filter = Filter { predicate: Rc::new(input.resolve(predicate)) };
                 self.add_operator(input, filter)
             }
@@ -127,76 +152,19 @@ impl<'a> Compiler<'a> {
                 self.compile_reduce(input, group_key, aggregates, scope)
             }
             plan::Operator::TopK { input, order, limit, offset } => {
-                if let plan::Operator::Scan(scan) = &input.operator
-                    && let Some(row_count) = find_scan_limit(scan, limit, offset)
-                {
-                    return self.compile_scan(scan, Some((order, row_count)), scope);
-                }
-                let input = self.compile_node(input, scope);
-                let [limit, offset] = [limit, offset].map(|bound| bound.as_ref().map(|it| input.resolve(it)));
-                let top_k = TopK::new(TopKDefinition { order: self.compile_order(order, &input), limit, offset });
-                self.add_operator(input, top_k)
+                self.compile_top_k(node, input, order, [limit, offset], scope)
             }
             plan::Operator::UnionAll { branches, outputs } => self.compile_union(branches, outputs, scope),
+            plan::Operator::TimeWindow { bounds } => self.compile_time_window(bounds, scope),
+            plan::Operator::CompareTime { input, comparison } => self.compile_time_comparison(input, comparison, scope),
             plan::Operator::MaxOneRow { input } => {
                 let input = self.compile_node(input, scope);
                 self.ensure_single_row(input)
             }
+            plan::Operator::Window { input, window } => self.compile_window(node, input, window, scope),
+            plan::Operator::Recursion(recursion) => self.compile_recursion(node, recursion, scope),
+            plan::Operator::PreviousRows { .. } => self.compile_previous_rows(node, scope),
         }
-    }
-
-    fn compile_scan(
-        &mut self,
-        scan: &plan::Scan,
-        limit: Option<(&[SortKey], usize)>,
-        scope: Scope<'a>,
-    ) -> Relation<'a> {
-        let mut relation = self.create_relation(scope);
-        let (input, index_key, key) = self.compile_access_path(scan, &relation);
-        let is_primary = index_key == IndexKey::Primary;
-        relation.add_source(scan.columns.iter().copied());
-        relation.shape.is_single_row = is_primary;
-
-        let scan_index = self.program.scans.len();
-        let step = self.add_step(&mut relation, StepKind::Scan(scan_index), true);
-        self.program.inputs[input].readers.push((step, 0));
-        let predicate = scan.filter.as_ref().map(|filter| relation.resolve(filter));
-        let limit =
-            limit.map(|(order, row_count)| ScanLimit { order: self.compile_order(order, &relation), row_count });
-        self.program.scans.push(Rc::new(ScanDefinition {
-            input,
-            index_key,
-            key,
-            columns: scan.columns.iter().map(|(column, _)| *column).collect(),
-            range_condition: predicate.as_ref().filter(|_| !is_primary).and_then(RangeCondition::from_filter),
-            filter: predicate.map(|predicate| Filter { predicate: Rc::new(predicate) }),
-            limit,
-            row_count_max: self.program.output.limits.intermediate_rows_max,
-        }));
-        relation
-    }
-
-    /// Adds the input and index of `scan` to the program. Returns them, and the key as expressions over `relation`.
-    pub fn compile_access_path(
-        &mut self,
-        scan: &plan::Scan,
-        relation: &Relation<'_>,
-    ) -> (usize, IndexKey, Vec<Scalar>) {
-        let mut key: Vec<_> = scan.key.iter().collect();
-        let index_key = if self.is_primary_lookup(scan) {
-            key.sort_by_key(|(column, _)| self.get_table(scan).primary_key.iter().position(|it| it == column));
-            IndexKey::Primary
-        } else {
-            IndexKey::from_columns(key.iter().map(|(column, _)| *column).collect(), self.get_table(scan))
-        };
-        let input = self.ensure_input(InputKind { table: scan.table, is_confined: scan.is_confined });
-        self.program.inputs[input].layout.add_scan(scan.columns.iter().map(|(column, _)| *column), &index_key);
-        (input, index_key, key.into_iter().map(|(_, scalar)| relation.resolve(scalar)).collect())
-    }
-
-    pub fn is_primary_lookup(&self, scan: &plan::Scan) -> bool {
-        let primary_key = &self.get_table(scan).primary_key;
-        scan.key.len() == primary_key.len() && scan.key.iter().all(|(column, _)| primary_key.contains(column))
     }
 
     pub fn get_table(&self, scan: &plan::Scan) -> &'a Table {
@@ -227,10 +195,38 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_join(&mut self, kind: JoinKind, left: &'a Node, right_node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
-        let mut left = self.compile_node(left, scope);
+        let left = self.compile_node(left, scope);
+        if let plan::Operator::Scan(scan) = &right_node.operator
+            && self.is_paged(scan)
+        {
+            return self.compile_scan(scan, scope, Some(left));
+        }
         if let Some(pattern) = self.match_lookup(right_node) {
             return self.compile_delta_join(kind, left, right_node, pattern);
         }
+        self.compile_general_join(kind, left, right_node, &[])
+    }
+
+    /// Compiles the input of `filter` as a join that is indexed by the filter's equalities, if it has that form.
+    fn compile_keyed_join(&mut self, filter: &'a Node, scope: Scope<'a>) -> Option<Relation<'a>> {
+        // A page must stay in the scope of the operator that limits it.
+        let is_movable = |join: &KeyedJoin<'_>| !join.right.list_scans().into_iter().any(|scan| self.is_paged(scan));
+        let KeyedJoin { left, right, keys } = filter.find_keyed_join().filter(is_movable)?;
+        let left = match left {
+            Some(left) => self.compile_node(left, scope),
+            None => self.add_operator(self.create_relation(scope), Values::SingleRow),
+        };
+        Some(self.compile_general_join(JoinKind::Inner, left, right, &keys))
+    }
+
+    fn compile_general_join(
+        &mut self,
+        kind: JoinKind,
+        mut left: Relation<'a>,
+        right_node: &'a Node,
+        keys: &[JoinKey],
+    ) -> Relation<'a> {
+        let scope = left.scope;
         let right_scope = Scope { id: self.program.stateful_steps.len(), variables: &right_node.bindings };
         let join_index = right_scope.id - 1;
         self.program.stateful_steps.push(Vec::new());
@@ -248,7 +244,13 @@ impl<'a> Compiler<'a> {
 
         let binding_locations = right_scope.variables.iter().map(|&variable| left.locate(variable)).collect();
         let is_left_join = kind == JoinKind::Left;
-        let join = Join::new((scope.id, left.shape), (right_scope.id, right.shape), is_left_join, binding_locations);
+        let mut join =
+            Join::new((scope.id, left.shape), (right_scope.id, right.shape), is_left_join, binding_locations);
+        if !keys.is_empty() && !right.shape.is_single_row {
+            let left_columns = keys.iter().map(|key| left.locate(key.left)).collect();
+            let right_columns = keys.iter().map(|key| right.locate(key.right)).collect();
+            join.keys = Some(Box::new(JoinKeys::new(left_columns, right_columns)));
+        }
         // The joins inside the right side have higher numbers, and were added first.
         let later_count = self.program.stateful_steps.len() - 1 - right_scope.id;
         self.program.joins.insert(self.program.joins.len() - later_count, join);
@@ -268,21 +270,30 @@ impl<'a> Compiler<'a> {
         aggregates: &[plan::Aggregate],
         scope: Scope<'a>,
     ) -> Relation<'a> {
+        let is_accumulation = is_mapped_scan(input) && aggregates.iter().all(is_accumulated);
+        if is_accumulation {
+            self.scan_demand = ScanDemand::Accumulation;
+        }
         let mut relation = self.compile_node(input, scope);
-        let compile_aggregate = |aggregate: &plan::Aggregate| AggregateDefinition {
-            function: aggregate.function.clone(),
-            argument: aggregate.argument.as_ref().map(|argument| relation.resolve(argument)),
-            is_distinct: aggregate.is_distinct,
-            filter: aggregate.filter.as_ref().map(|filter| relation.resolve(filter)),
-            order: self.compile_order(&aggregate.order, &relation),
-        };
         let reduce = Reduce::new(ReduceDefinition {
             group_key: group_key.iter().map(|&variable| relation.locate(variable)).collect(),
-            aggregates: aggregates.iter().map(compile_aggregate).collect(),
+            aggregates: aggregates.iter().map(|aggregate| self.compile_aggregate(aggregate, &relation)).collect(),
+            are_groups_counted: is_accumulation,
         });
         let outputs = group_key.iter().copied().chain(aggregates.iter().map(|aggregate| aggregate.output));
         relation.replace_sources(outputs, group_key.is_empty());
         self.add_operator(relation, reduce)
+    }
+
+    pub fn compile_aggregate(&self, aggregate: &plan::Aggregate, input: &Relation<'_>) -> AggregateDefinition {
+        AggregateDefinition {
+            function: aggregate.function.clone(),
+            argument: aggregate.argument.as_ref().map(|argument| input.resolve(argument)),
+            collation: aggregate.collation,
+            is_distinct: aggregate.is_distinct,
+            filter: aggregate.filter.as_ref().map(|filter| input.resolve(filter)),
+            order: self.compile_order(&aggregate.order, input),
+        }
     }
 
     /// The branches all feed the consumer's queue, so the union itself needs no operator.
@@ -294,7 +305,9 @@ impl<'a> Compiler<'a> {
     ) -> Relation<'a> {
         let mut union = self.create_relation(scope);
         union.replace_sources(outputs.iter().copied(), false);
+        let scan_demand = self.scan_demand;
         for ((branch, variables), branch_number) in branches.iter().zip(0..) {
+            self.scan_demand = scan_demand;
             let branch = self.compile_node(branch, scope);
             let columns = variables.iter().map(|&variable| Scalar {
                 kind: ExprKind::Column(branch.locate(variable)),
@@ -306,14 +319,16 @@ impl<'a> Compiler<'a> {
         union
     }
 
-    fn compile_order(&self, keys: &[SortKey], relation: &Relation<'_>) -> RowOrder {
-        let columns = keys.iter().map(|key| SortColumn {
-            location: relation.locate(key.column),
-            data_type: self.plan.get_type(key.column).clone(),
-            order: SortOrder { descending: key.is_descending, nulls_first: key.is_nulls_first },
-        });
+    pub fn compile_order(&self, keys: &[SortKey], relation: &Relation<'_>) -> RowOrder {
         // A value of the binding is the same in all rows.
-        RowOrder(columns.filter(|column| !column.location.is_in_binding()).collect())
+        let keys = keys.iter().filter(|key| !relation.locate(key.column).is_in_binding());
+        let compile_key = |key: &SortKey| {
+            SortColumn::new(
+                Scalar::new_column(relation.locate(key.column), self.plan.get_type(key.column).clone()),
+                key,
+            )
+        };
+        RowOrder(keys.map(compile_key).collect())
     }
 
     /// The planner's guarantee of at most one row holds at versions, whereas [`Shape`]'s also holds between them.
@@ -325,10 +340,11 @@ impl<'a> Compiler<'a> {
         self.add_operator(relation, operator)
     }
 
-    fn ensure_input(&mut self, kind: InputKind) -> usize {
+    pub fn ensure_input(&mut self, kind: InputKind) -> usize {
         let inputs = &mut self.program.inputs;
         inputs.iter().position(|input| input.kind == kind).unwrap_or_else(|| {
-            inputs.push(ProgramInput { kind, layout: Layout::default(), readers: Vec::new() });
+            let table = self.schema.get_table(kind.table).expect("a scanned table exists").clone();
+            inputs.push(ProgramInput { kind, table, layout: Layout::default(), readers: Vec::new() });
             inputs.len() - 1
         })
     }
@@ -338,7 +354,11 @@ impl<'a> Compiler<'a> {
         Relation { scope, first_step, producers: Vec::new(), shape, locations: FxHashMap::default() }
     }
 
-    fn add_operator(&mut self, mut relation: Relation<'a>, operator: impl Operator + Clone + 'static) -> Relation<'a> {
+    pub fn add_operator(
+        &mut self,
+        mut relation: Relation<'a>,
+        operator: impl Operator + Clone + 'static,
+    ) -> Relation<'a> {
         self.add_step(&mut relation, StepKind::Operator(self.program.operator_factories.len()), operator.has_state());
         self.program.operator_factories.push(Box::new(move || Box::new(operator.clone())));
         relation
@@ -355,6 +375,7 @@ impl<'a> Compiler<'a> {
             input_scope: scope,
             output_scope: scope,
             consumer: 0,
+            feedback_consumer: None,
             first_awaited_step,
         });
         self.program.stateful_steps[scope].extend(has_state.then_some(step));

@@ -50,14 +50,15 @@ impl<'a> Compiler<'a> {
         let (left, is_inner) = (relation.shape, kind == JoinKind::Inner && count.is_none());
         let left_locations = right.bindings.iter().map(|&variable| relation.locate(variable));
         let left_locations = left_locations.filter(|location: &Location| !location.is_in_binding()).collect();
-        let (input, index_key, key) = self.compile_access_path(scan, &relation);
+        let (index_key, key) = self.compile_key(scan, &relation);
+        let (input, index) = self.add_index(scan, self.compile_unpaged_index(scan, index_key, None));
         let kind = if let Some((output, conditions)) = count {
             relation.add_source([(0, output)]);
             let mut counted = self.create_relation(relation.scope);
             counted.add_source(scan.columns.iter().copied());
             let filter = (!conditions.is_empty()).then(|| counted.resolve(&plan::Scalar::new_and(conditions)));
             LookupKind::Count { filter }
-        } else if index_key == IndexKey::Primary {
+        } else if index.key == IndexKey::Primary {
             relation.add_source(scan.columns.iter().copied());
             LookupKind::Row { filter: scan.filter.as_ref().map(|filter| relation.resolve(filter)) }
         } else {
@@ -66,7 +67,7 @@ impl<'a> Compiler<'a> {
             LookupKind::Rows
         };
         let right_columns = scan.columns.iter().map(|(column, _)| *column).collect();
-        let lookup = Lookup { kind, input, index_key, key, left_locations, right_columns, is_inner };
+        let lookup = Lookup { kind, input, index, key, left_locations, right_columns, is_inner };
 
         let (join, step) = self.find_appendable_join(&relation, &lookup).unwrap_or_else(|| {
             let join = self.program.delta_joins.len();

@@ -1,13 +1,20 @@
 //! A plan compiled to steps in topological order. It is immutable, and shared by the instances of all partitions.
 
+mod clock;
 mod compiler;
 mod lookups;
+mod recursions;
+mod scans;
+mod shared_orders;
+mod windows;
 
 use std::rc::Rc;
 
-use livejoin_data::{InputId, PartitionId, StreamId, TableId};
+use livejoin_data::{CLOCK_TABLE, InputId, PartitionId, StreamId, Table, TableId};
 
+use self::clock::ProgramClock;
 pub(crate) use self::compiler::compile_program;
+pub(crate) use self::shared_orders::SharedOrders;
 use crate::arrangement::Layout;
 use crate::bindings::ScopeId;
 use crate::operator::Operator;
@@ -37,6 +44,8 @@ pub(crate) struct Step {
     pub output_scope: ScopeId,
     /// Always a later step.
     pub consumer: StepId,
+    /// For a recursion, the earlier step that consumes its feedback.
+    pub feedback_consumer: Option<StepId>,
     /// The step defers output while any step from this one up to itself has work left.
     pub first_awaited_step: StepId,
 }
@@ -49,6 +58,10 @@ pub(crate) struct InputKind {
 }
 
 impl InputKind {
+    fn from_scan(scan: &livejoin_sql::Scan) -> Self {
+        Self { table: scan.table, is_confined: scan.is_confined }
+    }
+
     pub fn from_input(input: InputId) -> Self {
         Self { table: input.get_table(), is_confined: matches!(input, InputId::Stream(_)) }
     }
@@ -61,6 +74,7 @@ impl InputKind {
 
 pub(crate) struct ProgramInput {
     pub kind: InputKind,
+    pub table: Table,
     pub layout: Layout,
     /// The step of each scan and lookup of this input, with the index of a lookup in its delta join.
     pub readers: Vec<(StepId, usize)>,
@@ -72,11 +86,17 @@ pub(crate) struct Program {
     /// By scope: the steps that keep state per binding.
     pub stateful_steps: Vec<Vec<StepId>>,
     pub scans: Vec<Rc<ScanDefinition>>,
+    /// The step of each scan.
+    pub scan_steps: Vec<StepId>,
     pub delta_joins: Vec<DeltaJoinDefinition>,
     /// Without state. An instance clones them.
     pub joins: Vec<Join>,
     pub operator_factories: Vec<Box<dyn Fn() -> Box<dyn Operator>>>,
     pub output: OutputDefinition,
+    /// `None` unless the plan reads the time.
+    pub clock: Option<ProgramClock>,
+    /// Views with parameters spread over partitions, also if no input is confined.
+    pub has_parameters: bool,
     /// The fuel that all instances have used.
     pub processed_row_count: std::cell::Cell<u64>,
 }
@@ -85,6 +105,9 @@ impl Program {
     /// Returns whether the instances of many partitions share `input`. An update then activates only the instances
     /// that watch its key.
     pub fn is_replicated(&self, input: &ProgramInput) -> bool {
-        !input.kind.is_confined && self.inputs.iter().any(|other| other.kind.is_confined)
+        !input.kind.is_confined
+            && (input.kind.table == CLOCK_TABLE
+                || self.has_parameters
+                || self.inputs.iter().any(|other| other.kind.is_confined))
     }
 }

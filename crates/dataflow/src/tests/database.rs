@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use livejoin_data::{Bump, Change, Datum, InputId, Row, Schema, StreamId, TableId, encode_key, encode_row, parse_text};
+use livejoin_data::{
+    Bump, CLOCK_KEY, CLOCK_STREAM, CLOCK_TABLE, Change, Datum, InputId, Row, Schema, StreamId, TableId,
+    encode_clock_row, encode_key, encode_row, parse_text,
+};
 use livejoin_progress::Version;
 
 pub fn get_record_version(record: usize) -> Version {
@@ -54,11 +57,18 @@ impl Database {
     }
 
     /// Appends one record. Its statements, separated by `;`, are `put TABLE VALUE...` and `delete TABLE KEY...`.
-    /// Missing trailing values are NULL.
+    /// Missing trailing values are NULL. `tick SECONDS` sets the clock to that Unix time, and `tick NULL` deletes its row.
     pub fn commit(&mut self, statements: &str) {
         let (mut snapshot, mut writes) = (self.snapshots[self.get_newest_record()].clone(), Vec::new());
         for statement in statements.split_terminator(';') {
             let words: Vec<_> = statement.split_whitespace().collect();
+            if let ["tick", seconds] = words[..] {
+                let row: Option<Bytes> = seconds.parse().ok().map(|it: i64| encode_clock_row(it * 1_000_000).into());
+                snapshot.0.remove(&(CLOCK_TABLE, CLOCK_KEY.into()));
+                snapshot.0.extend(row.clone().map(|row| ((CLOCK_TABLE, CLOCK_KEY.into()), row)));
+                writes.push(Write { stream: CLOCK_STREAM, key: CLOCK_KEY.into(), row });
+                continue;
+            }
             let table = self.schema.find_table(words[1]).expect("the table exists");
             let (is_put, arena) = (words[0] == "put", Bump::new());
             let columns = if is_put { (0..table.columns.len()).collect() } else { table.primary_key.clone() };

@@ -10,6 +10,7 @@ use livejoin_sql::{Application, ApplicationSource, Query};
 use super::client::ClientResult;
 use super::database::{Database, get_record_number, get_record_version};
 use super::reference::{Failure, evaluate_plan};
+use super::store::Store;
 use crate::{Dataflow, DataflowError, Delta, Limits, PlanId, ViewError, ViewEvent, ViewId};
 
 pub const SCHEMA: &str = "
@@ -28,8 +29,10 @@ pub fn compile_application(queries_sql: &str) -> Arc<Application> {
 
 /// Checks that `slices` are the consecutive slices of `delta`, or none if it fits one.
 fn check_slices(slices: &[Delta], delta: &Delta) {
-    let (length, slice_length) = (delta.get_longest_list_length(), Limits::default().slice_rows_max);
-    let starts = (0..length).step_by(slice_length).filter(|_| length > slice_length);
+    let slice_length = delta.find_slice_length(&Limits::default());
+    let length = slice_length.map_or(0, |_| delta.get_longest_list_length());
+    let slice_length = slice_length.unwrap_or(1);
+    let starts = (0..length).step_by(slice_length);
     assert_eq!(slices, starts.map(|start| delta.copy_slice(start..start + slice_length)).collect::<Vec<_>>());
 }
 
@@ -42,6 +45,8 @@ pub struct Subscription {
     hydration_version: Option<Version>,
     /// The slices of the next delta.
     slices: Vec<Delta>,
+    /// The end of the last skip. The view has no result between that record and the one before it in `results`.
+    skipped_to: Option<usize>,
 }
 
 impl Subscription {
@@ -61,23 +66,35 @@ impl Subscription {
         let Some((&record, result)) = self.results.last_key_value() else { return };
         assert!(record <= last_record, "query {} went back from record {record} to {last_record}", self.query.name);
         let result = result.clone();
-        (record + 1..=last_record).for_each(|record| self.set_result(record, result.clone(), database));
+        let first_record = self.skipped_to.unwrap_or(0).max(record + 1);
+        (first_record..=last_record).for_each(|record| self.set_result(record, result.clone(), database));
     }
 
     fn apply_delta(&mut self, version: Version, previous_checksum: u64, delta: &Delta, database: &Database) {
         let record = get_record_number(version);
         self.extend_result(record - 1, database);
-        let mut result = self.results[&(record - 1)].clone();
+        let previous_result = self.results.last_key_value().expect("the client has a result").1;
+        let mut result = previous_result.clone();
         assert_eq!(previous_checksum, result.checksum);
         result.apply_delta(delta);
-        assert!(!result.has_same_rows(&self.results[&(record - 1)]), "a delta changes the result");
+        assert!(!result.has_same_rows(previous_result), "a delta changes the result");
         self.set_result(record, result, database);
         self.deltas.push((version, delta.clone()));
     }
 
-    fn check_failure(&mut self, version: Version, error: &ViewError, database: &Database) {
+    /// The results between `previous` and `version` are unknown, and that at `version` is checked once it is complete.
+    fn skip_records(&mut self, previous: Version, version: Version, database: &Database) {
+        if !self.results.is_empty() {
+            self.extend_result(get_record_number(previous), database);
+            self.skipped_to = Some(get_record_number(version));
+        }
+    }
+
+    fn check_failure(&mut self, version: Version, error: &ViewError, may_skip: bool, database: &Database) {
         let record = get_record_number(version);
-        self.extend_result(record.saturating_sub(1), database);
+        if !may_skip {
+            self.extend_result(record.saturating_sub(1), database);
+        }
         if error.get_code() == "query_failed" {
             let expected = evaluate_plan(&self.query.plan, &self.parameters, &database.snapshots[record]);
             assert_eq!(expected, Err(Failure), "query {} failed at {version}: {error}", self.query.name);
@@ -85,15 +102,28 @@ impl Subscription {
     }
 }
 
+/// Where the rows of an input are after its load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Residence {
+    Memory,
+    Stored,
+    Both,
+}
+
 pub struct Fixture {
     pub application: Arc<Application>,
     pub database: Database,
     pub dataflow: Dataflow,
+    pub store: Store,
+    pub residence: Residence,
+    /// Whether each list of arguments is a tenant of its own.
+    pub has_tenants: bool,
     /// The newest record that each loaded input has received.
     pub delivered_records: BTreeMap<InputId, usize>,
     pub subscriptions: BTreeMap<ViewId, Subscription>,
     pub failures: Vec<(ViewId, Version, ViewError)>,
     pub invalidated_views: Vec<ViewId>,
+    pub skip_count: usize,
 }
 
 fn create_frontiers(delivered_records: &BTreeMap<InputId, usize>) -> impl Frontiers<InputId> {
@@ -111,10 +141,14 @@ impl Fixture {
             database: Database::new(application.get_schema().clone()),
             dataflow: Dataflow::new(application.clone(), [7; 16], limits),
             application,
+            store: Store::default(),
+            residence: Residence::Memory,
+            has_tenants: false,
             delivered_records: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             failures: Vec::new(),
             invalidated_views: Vec::new(),
+            skip_count: 0,
         }
     }
 
@@ -143,10 +177,12 @@ impl Fixture {
             deltas: Vec::new(),
             hydration_version: None,
             slices: Vec::new(),
+            skipped_to: None,
         };
         let plan = subscription.get_plan();
         subscription.query.get_inputs(plan.partition).into_iter().for_each(|input| self.ensure_loaded(input));
-        let view = self.dataflow.create_view(plan, &subscription.parameters).unwrap();
+        let tenant = if self.has_tenants { arguments.join(" ") } else { String::new() };
+        let view = self.dataflow.create_view(plan, &subscription.parameters, &tenant.into()).unwrap();
         self.subscriptions.entry(view).or_insert(subscription);
         view
     }
@@ -200,7 +236,7 @@ impl Fixture {
     }
 
     pub fn run_until_idle(&mut self) {
-        while self.step(usize::MAX) {}
+        while self.step(usize::MAX) || self.store.answer_requests(&mut self.dataflow) {}
     }
 
     pub fn step(&mut self, fuel: usize) -> bool {
@@ -208,6 +244,10 @@ impl Fixture {
         let has_work = self.dataflow.step(&frontiers, fuel, &mut |view, event| match event {
             ViewEvent::Hydrated { version } => {
                 assert!(self.subscriptions.get_mut(&view).unwrap().hydration_version.replace(version).is_none());
+            }
+            ViewEvent::Skipped { previous, version } => {
+                self.subscriptions.get_mut(&view).unwrap().skip_records(previous, version, &self.database);
+                self.skip_count += 1;
             }
             ViewEvent::DeltaSlice(slice) => self.subscriptions.get_mut(&view).unwrap().slices.push(slice.clone()),
             ViewEvent::Changed { version, previous_checksum, delta } => {
@@ -220,7 +260,9 @@ impl Fixture {
                 }
             }
             ViewEvent::Failed { version, error } => {
-                self.subscriptions.remove(&view).unwrap().check_failure(version, &error, &self.database);
+                // A view that fails at the end of a skip gets no other event.
+                let mut subscription = self.subscriptions.remove(&view).unwrap();
+                subscription.check_failure(version, &error, self.has_tenants, &self.database);
                 self.failures.push((view, version, error));
             }
             ViewEvent::Invalidated => {
@@ -240,14 +282,27 @@ impl Fixture {
         rows.collect::<Vec<_>>().join("; ")
     }
 
+    /// Runs steps until an evaluation has its result, which also advances the views.
+    pub fn evaluate_at(&mut self, plan: PlanId, parameters: &[u8], position: u64) -> Result<Delta, DataflowError> {
+        let evaluation = self.dataflow.start_evaluation(plan, parameters, position, &"".into())?;
+        loop {
+            let has_work = self.step(5) | self.store.answer_requests(&mut self.dataflow);
+            match evaluation.take_result() {
+                Some(result) => return result,
+                None => assert!(has_work, "the evaluation at position {position} is stuck"),
+            }
+        }
+    }
+
     /// Resumes `view` from `record` as a failover does. Returns false if that state is not retained.
     pub fn check_resume(&mut self, view: ViewId, record: usize) -> bool {
-        let subscription = &self.subscriptions[&view];
-        let position = get_record_version(record).position;
-        let old = match self.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, position) {
+        let (plan, parameters) = (self.subscriptions[&view].get_plan(), self.subscriptions[&view].parameters.clone());
+        let old = match self.evaluate_at(plan, &parameters, get_record_version(record).position) {
             Err(DataflowError::NotRetained { .. }) => return false,
             old => old.unwrap(),
         };
+        // The steps of the evaluation may have ended the view.
+        let Some(subscription) = self.subscriptions.get(&view) else { return true };
         let mut result = ClientResult::new(subscription.query.is_ordered(), &old);
         assert_eq!(result, subscription.results[&record]);
         if self.dataflow.get_view_version(view, &self.get_frontiers()).is_none() {
@@ -271,8 +326,12 @@ impl Fixture {
         let changes: Vec<_> =
             (0..=newest_record).flat_map(|record| self.database.list_changes(record, input)).collect();
         let last_change_position = changes.last().map_or(0, |change| change.position);
-        self.dataflow.load_rows(input, changes);
+        self.store.create_base(input, changes.iter().copied());
+        self.dataflow.load_rows(input, changes.into_iter().filter(|_| self.residence != Residence::Stored));
         self.dataflow.finish_load(input, get_record_version(newest_record), last_change_position);
+        if self.residence != Residence::Memory {
+            self.dataflow.attach_base(input, self.residence == Residence::Both);
+        }
         self.delivered_records.insert(input, newest_record);
     }
 
@@ -280,7 +339,7 @@ impl Fixture {
     fn check_views(&mut self) {
         let frontiers = create_frontiers(&self.delivered_records);
         let pending_plans: BTreeMap<_, _> =
-            self.dataflow.list_pending_plans(&frontiers).map(|it| (it.plan, it)).collect();
+            self.dataflow.list_pending_plans(&frontiers).map(|it| ((it.plan, it.lane), it)).collect();
         for (&view, subscription) in &mut self.subscriptions {
             let Some(version) = self.dataflow.get_view_version(view, &frontiers) else { continue };
             let plan = subscription.get_plan();
@@ -288,7 +347,8 @@ impl Fixture {
             let lowest_record = inputs.iter().map(|input| self.delivered_records[input]).min();
             let frontier = get_record_version(lowest_record.unwrap_or(0));
             assert!(version <= frontier);
-            assert_eq!(version, pending_plans.get(&plan).map_or(frontier, |pending| pending.complete_version));
+            let pending_plan = pending_plans.get(&(plan, self.dataflow.get_view_lane(view)));
+            assert_eq!(version, pending_plan.map_or(frontier, |pending| pending.complete_version));
 
             let record = get_record_number(version);
             let result = ClientResult::new(subscription.query.is_ordered(), &self.dataflow.get_result(view));
@@ -301,4 +361,11 @@ impl Fixture {
             }
         }
     }
+}
+
+/// Evaluates a view in a dataflow whose views have no work left, and whose inputs are in memory.
+pub fn evaluate_in_memory(dataflow: &mut Dataflow, plan: PlanId, parameters: &[u8], position: u64) -> Delta {
+    let evaluation = dataflow.start_evaluation(plan, parameters, position, &"".into()).unwrap();
+    while dataflow.step(&|_| Frontier::after(Version::INITIAL), usize::MAX, &mut |_, event| panic!("{event:?}")) {}
+    evaluation.take_result().unwrap().unwrap()
 }

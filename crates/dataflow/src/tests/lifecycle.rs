@@ -3,7 +3,7 @@
 use livejoin_progress::{Frontier, Version};
 
 use super::database::get_record_version;
-use super::fixture::{Fixture, compile_application};
+use super::fixture::{Fixture, compile_application, evaluate_in_memory};
 use crate::{DataflowError, Limits, ViewEvent};
 
 const STATUSES: &str =
@@ -66,12 +66,12 @@ fn keep_old_queries_running_on_an_input_that_lacks_a_new_column() {
     assert_eq!(fixture.dataflow.list_stale_inputs(), [input]);
     let mut plan = fixture.subscriptions[&unchanged].get_plan();
     plan.fingerprint = fixture.application.get_query("titles").unwrap().fingerprint;
-    assert_eq!(fixture.dataflow.create_view(plan, &[]), Err(DataflowError::StaleInput { input }));
+    assert_eq!(fixture.dataflow.create_view(plan, &[], &"".into()), Err(DataflowError::StaleInput { input }));
     fixture.commit("put issues 1 1 1 7 done 1 crash");
     assert_eq!(fixture.format_result(unchanged), "1 done");
 
     assert_eq!(fixture.drop_input(input), [unchanged]);
-    assert_eq!(fixture.dataflow.create_view(plan, &[]), Err(DataflowError::InputNotLoaded { input }));
+    assert_eq!(fixture.dataflow.create_view(plan, &[], &"".into()), Err(DataflowError::InputNotLoaded { input }));
     let added = fixture.subscribe("titles", "team=1");
     assert_eq!(fixture.format_result(added), "crash");
 }
@@ -95,7 +95,8 @@ fn continue_on_a_new_timeline_that_reuses_positions() {
     });
     assert_eq!(changed_versions, [version]);
     let subscription = &fixture.subscriptions[&view];
-    let old = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, fork.position).unwrap();
+    let old =
+        evaluate_in_memory(&mut fixture.dataflow, subscription.get_plan(), &subscription.parameters, fork.position);
     assert_eq!((old.row_count, old.checksum), (1, subscription.results[&1].checksum));
 }
 
@@ -119,7 +120,8 @@ fn undo_discarded_changes_and_keep_the_older_history() {
     assert_eq!(changes, [(view, fork, subscription.results[&5].checksum, subscription.results[&2].checksum)]);
     for (record, expected_record) in [(1, 1), (2, 2), (5, 2)] {
         let position = get_record_version(record).position;
-        let result = fixture.dataflow.evaluate_at(subscription.get_plan(), &subscription.parameters, position).unwrap();
+        let result =
+            evaluate_in_memory(&mut fixture.dataflow, subscription.get_plan(), &subscription.parameters, position);
         assert_eq!(result.checksum, subscription.results[&expected_record].checksum, "position {position}");
     }
     fixture.dataflow.compact(fork, usize::MAX);
@@ -137,4 +139,22 @@ fn free_the_rows_of_a_dropped_input_over_several_steps() {
     let step_count =
         std::iter::repeat_with(|| fixture.dataflow.step(frontiers, 1, &mut |_, _| {})).take_while(|&it| it).count();
     assert_eq!(step_count, 12);
+}
+
+#[test]
+fn end_the_views_of_a_query_whose_plan_changes_under_the_same_fingerprint() {
+    let mut fixture = create_fixture();
+    let view = fixture.subscribe("statuses", "team=1 project=1");
+    let fingerprint = fixture.subscriptions[&view].query.fingerprint;
+    let mut schema = livejoin_data::Schema::clone(fixture.application.get_schema());
+    for table in &mut schema.tables {
+        table.original_id = Some(table.id);
+        table.id.0 += schema.next_table_id.0;
+    }
+    let application =
+        livejoin_sql::Application::compile_queries(schema, fixture.application.get_queries_sql()).unwrap();
+    assert!(application.get_query_by_fingerprint(fingerprint).is_some());
+    let row_count = fixture.dataflow.get_processed_row_count(fingerprint);
+    assert_eq!(fixture.dataflow.set_application(application.into()), [view]);
+    assert!(row_count > 0 && fixture.dataflow.get_processed_row_count(fingerprint) == row_count);
 }

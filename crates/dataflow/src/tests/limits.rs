@@ -92,7 +92,7 @@ fn stop_a_join_long_before_it_yields_its_billions_of_rows() {
 fn charge_a_view_for_all_its_subqueries() {
     let limits = Limits { intermediate_rows_max: 5000, ..Limits::default() };
     let sql = "
-        SELECT (SELECT MAX(b.id) FROM issues b WHERE b.assignee_id = a.assignee_id AND b.priority <> a.priority) AS id
+        SELECT (SELECT COUNT(DISTINCT b.id) FROM issues b WHERE b.assignee_id = a.assignee_id AND b.priority <> a.priority) AS id
         FROM issues a WHERE a.project_id = :project";
     check_limit(sql, limits, ViewError::TooManyIntermediateRows { limit: 5000 });
 }
@@ -129,4 +129,29 @@ fn fail_a_view_that_grows_by_one_row_per_record() {
     let view = fixture.subscribe("main", "project=1");
     (0..30).for_each(|id| fixture.commit(&format!("put issues {id} 1 1 7 open 1 title")));
     assert_eq!(fixture.failures, [(view, get_record_version(21), ViewError::TooManyIntermediateRows { limit: 20 })]);
+}
+
+#[test]
+fn encode_a_delta_of_few_wide_rows_in_several_steps() {
+    let limits = Limits { slice_rows_max: 64, ..Limits::default() };
+    let mut delta = crate::Delta::default();
+    let row = livejoin_data::encode_row(["x".repeat(limits.get_slice_bytes_max() / 2).as_str().into()]);
+    (0..10).for_each(|key| delta.add_inserted_row(key, livejoin_data::Row::new(&row).iter_encoded()));
+    assert_eq!(delta.find_slice_length(&limits), Some(2));
+}
+
+#[test]
+fn reach_the_row_limit_promptly_when_one_record_fills_both_sides_of_a_join() {
+    const ROW_COUNT: u64 = 2000;
+    let limits = Limits { intermediate_rows_max: 20_000, slice_rows_max: 32, ..Limits::default() };
+    let application = compile_application("-- name: main\nSELECT COUNT(*) FROM issues, users;");
+    let fingerprint = application.get_query("main").unwrap().fingerprint;
+    let mut fixture = Fixture::new(application, limits);
+    fixture.commit("put users 9000 1 ann 1");
+    fixture.subscribe("main", "");
+    let format_statements = |id| format!("put issues {id} 1 1 7 open 1 title; put users {id} 1 ann 1;");
+    fixture.commit(&(0..ROW_COUNT).map(format_statements).collect::<String>());
+    assert_eq!(fixture.failures[0].2, ViewError::TooManyIntermediateRows { limit: 20_000 });
+    let work = fixture.dataflow.get_processed_row_count(fingerprint);
+    assert!(work < 50 * ROW_COUNT, "{work}");
 }

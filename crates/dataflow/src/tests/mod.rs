@@ -4,11 +4,19 @@
 mod cases;
 mod client;
 mod database;
+mod fairness;
 mod fixture;
 mod lifecycle;
 mod limits;
+mod pages;
 mod progress;
 mod properties;
+mod recursion;
 mod reference;
+mod reference_windows;
+mod store;
+mod stored_inputs;
+mod time;
+mod window_functions;
 
 pub(crate) use fixture::compile_application;

@@ -104,6 +104,25 @@ fn activate_only_the_partitions_that_read_a_changed_row_of_a_replicated_table() 
 }
 
 #[test]
+fn skip_the_unwatched_updates_of_a_replicated_table_while_lagging() {
+    let measure_work = |unread_record_count: usize| {
+        let mut fixture = create_fixture();
+        fixture.commit("put issue_labels 1 1 2");
+        let view = fixture.subscribe("labels", "team=2");
+        let unread_rows: String = (10..10 + unread_record_count).map(|id| format!("put labels {id} unread;")).collect();
+        fixture.database.commit(&format!("{unread_rows} put labels 1 bug"));
+        fixture.database.commit("put issue_labels 1 2 2");
+        (0..unread_record_count).for_each(|record| fixture.database.commit(&format!("put labels 9 name{record}")));
+        // The plan starts to watch this key only after the update has arrived.
+        fixture.database.commit("put labels 2 bug");
+        fixture.commit("");
+        assert_eq!(fixture.format_result(view), "bug; bug");
+        fixture.dataflow.get_processed_row_count(fixture.subscriptions[&view].query.fingerprint)
+    };
+    assert_eq!(measure_work(200), measure_work(20));
+}
+
+#[test]
 fn yield_a_large_transaction_to_another_partition() {
     let mut fixture = create_fixture();
     let [large, small] = ["team=2", "team=3"].map(|arguments| fixture.subscribe("issue_count", arguments));
@@ -141,14 +160,28 @@ fn yield_the_update_of_a_large_result_to_another_partition() {
 fn keep_the_result_of_a_paused_plan_while_others_advance() {
     let mut fixture = Fixture::new(compile_application(ISSUE_IDS), Limits::default());
     let views = ["team=2", "team=3"].map(|arguments| fixture.subscribe("issue_ids", arguments));
-    fixture.dataflow.set_paused_plan(Some(fixture.subscriptions[&views[0]].get_plan()));
+    fixture.dataflow.set_paused_view(Some(views[0]));
     fixture.database.commit("put issues 1 2; put issues 2 3");
     fixture.deliver_except(&[]);
     assert!(fixture.step(usize::MAX));
     assert_eq!(views.map(|view| fixture.format_result(view)), ["", "2"]);
-    fixture.dataflow.set_paused_plan(None);
+    fixture.dataflow.set_paused_view(None);
     assert!(!fixture.step(usize::MAX));
     assert_eq!(fixture.format_result(views[0]), "1");
+}
+
+#[test]
+fn keep_the_records_of_a_paused_plan_while_its_past_result_is_evaluated() {
+    let mut fixture = Fixture::new(compile_application(ISSUE_IDS), Limits::default());
+    let view = fixture.subscribe("issue_ids", "team=2");
+    let (plan, parameters) = (fixture.subscriptions[&view].get_plan(), fixture.subscriptions[&view].parameters.clone());
+    fixture.dataflow.set_paused_view(Some(view));
+    fixture.database.commit("put issues 1 2");
+    fixture.deliver_except(&[]);
+    assert_eq!(fixture.evaluate_at(plan, &parameters, get_record_version(1).position).unwrap().row_count, 1);
+    fixture.dataflow.set_paused_view(None);
+    fixture.run_until_idle();
+    assert_eq!(fixture.format_result(view), "1");
 }
 
 #[test]

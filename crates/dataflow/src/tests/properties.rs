@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use livejoin_sql::Application;
+use livejoin_sql::{Application, Query};
 use rand::prelude::*;
 
 use super::database::get_record_version;
-use super::fixture::{Fixture, compile_application};
+use super::fixture::{Fixture, Residence, compile_application};
+use crate::hash::KeyedHasher;
+use crate::program::{SharedOrders, compile_program};
 use crate::{Dataflow, Limits};
 
 /// Each seed runs every query once.
 fn get_seed_count() -> u64 {
-    std::env::var("LIVEJOIN_SEED_COUNT").map_or(8, |count| count.parse().expect("the seed count is a number"))
+    std::env::var("LIVEJOIN_SEED_COUNT").map_or(16, |count| count.parse().expect("the seed count is a number"))
 }
 
 fn choose_word(words: &str, rng: &mut StdRng) -> String {
@@ -42,6 +44,11 @@ fn generate_record(statement_count_max: usize, rng: &mut StdRng) -> String {
     (0..rng.random_range(1..=statement_count_max)).map(|_| generate_statement(rng)).collect()
 }
 
+/// The time moves both ways, as at rewinds. Most ticks stay inside the windows, and some leave them.
+fn generate_tick(rng: &mut StdRng) -> String {
+    format!("tick {};", choose_word("0 0 1 1 2 2 3 3 4 -1 300 600 1200 1800 90000 NULL", rng))
+}
+
 fn generate_argument(name: &str, rng: &mut StdRng) -> String {
     let domain = match name {
         "team" => "1 1 1 2 3",
@@ -58,6 +65,10 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
     let view = fixture.subscriptions.keys().copied().choose(rng);
     let input = fixture.delivered_records.keys().copied().choose(rng);
     match (rng.random_range(0..100), view, input) {
+        (0..12, ..) if fixture.application.reads_clock() => {
+            let changes = if rng.random_bool(0.4) { generate_record(3, rng) } else { String::new() };
+            fixture.database.commit(&(changes + &generate_tick(rng)));
+        }
         (0..18, ..) => fixture.database.commit(&generate_record(*[1, 3, 12].choose(rng).unwrap(), rng)),
         (18..40, _, Some(input)) => _ = fixture.deliver_record(input),
         (40..52, _, Some(input)) => fixture.deliver_except(&[input]),
@@ -78,9 +89,37 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
     }
 }
 
+fn has_page_target(application: &Application, query: &Query) -> bool {
+    let program = compile_program(
+        &query.plan,
+        application.get_schema(),
+        &SharedOrders::default(),
+        Limits::default(),
+        KeyedHasher::new([7; 16]),
+    );
+    program.scans.iter().any(|scan| scan.page.as_ref().is_some_and(|page| page.target.is_some()))
+}
+
+/// Lets the store and the eviction take a step.
+fn perform_storage_action(fixture: &mut Fixture, rng: &mut StdRng) {
+    let Some(input) = fixture.delivered_records.keys().copied().choose(rng) else { return };
+    let Fixture { store, dataflow, .. } = fixture;
+    match rng.random_range(0..20) {
+        0..3 => store.accept_requests(dataflow),
+        3..9 if !store.responses.is_empty() => {
+            let (request, response) = store.responses.swap_remove(rng.random_range(0..store.responses.len()));
+            dataflow.complete_read(&request, &response);
+        }
+        9 => dataflow.compact(get_record_version(fixture.database.get_newest_record().saturating_sub(6)), usize::MAX),
+        10..12 => store.start_merge(input, dataflow),
+        12..14 => store.finish_merge(input, dataflow),
+        14..18 => _ = dataflow.evict_rows(*[3, 30, 300].choose(rng).unwrap()),
+        _ => {}
+    }
+}
+
 /// Checks that the dataflow holds no more state than a new one with the same views.
 fn check_no_leaks(mut fixture: Fixture) {
-    let statistics = fixture.dataflow.get_statistics();
     fixture.dataflow.compact(get_record_version(0), 0);
     assert_eq!(fixture.dataflow.get_history_bytes(), 0);
 
@@ -91,29 +130,49 @@ fn check_no_leaks(mut fixture: Fixture) {
         replica.finish_load(input, get_record_version(newest_record), 0);
     }
     for (&view, subscription) in &fixture.subscriptions {
-        let replica_view = replica.create_view(subscription.get_plan(), &subscription.parameters).unwrap();
+        let replica_view = replica.create_view(subscription.get_plan(), &subscription.parameters, &"".into()).unwrap();
         replica.step(&fixture.get_frontiers(), usize::MAX, &mut |_, _| {});
         assert_eq!(replica.get_result(replica_view), fixture.dataflow.get_result(view));
+        // The rows that such a page or a time window admits beyond those of the result depend on its past.
+        if has_page_target(&fixture.application, &subscription.query) || subscription.query.plan.reads_clock() {
+            replica.drop_view(replica_view);
+            fixture.dataflow.drop_view(view);
+        }
     }
-    let expected = replica.get_statistics();
+    let (statistics, expected) = (fixture.dataflow.get_statistics(), replica.get_statistics());
+    assert!(statistics.row_count <= expected.row_count);
+    assert!(statistics.row_count == expected.row_count || fixture.residence != Residence::Memory);
     assert_eq!(
-        (statistics.row_count, statistics.instance_count, statistics.view_count, statistics.intermediate_row_count),
-        (expected.row_count, expected.instance_count, expected.view_count, expected.intermediate_row_count),
+        (statistics.instance_count, statistics.view_count, statistics.intermediate_row_count),
+        (expected.instance_count, expected.view_count, expected.intermediate_row_count),
     );
 }
 
 /// Returns the number of deltas of the views that are open at the end.
 fn run_schedule(application: &Arc<Application>, queries: &[&str], seed: u64) -> usize {
-    println!("seed {seed}, queries {queries:?}");
-    let rng = &mut StdRng::seed_from_u64(seed);
-    let mut fixture = Fixture::new(application.clone(), Limits::default());
-    fixture.database.commit(&generate_record(80, rng));
-    (0..300).for_each(|_| perform_action(&mut fixture, queries, rng));
-    fixture.commit("");
-    assert_eq!(fixture.dataflow.list_pending_plans(&fixture.get_frontiers()).count(), 0);
+    let fixture = run_schedule_with_limits(application, queries, seed, Limits::default());
     let delta_count = fixture.subscriptions.values().map(|subscription| subscription.deltas.len()).sum();
     check_no_leaks(fixture);
     delta_count
+}
+
+fn run_schedule_with_limits(application: &Arc<Application>, queries: &[&str], seed: u64, limits: Limits) -> Fixture {
+    println!("seed {seed}, queries {queries:?}");
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut fixture = Fixture::new(application.clone(), limits);
+    fixture.has_tenants = limits != Limits::default();
+    fixture.database.commit(&generate_record(80, rng));
+    let is_stored = rng.random_bool(0.7);
+    for _ in 0..300 {
+        if is_stored {
+            fixture.residence = *[Residence::Stored, Residence::Stored, Residence::Both].choose(rng).unwrap();
+            perform_storage_action(&mut fixture, rng);
+        }
+        perform_action(&mut fixture, queries, rng);
+    }
+    fixture.commit("");
+    assert_eq!(fixture.dataflow.list_pending_plans(&fixture.get_frontiers()).count(), 0);
+    fixture
 }
 
 #[test]
@@ -127,9 +186,43 @@ fn match_the_reference_for_each_query_at_every_version() {
 }
 
 #[test]
+fn match_the_reference_while_the_time_moves() {
+    let application =
+        compile_application(&include_str!("time_queries.sql").replace("SECONDS", "extract(epoch FROM now())::integer"));
+    let queries: Vec<_> = application.list_queries().iter().map(|query| query.name.as_str()).collect();
+    for (query, query_number) in queries.iter().zip(0..) {
+        let seeds = (0..get_seed_count()).map(|seed| seed * 1000 + query_number);
+        let delta_count: usize = seeds.map(|seed| run_schedule(&application, &[query], seed)).sum();
+        assert!(delta_count > 0, "query {query} never changed");
+    }
+    (0..get_seed_count()).for_each(|seed| _ = run_schedule(&application, &queries, seed));
+}
+
+#[test]
 fn match_the_reference_while_queries_share_arrangements() {
     let application = compile_application(include_str!("queries.sql"));
     let queries: Vec<_> = application.list_queries().iter().map(|query| query.name.as_str()).collect();
     let delta_count: usize = (0..8 * get_seed_count()).map(|seed| run_schedule(&application, &queries, seed)).sum();
     assert!(delta_count > 0);
+}
+
+#[test]
+fn match_the_reference_while_views_change_lanes_skip_records_and_suspend_reads() {
+    let application = compile_application(include_str!("queries.sql"));
+    let (mut move_count, mut skip_count) = (0, 0);
+    for (query, query_number) in application.list_queries().iter().zip(0..) {
+        for seed in (0..get_seed_count().div_ceil(2)).map(|seed| seed * 1000 + query_number) {
+            let limits = Limits {
+                shared_work_max: 4 << (seed / 1000 % 4),
+                skip_gain_min: (seed / 4000 % 2) as usize,
+                ..Limits::default()
+            };
+            let mut fixture = run_schedule_with_limits(&application, &[&query.name], seed, limits);
+            skip_count += fixture.skip_count;
+            move_count += fixture.dataflow.get_tenant_move_count();
+            Vec::from_iter(fixture.subscriptions.keys().copied()).into_iter().for_each(|view| fixture.drop_view(view));
+            assert_eq!(fixture.dataflow.get_statistics().instance_count, 0);
+        }
+    }
+    assert!(move_count > 100 && skip_count > 100, "{move_count} moves, {skip_count} skips");
 }

@@ -114,7 +114,7 @@ SELECT id FROM users WHERE id NOT IN (SELECT assignee_id FROM issues WHERE proje
 -- name: union
 SELECT id, title FROM issues WHERE team_id = :team AND assignee_id = :user
 UNION ALL SELECT id, body FROM comments WHERE team_id = :team
-UNION ALL SELECT :user, 'constant';
+UNION ALL SELECT :user, 'constant' ORDER BY 1, 2;
 
 -- name: lateral
 SELECT i.id, newest.id AS comment_id, newest.body FROM issues i
@@ -158,3 +158,183 @@ SELECT id, title FROM issues WHERE priority >= :low AND status <> 'done' ORDER B
 -- name: correlated_count
 SELECT i.id, (SELECT COUNT(*) FROM comments c WHERE c.issue_id = i.id AND c.author_id <> i.assignee_id) AS others
 FROM issues i WHERE i.team_id = :team;
+
+-- name: descending_cursor
+SELECT id, priority FROM issues WHERE team_id = :team AND (:id::bigint IS NULL OR (priority, id) < (:high, :id))
+ORDER BY priority DESC, id DESC LIMIT 2;
+
+-- name: mixed_cursor
+SELECT id FROM issues WHERE (priority < :high OR (priority = :high AND id >= :id)) AND :low <= priority
+ORDER BY priority DESC NULLS LAST, id LIMIT :limit;
+
+-- name: computed_order
+SELECT id FROM issues WHERE status = 'open' ORDER BY coalesce(priority, 2), title IS NULL, id DESC LIMIT 2 OFFSET :offset;
+
+-- name: page_below_exists
+SELECT i.id, i.title FROM issues i
+WHERE NOT EXISTS (SELECT 1 FROM comments c WHERE c.issue_id = i.id AND c.body = 'a') AND i.priority IS DISTINCT FROM :low
+ORDER BY i.title, i.id LIMIT 2;
+
+-- name: page_below_join
+SELECT i.id, c.id AS comment_id FROM issues i JOIN comments c ON c.author_id = i.assignee_id
+WHERE i.team_id = :team ORDER BY i.priority, c.id DESC, i.id LIMIT :limit OFFSET :offset;
+
+-- name: nested_pages
+SELECT i.id, c.id AS comment_id FROM issues i,
+LATERAL (SELECT c.id FROM comments c JOIN users u ON u.id = c.author_id AND u.name <> 'b'
+         WHERE c.team_id = i.team_id AND c.id > i.id ORDER BY c.id LIMIT 1) c
+WHERE i.team_id = :team ORDER BY i.id DESC LIMIT 2;
+
+-- name: search
+SELECT id FROM issues WHERE title LIKE '%' || :title || '%' ORDER BY id DESC LIMIT 1 OFFSET :offset;
+
+-- name: joined_page
+SELECT c.id, i.title, c.body, u.name FROM issues i JOIN comments c ON c.issue_id = i.id JOIN users u ON u.id = c.author_id
+WHERE i.project_id = :project AND c.author_id IS DISTINCT FROM :user ORDER BY c.id DESC LIMIT 1;
+
+-- name: joined_page_with_shared_keys
+SELECT i.id, c.id AS comment_id, c.body FROM issues i JOIN comments c ON c.author_id = i.assignee_id
+WHERE i.team_id = :team AND c.body LIKE '%' ORDER BY c.body, i.id, c.id LIMIT :limit OFFSET :offset;
+
+-- name: joined_page_after_cursor
+SELECT u.id, i.id AS issue_id FROM users u JOIN issues i ON i.assignee_id = u.manager_id
+WHERE u.team_id = :team AND i.priority BETWEEN :low AND :high AND i.status = 'open'
+ORDER BY i.priority DESC, i.id, u.id LIMIT 1;
+
+-- name: joined_page_of_elements
+SELECT id FROM comments WHERE issue_id = ANY(:ids) ORDER BY body, id LIMIT 2;
+
+-- name: page_of_alternatives
+SELECT i.id, u.name FROM issues i JOIN users u ON u.id = i.assignee_id
+WHERE i.project_id = :project OR i.priority = :low ORDER BY i.title, i.id LIMIT 1;
+
+-- name: page_with_optional_filters
+SELECT id FROM issues WHERE (:user::bigint IS NULL OR assignee_id = :user) AND (:low::integer IS NULL OR priority = :low)
+ORDER BY title DESC, id LIMIT 2;
+
+-- name: count_of_range
+SELECT count(*) FROM issues WHERE project_id = :project AND title LIKE '%' AND priority > :low AND priority <= :high + 1;
+
+-- name: selected_order
+SELECT id FROM issues WHERE team_id = :team
+ORDER BY CASE WHEN :low = 1 THEN title END DESC, CASE WHEN :low = 2 THEN priority END, id LIMIT 2;
+
+-- name: search_ignoring_case
+SELECT id, title FROM issues WHERE project_id = :project AND title ILIKE '%' || upper(:title) || '%' ORDER BY priority, id LIMIT 2;
+
+-- name: optional_search_of_two_columns
+SELECT id, priority FROM issues
+WHERE (:title::text IS NULL OR upper(title) LIKE '%' || upper(:title) OR status LIKE '_pen' || :title OR status ILIKE 'DON_') AND priority >= :low
+ORDER BY id DESC LIMIT 3;
+
+-- name: rankings
+SELECT id, row_number() OVER (PARTITION BY status ORDER BY title DESC, id) AS a, rank() OVER main AS b
+FROM issues WHERE team_id = :team WINDOW main AS (ORDER BY title) ORDER BY 1, 2;
+
+-- name: dense_ranks
+SELECT id, dense_rank() OVER (PARTITION BY project_id ORDER BY points) FROM issues ORDER BY 1, 2;
+
+-- name: neighbors
+SELECT id, lag(title) OVER main, lead(priority, 2, -id::integer) OVER main, first_value(status) OVER main
+FROM issues WHERE team_id = :team WINDOW main AS (ORDER BY priority, id) ORDER BY 1, 2;
+
+-- name: running_aggregates
+SELECT id, sum(points) OVER (ORDER BY priority) AS a, max(title) FILTER (WHERE status = 'open') OVER (ORDER BY priority) AS b,
+       avg(priority) OVER (PARTITION BY status ORDER BY id ROWS UNBOUNDED PRECEDING) AS c
+FROM issues WHERE team_id = :team ORDER BY 1, 2;
+
+-- name: moving_aggregates
+SELECT id, sum(priority) OVER (main ROWS 2 PRECEDING), min(title) OVER (main ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING),
+       count(*) OVER (main ROWS BETWEEN 4 PRECEDING AND 2 PRECEDING)
+FROM issues WHERE team_id = :team WINDOW main AS (ORDER BY priority, id) ORDER BY priority, id LIMIT :limit;
+
+-- name: partition_totals
+SELECT id, count(*) OVER main, min(title) OVER main,
+       array_agg(id) OVER (main ORDER BY id DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+FROM issues WINDOW main AS (PARTITION BY points) ORDER BY 1, 2;
+
+-- name: page_with_total
+SELECT id, count(*) OVER () AS total, sum(priority) OVER (PARTITION BY status) FROM issues WHERE team_id = :team
+ORDER BY title, id LIMIT :limit;
+
+-- name: first_rows_per_group
+SELECT * FROM (SELECT id, status, row_number() OVER (PARTITION BY status ORDER BY priority, id) FROM issues WHERE team_id = :team) ranked
+WHERE row_number <= :limit ORDER BY 1, 2;
+
+-- name: first_ranks_per_group
+SELECT * FROM (SELECT id, rank() OVER (PARTITION BY project_id ORDER BY priority) FROM issues) ranked WHERE rank <= :limit ORDER BY 1, 2;
+
+-- name: first_dense_ranks
+SELECT * FROM (SELECT id, dense_rank() OVER (ORDER BY title) FROM issues) ranked WHERE dense_rank < :limit ORDER BY 1, 2;
+
+-- name: first_ranks_of_a_join
+SELECT * FROM (
+    SELECT c.id, dense_rank() OVER (ORDER BY c.author_id) FROM issues i JOIN comments c ON c.issue_id = i.id
+    WHERE i.project_id = :project) ranked
+WHERE dense_rank <= 2 ORDER BY 1, 2;
+
+-- name: first_rows_per_computed_group
+SELECT * FROM (
+    SELECT id, rank() OVER main, count(*) OVER main FROM issues WINDOW main AS (PARTITION BY id % 2 ORDER BY priority)) ranked
+WHERE rank <= :limit ORDER BY 1, 2;
+
+-- name: first_row_per_computed_group
+SELECT DISTINCT ON (lower(status)) id, title FROM issues ORDER BY lower(status), title, id;
+
+-- name: newest_comment_per_issue
+SELECT DISTINCT ON (c.issue_id) c.id, i.title FROM issues i JOIN comments c ON c.issue_id = i.id
+WHERE i.team_id = :team ORDER BY c.issue_id, c.id DESC;
+
+-- name: descendants
+-- Here and below, `issue_id` and `author_id` of a comment serve as references to other comments.
+WITH RECURSIVE tree AS (
+    SELECT id, body, 0 AS depth, ARRAY[id] AS path FROM comments WHERE id = :id + 3
+    UNION ALL
+    SELECT c.id, c.body, depth + 1, path || c.id FROM tree JOIN comments c ON c.issue_id = tree.id)
+SELECT * FROM tree ORDER BY path;
+
+-- name: ancestors
+WITH RECURSIVE chain AS (
+    SELECT id, team_id, issue_id, ARRAY[id] AS path FROM comments WHERE team_id = :team AND body = 'a'
+    UNION ALL
+    SELECT c.id, c.team_id, c.issue_id, path || c.id FROM chain JOIN comments c ON c.team_id = chain.team_id AND c.id = chain.issue_id
+    WHERE c.id <> ALL(path))
+SELECT path FROM chain ORDER BY path;
+
+-- name: reachable_rows
+WITH RECURSIVE graph AS (
+    SELECT id, body FROM comments WHERE id = :id
+    UNION
+    SELECT c.id, c.body FROM graph JOIN comments c ON c.issue_id = graph.id OR c.author_id = graph.id)
+SELECT * FROM graph ORDER BY id;
+
+-- name: reachable_rows_with_depth
+WITH RECURSIVE graph AS (
+    SELECT id, 0 AS depth FROM users WHERE id = :id
+    UNION
+    SELECT u.id, depth + 1 FROM graph JOIN users u ON u.manager_id = graph.id)
+SELECT * FROM graph ORDER BY depth, id;
+
+-- name: recursion_per_row
+SELECT i.id, (
+    WITH RECURSIVE chain AS (
+        SELECT i.assignee_id AS id
+        UNION
+        SELECT newest.issue_id FROM chain,
+        LATERAL (SELECT issue_id FROM comments WHERE author_id = chain.id ORDER BY id DESC LIMIT 2) newest)
+    SELECT sum(id) FROM chain)
+FROM issues i WHERE team_id = :team;
+
+-- name: own_rank
+SELECT * FROM (SELECT id, assignee_id, rank() OVER (ORDER BY priority) FROM issues WHERE team_id = :team) ranked
+WHERE assignee_id = :user ORDER BY id;
+
+-- name: outside_a_tree
+WITH RECURSIVE tree AS (SELECT id FROM comments WHERE id = :id UNION SELECT c.id FROM tree JOIN comments c ON c.issue_id = tree.id)
+SELECT i.id, tree.id IS NULL AS is_missing FROM issues i LEFT JOIN tree ON tree.id = i.priority
+WHERE i.team_id = :team AND i.assignee_id NOT IN (SELECT id FROM tree) ORDER BY 1;
+
+-- name: join_of_two_windows
+SELECT a.id, b.id AS other_id, a.rank, b.count
+FROM (SELECT id, points, rank() OVER (ORDER BY title) FROM issues WHERE project_id = :project) a
+JOIN (SELECT id, points, count(*) OVER () FROM issues WHERE team_id = :team) b ON b.points = a.points ORDER BY 1, 2;

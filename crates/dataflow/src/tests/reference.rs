@@ -3,10 +3,15 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use livejoin_data::{Accumulator, AggregateFunction, Bump, DataType, Datum, Row, Value};
-use livejoin_sql::plan::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Scan, SortKey, Variable};
+use livejoin_data::{
+    Accumulator, AggregateFunction, Bump, CLOCK_TABLE, Collation, DataType, Datum, Function, Row, Value,
+};
+use livejoin_sql::plan::{
+    Aggregate, JoinKind, Node, Operator, Plan, Recursion, RecursionColumn, Scalar, Scan, SortKey, Variable,
+};
 
 use super::database::Snapshot;
+use crate::operator::recursion::RECURSION_DEPTH_MAX;
 
 pub type Rows = Vec<Vec<Value>>;
 
@@ -15,7 +20,7 @@ pub type Rows = Vec<Vec<Value>>;
 pub struct Failure;
 
 /// The values of a row's columns and of its bindings.
-type Assignment = BTreeMap<Variable, Value>;
+pub type Assignment = BTreeMap<Variable, Value>;
 
 pub fn evaluate_plan(plan: &Plan, parameters: &[u8], snapshot: &Snapshot) -> Result<Rows, Failure> {
     let bindings = plan.parameters.iter().copied().zip(Row::new(parameters).iter().map(Value::new)).collect();
@@ -25,7 +30,7 @@ pub fn evaluate_plan(plan: &Plan, parameters: &[u8], snapshot: &Snapshot) -> Res
     Ok(rows.iter().map(|row| plan.output.iter().map(|variable| row[variable].clone()).collect()).collect())
 }
 
-fn evaluate_scalar(scalar: &Scalar, row: &Assignment) -> Result<Value, Failure> {
+pub fn evaluate_scalar(scalar: &Scalar, row: &Assignment) -> Result<Value, Failure> {
     scalar.evaluate(&|variable| row[variable].as_datum(), &Bump::new()).map(Value::new).or(Err(Failure))
 }
 
@@ -39,11 +44,11 @@ fn extend_row(row: &Assignment, columns: impl IntoIterator<Item = (Variable, Val
     row.clone().into_iter().chain(columns).collect()
 }
 
-fn is_not_distinct(left: &Value, right: &Value) -> bool {
+pub fn is_not_distinct(left: &Value, right: &Value) -> bool {
     left.as_datum().compare(right.as_datum()).is_eq()
 }
 
-struct Evaluator<'a> {
+pub struct Evaluator<'a> {
     plan: &'a Plan,
     snapshot: &'a Snapshot,
 }
@@ -53,7 +58,7 @@ impl Evaluator<'_> {
         let evaluate_input = |input: &Node| self.evaluate_node(input, bindings);
         match &node.operator {
             Operator::Scan(scan) => self.evaluate_scan(scan, bindings),
-            Operator::SingleRow => Ok(vec![bindings.clone()]),
+            Operator::SingleRow | Operator::PreviousRows { .. } => Ok(vec![bindings.clone()]),
             Operator::Elements { array, output } => {
                 let array = evaluate_scalar(array, bindings)?;
                 let elements = array.as_datum().as_array().unwrap_or_default().iter().filter(|it| !it.is_null());
@@ -105,8 +110,57 @@ impl Evaluator<'_> {
                 }
                 Ok(rows)
             }
+            Operator::TimeWindow { bounds } => {
+                let time = self.snapshot.iter_rows(CLOCK_TABLE).next().map_or(Datum::Null, |row| row.get(0));
+                let mut row = extend_row(bindings, [(bounds[0].now, Value::new(time))]);
+                for bound in bounds {
+                    let value = evaluate_scalar(&bound.value, &row)?;
+                    row.extend([(bound.low, value.clone()), (bound.high, value)]);
+                }
+                Ok(vec![row])
+            }
+            Operator::CompareTime { input, comparison } => {
+                let operands = vec![comparison.operand.clone(), comparison.bound.value.clone()];
+                let predicate = Scalar::new_call(Function::Compare(comparison.comparison), operands, DataType::Boolean);
+                let compare = |row: &Assignment| evaluate_scalar(&predicate, row).unwrap_or(Value::new(Datum::Null));
+                Ok(evaluate_input(input)?
+                    .iter()
+                    .map(|row| extend_row(row, [(comparison.output, compare(row))]))
+                    .collect())
+            }
             Operator::MaxOneRow { input } => Some(evaluate_input(input)?).filter(|rows| rows.len() <= 1).ok_or(Failure),
+            Operator::Window { input, window } => self.evaluate_window(evaluate_input(input)?, window, bindings),
+            Operator::Recursion(recursion) => self.evaluate_recursion(recursion, bindings),
         }
+    }
+
+    /// Evaluates the step once per previous row, with that row among the bindings.
+    fn evaluate_recursion(&self, recursion: &Recursion, bindings: &Assignment) -> Result<Vec<Assignment>, Failure> {
+        type Selector = fn(&RecursionColumn) -> Variable;
+        let read_values = |row: &Assignment, select: Selector| -> Vec<Value> {
+            recursion.columns.iter().map(|column| row[&select(column)].clone()).collect()
+        };
+        let assign_values = |values: &[Value], select: Selector| {
+            extend_row(bindings, recursion.columns.iter().map(select).zip(values.to_vec()))
+        };
+        let base_rows = self.evaluate_node(&recursion.base, bindings)?;
+        let mut level: Rows = base_rows.iter().map(|row| read_values(row, |column| column.base)).collect();
+        let (mut output, mut known_rows) = (Vec::new(), Rows::new());
+        for depth in 0..=RECURSION_DEPTH_MAX {
+            for values in std::mem::take(&mut level) {
+                let is_equal = |known: &Vec<Value>| known.iter().zip(&values).all(|(a, b)| is_not_distinct(a, b));
+                if recursion.is_distinct && known_rows.iter().any(is_equal) {
+                    continue;
+                }
+                let row = assign_values(&values, |column| column.output);
+                output.push(extend_row(&row, [(recursion.depth, Value::new(depth))]));
+                let next_rows =
+                    self.evaluate_node(&recursion.step, &assign_values(&values, |column| column.previous))?;
+                level.extend(next_rows.iter().map(|row| read_values(row, |column| column.step)));
+                known_rows.push(values);
+            }
+        }
+        if level.is_empty() { Ok(output) } else { Err(Failure) }
     }
 
     fn evaluate_scan(&self, scan: &Scan, bindings: &Assignment) -> Result<Vec<Assignment>, Failure> {
@@ -128,8 +182,10 @@ impl Evaluator<'_> {
         aggregates: &[Aggregate],
         bindings: &Assignment,
     ) -> Result<Vec<Assignment>, Failure> {
-        let order: Vec<_> =
-            group_key.iter().map(|&column| SortKey { column, is_descending: false, is_nulls_first: false }).collect();
+        let order: Vec<_> = group_key
+            .iter()
+            .map(|&column| SortKey { column, is_descending: false, is_nulls_first: false, collation: Collation::C })
+            .collect();
         self.sort_rows(&mut rows, &order);
         let groups = rows.chunk_by(|left, right| group_key.iter().all(|key| is_not_distinct(&left[key], &right[key])));
         let groups = if group_key.is_empty() { vec![rows.as_slice()] } else { groups.collect() };
@@ -143,13 +199,15 @@ impl Evaluator<'_> {
         groups.into_iter().map(reduce_group).collect()
     }
 
-    fn evaluate_aggregate(&self, aggregate: &Aggregate, group: &[Assignment]) -> Result<Value, Failure> {
+    pub fn evaluate_aggregate(&self, aggregate: &Aggregate, group: &[Assignment]) -> Result<Value, Failure> {
         let mut rows = filter_rows(group.to_vec(), aggregate.filter.as_ref())?;
         self.sort_rows(&mut rows, &aggregate.order);
         let argument = aggregate.argument.clone().unwrap_or(Scalar::new_boolean(true));
         let mut values = rows.iter().map(|row| evaluate_scalar(&argument, row)).collect::<Result<Vec<_>, _>>()?;
         if aggregate.order.is_empty() {
-            values.sort_by(|left, right| left.as_datum().compare_as(right.as_datum(), &argument.data_type));
+            values.sort_by(|left, right| {
+                left.as_datum().compare_collated(right.as_datum(), &argument.data_type, aggregate.collation)
+            });
         }
         if aggregate.is_distinct {
             values.dedup_by(|left, right| is_not_distinct(left, right));
@@ -157,10 +215,10 @@ impl Evaluator<'_> {
         compute_aggregate(&aggregate.function, &argument.data_type, &values)
     }
 
-    fn sort_rows(&self, rows: &mut [Assignment], order: &[SortKey]) {
+    pub fn sort_rows(&self, rows: &mut [Assignment], order: &[SortKey]) {
         let compare_column = |key: &SortKey, left: Datum<'_>, right: Datum<'_>| {
             let is_null = left.is_null() || right.is_null();
-            let ordering = left.compare_as(right, self.plan.get_type(key.column));
+            let ordering = left.compare_collated(right, self.plan.get_type(key.column), key.collation);
             if (is_null && key.is_nulls_first) || (!is_null && key.is_descending) {
                 ordering.reverse()
             } else {

@@ -17,7 +17,7 @@ const KEY_TYPES: &[&str] = &[
 #[rustfmt::skip]
 const OTHER_TYPES: &[&str] = &[
     "boolean", "boolean", "text", "real", "numeric(6, 2)", "timestamp", "timestamp(1)", "interval", "json", "jsonb",
-    "integer[]", "text[]",
+    "integer[]", "text[]", r#"text COLLATE "sv-x-icu""#,
 ];
 
 /// Returns `schema.sql` and `livejoin.toml`.

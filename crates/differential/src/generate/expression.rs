@@ -41,11 +41,16 @@ fn list_templates(family: Family) -> &'static [&'static str] {
         Family::Numeric => &["({n} + {n})", "({n} * {i})", "round({n}, 1)", "({i})::numeric", "extract(day FROM {s})"],
         Family::Float => &["({f} + {f})", "({f} * 0.5::real)", "({i} % 10)::double precision", "floor({f})"],
         Family::Text => &[
+            r#"(({t})::text COLLATE "sv-x-icu")"#, "initcap({t})",
             "({t} || {t})", "lower({t})", "upper({t})", "substr({t}, 1, 1)", "({i})::text", "({e})::text",
             "({j} ->> 'b')", "concat({t}, {i})", "({T})[2]", "replace({t}, 'a', 'b')", "({u})::text",
+            "({s})::text", "to_char({s}, 'Dy HH24 OF')",
         ],
         Family::Date => &["({d} + 1)", "({s})::date"],
-        Family::Timestamp => &["({s} + {v})", "date_trunc('day', {s})", "({d})::timestamp"],
+        Family::Timestamp => &[
+            "({s} + {v})", "({s} - interval '1 day')", "date_trunc('day', {s})", "({d})::timestamp", "({d})::timestamptz",
+            "({s} AT TIME ZONE 'Europe/Berlin')", "date_trunc('week', {s}, 'Asia/Kathmandu')",
+        ],
         Family::Interval => &["({s} - {s})", "({v} + {v})"],
         Family::Jsonb => &["({j} -> 'a')", "jsonb_build_object('a', {i}, 'b', {t})", "to_jsonb({T})"],
         Family::IntegerArray => &["ARRAY[({i} % 10)::integer, 2]", "({I} || {I})"],
@@ -93,9 +98,11 @@ impl Generator<'_> {
     pub fn generate_expression(&mut self, scope: &Scope, family: Family, depth: usize) -> String {
         if family == Family::Boolean && depth > 0 {
             // PostgreSQL 15 takes `x = ANY(array)` to be NULL if `x` is, although it is false for an empty array, and
-            // then drops the unmatched rows of an outer join. COALESCE keeps its planner from that conclusion.
+            // then drops the unmatched rows of an outer join. It assumes the same of `x <> ALL(array)` in a subquery on the
+            // nullable side, and evaluates it on the row of NULLs. COALESCE keeps its planner from both conclusions.
             let condition = self.generate_condition(scope, depth);
-            return if condition.contains("ANY(") { format!("coalesce({condition}, NULL)") } else { condition };
+            let has_array_test = condition.contains("ANY(") || condition.contains("ALL(");
+            return if has_array_test { format!("coalesce({condition}, NULL)") } else { condition };
         }
         if depth > 0 && self.take_subquery(10) {
             return self.generate_scalar_subquery(scope, family);
@@ -165,6 +172,9 @@ impl Generator<'_> {
     }
 
     pub fn generate_condition(&mut self, scope: &Scope, depth: usize) -> String {
+        if let Some(condition) = self.generate_time_condition(&scope.local) {
+            return condition;
+        }
         let family = self.choose_family(scope);
         if self.take_subquery(25) {
             return self.generate_subquery_condition(scope, family);

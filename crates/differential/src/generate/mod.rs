@@ -5,20 +5,30 @@
 
 mod database;
 mod expression;
+mod hierarchy;
+mod pages;
 mod query;
+mod recursion;
 mod scope;
+mod time;
 mod values;
+mod whole_rows;
+mod windows;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::database::generate_schema;
 pub use self::database::generate_transactions;
+pub use self::hierarchy::generate_hierarchy_scenario;
 use self::query::generate_query;
+pub use self::time::{generate_time_scenario, generate_times};
 pub use self::values::generate_arguments;
 use crate::Scenario;
 
 const TRANSACTION_COUNT: usize = 8;
+/// The transitions of the last three skip or repeat an hour, half an hour, and midnight.
+const TIME_ZONES: [&str; 4] = ["UTC", "America/Los_Angeles", "Australia/Lord_Howe", "America/Sao_Paulo"];
 
 pub struct Random(StdRng);
 
@@ -45,6 +55,7 @@ pub fn generate_scenario(seed: u64, query_count: usize) -> Scenario {
     let random = &mut Random::new(seed);
     let (schema_sql, config_toml) = generate_schema(random);
     let mut scenario = Scenario { seed, schema_sql, config_toml, prefers_changing_views: true, ..Scenario::default() };
+    scenario.time_zone = Some(TIME_ZONES[random.draw_index(TIME_ZONES.len())]);
     let schema = scenario.compile_schema();
     scenario.transactions = generate_transactions(random, &schema, 12, TRANSACTION_COUNT);
     scenario.queries = (0..query_count).map(|_| generate_query(random, &schema)).collect();

@@ -10,7 +10,7 @@ use super::values::generate_arguments;
 use crate::QueryCase;
 
 const VIEW_COUNT: usize = 4;
-const DIRECTIONS: &[&str] = &["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
+pub const DIRECTIONS: &[&str] = &["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
 
 /// A `SELECT` without order and limit, or a union. Its columns are named `c1`, `c2` and so on.
 struct Block {
@@ -27,13 +27,22 @@ pub fn generate_query(random: &mut Random, schema: &Schema) -> QueryCase {
     let (parameters, common_tables) = Default::default();
     let mut generator =
         Generator { random, schema, parameters, common_tables, subquery_budget, allows_errors, name_count: 0 };
-    let sql = generator.generate_statement();
-    let views = (0..VIEW_COUNT).map(|_| generate_arguments(generator.random, &generator.parameters, 7)).collect();
-    QueryCase { sql, views, has_order_dependent_errors: allows_errors }
+    let is_lookup = generator.random.draw_percent(45);
+    let sql = if is_lookup { generator.generate_lookup_statement() } else { generator.generate_statement() };
+    let mut generate_view = |index: usize| {
+        // Optional filters need views with NULL.
+        let null_percent = if is_lookup && index == 0 { 50 } else { 7 };
+        generate_arguments(generator.random, &generator.parameters, null_percent)
+    };
+    let views = (0..VIEW_COUNT).map(&mut generate_view).collect();
+    QueryCase { sql, views, has_order_dependent_errors: allows_errors, ..QueryCase::default() }
 }
 
 impl Generator<'_> {
     fn generate_statement(&mut self) -> String {
+        if self.random.draw_percent(10) {
+            return self.generate_whole_row_statement();
+        }
         let mut definitions = Vec::new();
         while self.take_subquery(15) {
             let (name, (sql, families)) = (self.create_name("w"), self.generate_subquery(&Scope::default(), None));
@@ -110,6 +119,11 @@ impl Generator<'_> {
             clauses += &self.generate_grouping(&mut scope, &key_columns);
             key_columns.clear();
         }
+        if self.random.draw_percent(10) {
+            let calls = self.generate_window_calls(&scope, &key_columns);
+            // The repetitions make it likely that a column uses a call.
+            scope.local.extend(calls.iter().cycle().take(calls.len().max(scope.local.len())).cloned());
+        }
         let families = families.map_or_else(
             || (0..1 + self.random.draw_index(4)).map(|_| self.choose_family(&scope)).collect(),
             <[Family]>::to_vec,
@@ -172,7 +186,7 @@ impl Generator<'_> {
         sql + &format_clause(" ORDER BY ", &keys, ", ")
     }
 
-    fn generate_limit(&mut self) -> String {
+    pub fn generate_limit(&mut self) -> String {
         let mut generate_count = |counts: &[&'static str]| match self.random.draw_percent(35) {
             true => self.create_parameter(DataType::BigInt),
             false => self.choose_text(counts).to_owned(),
@@ -235,7 +249,7 @@ impl Generator<'_> {
     }
 
     /// Returns equalities between the two sides: mostly one of the tenants and one of other columns.
-    fn generate_equalities(&mut self, left: &[Operand], right: &[Operand]) -> Vec<String> {
+    pub fn generate_equalities(&mut self, left: &[Operand], right: &[Operand]) -> Vec<String> {
         let mut equalities = Vec::new();
         for (is_tenant, percent) in [(true, 65), (false, 90), (false, 8)] {
             let is_candidate = |operand: &Operand| (operand.origin == Origin::TenantColumn) == is_tenant;
@@ -260,6 +274,14 @@ impl Generator<'_> {
         } else if self.take_subquery(20) {
             let (sql, families) = self.generate_subquery(&outer, None);
             (format!("({sql})"), families)
+        } else if self.take_subquery(14) {
+            let is_lateral = !scope.local.is_empty() && self.random.draw_percent(30);
+            let outer = if is_lateral { scope.create_child() } else { outer };
+            let (sql, families) = match self.random.draw_percent(60) {
+                true => self.generate_first_rows(&outer),
+                false => self.generate_recursive_query(&outer),
+            };
+            (format!("{}({sql})", if is_lateral { "LATERAL " } else { "" }), families)
         } else if !scope.local.is_empty() && self.take_subquery(10) {
             let (sql, operands) = self.generate_join(&outer);
             return (format!("({sql} CROSS JOIN (SELECT 1) {alias})"), operands);
@@ -274,7 +296,7 @@ impl Generator<'_> {
         (format!("{sql} {alias}"), families.into_iter().zip(1..).map(create_operand).collect())
     }
 
-    fn generate_table_item(&mut self, alias: &str) -> (String, Vec<Operand>) {
+    pub fn generate_table_item(&mut self, alias: &str) -> (String, Vec<Operand>) {
         let table = self.random.choose_item(&self.schema.tables);
         let operands = table.list_columns().map(|(index, column)| {
             let origin = match column.name.as_str() {
@@ -294,6 +316,6 @@ impl Generator<'_> {
 }
 
 /// Returns an empty string if there are no `items`.
-fn format_clause(keyword: &str, items: &[String], separator: &str) -> String {
+pub fn format_clause(keyword: &str, items: &[String], separator: &str) -> String {
     if items.is_empty() { String::new() } else { format!("{keyword}{}", items.join(separator)) }
 }

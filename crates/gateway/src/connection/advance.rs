@@ -1,9 +1,9 @@
 //! Moves a connection to a higher version.
 //!
-//! Each cursor is readable in a range of versions: from its fetch answer to its view's frontier. A connection goes
-//! only to a version in the intersection of the ranges of its active subscriptions and their guards, so everything in
-//! one message is exact at that message's version. Every version chosen here is a bound of some range or a fork, and
-//! therefore the end of a commit record, at which all engines' deltas agree.
+//! Each cursor is readable in a range of versions: from its fetch answer to its view's frontier, without the gaps that
+//! the view has skipped. A connection goes only to a version in the intersection of the ranges of its active
+//! subscriptions and their guards, so everything in one message is exact at that message's version. Every version chosen
+//! here is a bound of some range or gap, or a fork, and therefore the end of a commit record, at which all engines agree.
 
 use std::time::Duration;
 
@@ -11,10 +11,11 @@ use livejoin_progress::Version;
 use livejoin_protocol::client::{ServerMessage, error_code};
 
 use super::subscription::Subscription;
-use super::{Connection, ConnectionKind, Services};
+use super::{Connection, ConnectionKind, PendingGroup, Services};
 use crate::merge::MergeError;
+use crate::output::ResultsMessage;
 use crate::upstream::{CursorStatus, Upstream, VERSION_MAX, Wait};
-use crate::{ClientError, Termination};
+use crate::{ClientError, ConnectionId, Termination};
 
 /// A busy connection would outrun for ever a new subscription whose engine is slightly behind. So it waits for one
 /// whose first result has arrived, but only this long in each period: that view's input may be stalled.
@@ -41,12 +42,17 @@ impl Connection {
     /// Appends every message that is due to `Services::output`, and registers what the connection waits for.
     pub fn advance_version(&mut self, services: &mut Services) -> Result<(), Termination> {
         self.check_expiry(services.unix_time_s)?;
+        // Only these connections hold results for long.
+        if self.blocked_since.is_some() || !self.pending_groups.is_empty() {
+            services.upstream.subjects.check_held_bytes(self.id, &services.config)?;
+        }
         if self.blocked_since.is_some() {
             return Ok(());
         }
         self.refetch_rewound_cursors(services);
         loop {
             self.cancel_waits(&mut services.upstream);
+            self.bind_one_shot_query(services)?;
             self.answer_syncs(services);
             if !self.take_step(services)? {
                 return Ok(());
@@ -72,6 +78,9 @@ impl Connection {
         self.stall.set_waiting(
             active.is_none_or(|range| range.next_change.is_some_and(|version| version.max(range.lower) > range.upper)),
         );
+        if active.is_none() || (self.accepts_suspension && !self.pending_groups.is_empty()) {
+            self.watch_lag(services);
+        }
         let Some(active) = active else { return Ok(false) };
         let mut version_limit = VERSION_MAX;
         for group_index in 0..self.pending_groups.len() {
@@ -110,10 +119,8 @@ impl Connection {
         version_limit: &mut Version,
     ) -> Result<bool, Termination> {
         let group = &mut self.pending_groups[group_index];
-        if let Some(version) = group.minimum_version.filter(|&version| services.timelines.is_discarded(version)) {
-            return Err(ClientError::new(error_code::REWOUND, format!("a rewind discarded version {version}")).into());
-        }
         if let Some(version) = group.minimum_version {
+            services.check_not_discarded(version)?;
             let upstream = &mut services.upstream;
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
             if upstream.get_highest_frontier() < Some(version) {
@@ -126,13 +133,24 @@ impl Connection {
         let Some(range) = find_readable_range(&mut services.upstream, &group.subscriptions, &mut self.waits)? else {
             return Ok(false);
         };
+        if group.suspension.is_some() && !group.has_caught_up(services) {
+            return Ok(false);
+        }
+        let cursors = group.subscriptions.iter().chain(&self.active_subscriptions).flat_map(Subscription::list_cursors);
         let mut version = range.lower.max(active.lower).max(self.version.unwrap_or(Version::INITIAL));
         if let Some(minimum_version) = group.minimum_version.filter(|&minimum_version| minimum_version > version) {
             // The client's version need not be the end of a record. A failed view has no frontier.
-            version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(range.upper) };
+            let upper = services.upstream.lower_below_gaps(cursors.clone(), range.upper);
+            version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(upper) };
         }
-        let version = services.skip_discarded(version);
+        let version = services.skip_discarded(services.upstream.raise_above_gaps(cursors, version));
         if version <= range.upper.min(active.upper) {
+            if self.kind == ConnectionKind::WebSocket && group.prepare_next_merge(services, self.id, version)? {
+                // The connection stays at or below `version`, so that the prepared merges remain those of the answer.
+                *version_limit = version.min(*version_limit);
+                services.timers.insert((services.now, self.id));
+                return Ok(false);
+            }
             self.answer_group(services, group_index, version)?;
             return Ok(true);
         }
@@ -161,7 +179,10 @@ impl Connection {
             let subscription = &self.pending_groups[group_index].subscriptions[0];
             return Err(match subscription.find_error(&services.upstream, version) {
                 Some(error) => Termination::Error(error),
-                None => Termination::Answered(subscription.encode_rows(&services.upstream, version)?),
+                None => {
+                    let body = subscription.encode_rows(services, version)?.into();
+                    Termination::Answered(services.upstream.subjects.charge_bytes(self.id, body))
+                }
             });
         }
         if !self.active_subscriptions.is_empty() {
@@ -169,15 +190,25 @@ impl Connection {
         }
         let mut group = self.pending_groups.remove(group_index);
         self.pending_groups.shrink_to_fit();
+        services.merge_cache = std::mem::take(&mut group.prepared_merges);
         end_failed_subscriptions(services, &mut group.subscriptions, version);
         if group.subscriptions.is_empty() {
             return Ok(());
         }
-        services.metrics.first_result_seconds.observe((services.now - group.requested_at).as_secs_f64());
+        if group.suspension.is_none() {
+            services.metrics.first_result_seconds.observe((services.now - group.requested_at).as_secs_f64());
+        }
         let first_index = self.active_subscriptions.len();
         self.active_subscriptions.append(&mut group.subscriptions);
         self.version = Some(version);
-        Ok(append_results(services, "subscribed", &mut self.active_subscriptions[first_index..], version)?)
+        self.report_initial_staleness(services);
+        Ok(append_results(
+            services,
+            self.id,
+            ResultsMessage::Subscribed,
+            &mut self.active_subscriptions[first_index..],
+            version,
+        )?)
     }
 
     /// Sends an update if there is a reason for one and the frontiers allow it, and otherwise waits for them.
@@ -192,7 +223,9 @@ impl Connection {
         // If every view has failed, there is no frontier.
         let frontier =
             frontier.map(|upper| if upper == VERSION_MAX { services.skip_discarded(active.lower) } else { upper });
-        let reachable = frontier.map(|frontier| frontier.min(version_limit));
+        let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
+        let reachable =
+            frontier.map(|frontier| services.upstream.lower_below_gaps(cursors.clone(), frontier.min(version_limit)));
         let is_empty_update_due = std::mem::take(&mut self.is_empty_update_due) && reachable > self.version;
         let fork =
             self.version.map(|version| services.skip_discarded(version)).filter(|&fork| Some(fork) > self.version);
@@ -215,7 +248,8 @@ impl Connection {
             }
         }
         if let Some(goal) = [urgent_goal, active.next_change].into_iter().flatten().min() {
-            let goal = services.skip_discarded(goal.max(active.lower).max(reachable.unwrap_or(goal)));
+            let goal = goal.max(active.lower).max(reachable.unwrap_or(goal));
+            let goal = services.skip_discarded(services.upstream.raise_above_gaps(cursors, goal));
             if has_subscriptions {
                 wait_for_cursors(&mut services.upstream, &self.active_subscriptions, goal, &mut self.waits);
             } else if Some(goal) > frontier {
@@ -238,7 +272,24 @@ impl Connection {
         self.next_update_at = services.now + services.config.get_update_interval();
         self.reset_at = None;
         self.schedule_empty_update(services.now);
-        Ok(append_results(services, "update", &mut self.active_subscriptions, version)?)
+        Ok(append_results(services, self.id, ResultsMessage::Update, &mut self.active_subscriptions, version)?)
+    }
+}
+
+impl PendingGroup {
+    /// Returns false once every large merge of an answer at `version` is prepared.
+    fn prepare_next_merge(
+        &mut self,
+        services: &Services,
+        connection: ConnectionId,
+        version: Version,
+    ) -> Result<bool, MergeError> {
+        for subscription in &self.subscriptions {
+            if subscription.prepare_merge(services, &mut self.prepared_merges, connection, version)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -294,13 +345,14 @@ fn end_failed_subscriptions(services: &mut Services, subscriptions: &mut Vec<Sub
 
 fn append_results(
     services: &mut Services,
-    message_type: &str,
+    connection: ConnectionId,
+    message: ResultsMessage,
     subscriptions: &mut [Subscription],
     version: Version,
 ) -> Result<(), MergeError> {
-    services.output.start_results(message_type, version);
+    services.output.start_results(message, version);
     for subscription in subscriptions {
-        subscription.append_result(services, version)?;
+        subscription.append_result(services, connection, message, version)?;
         subscription.consume_changes(&mut services.upstream, version);
     }
     services.output.finish_results();

@@ -1,10 +1,14 @@
 //! One client connection: its token, its subscriptions, and the version at which they all are.
 
 mod advance;
+mod heartbeat;
+mod one_shot;
 mod requests;
 mod reset_pacer;
+mod staleness;
 mod stall;
 mod subscription;
+mod suspension;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,14 +16,20 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::prefetch_value;
 use livejoin_progress::{TimelineHistory, Version};
-use livejoin_protocol::client::error_code;
+use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, error_code};
 use slotmap::Key;
 use smallvec::SmallVec;
 
+pub(crate) use self::heartbeat::ANNOUNCED_BYTES_MIN;
+use self::heartbeat::Heartbeat;
 pub(crate) use self::reset_pacer::ResetPacer;
+use self::staleness::Lag;
 use self::stall::Stall;
 use self::subscription::Subscription;
+use crate::auth::KeyReference;
 use crate::catalog::Catalog;
+use crate::freshness::Freshness;
+use crate::merge::MergeCache;
 use crate::upstream::{Upstream, Wait};
 use crate::{
     Authenticator, ClientError, ConnectionId, GatewayConfig, GatewayMetrics, MessageBuffer, Termination, TokenError,
@@ -31,9 +41,6 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A quiet connection gets an empty update this often while the log moves, which keeps its resume tokens fresh.
 /// Each connection has its own period in this range, so that those which connected together do not stay in step.
 const EMPTY_UPDATE_INTERVAL_MS: Range<u64> = 18_000..21_000;
-
-/// Below the 60 s after which common proxies close an idle connection.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(50);
 
 /// A socket that is blocked this long has its subscriptions detached. A shorter wait is the normal effect of a large
 /// first result, and is not worth a fetch.
@@ -47,7 +54,10 @@ pub(crate) struct Services {
     pub config: GatewayConfig,
     pub metrics: GatewayMetrics,
     pub authenticator: Authenticator,
+    pub tenant_claim: Option<String>,
     pub upstream: Upstream,
+    /// Of the connection that is being served.
+    pub merge_cache: MergeCache,
     /// Present whenever a connection exists.
     pub catalog: Option<Catalog>,
     pub timelines: TimelineHistory,
@@ -56,6 +66,11 @@ pub(crate) struct Services {
     /// When to wake connections whose next update is postponed.
     pub timers: BTreeSet<(Instant, ConnectionId)>,
     pub reset_pacer: ResetPacer,
+    pub freshness: Freshness,
+    /// The connections whose lag is checked even while no link lags.
+    pub watched_connections: Vec<ConnectionId>,
+    /// `Upstream::get_lowest_frontier` at the last check of lag.
+    pub lowest_frontier: Option<Version>,
     pub now: Instant,
     pub unix_time_s: u64,
     pub unix_time_us: u64,
@@ -72,15 +87,33 @@ pub(crate) enum ConnectionKind {
 struct Credentials {
     claims_json: Box<str>,
     expires_at_s: u64,
+    key: KeyReference,
 }
 
-/// The subscriptions of one `subscribe` message that has not been answered.
+/// The subscriptions of one `subscribe` message that has not been answered, or one suspended subscription.
 struct PendingGroup {
     subscriptions: Vec<Subscription>,
     minimum_version: Option<Version>,
     requested_at: Instant,
     /// When the group's views were first found to be behind the connection.
     behind_since: Option<Instant>,
+    /// The cause, if the client was sent `suspended`.
+    suspension: Option<StaleCause>,
+    /// The large merges of the answer, which are made one per poll.
+    prepared_merges: MergeCache,
+}
+
+impl PendingGroup {
+    fn new(subscriptions: Vec<Subscription>, minimum_version: Option<Version>, now: Instant) -> Self {
+        Self {
+            subscriptions,
+            minimum_version,
+            requested_at: now,
+            behind_since: None,
+            suspension: None,
+            prepared_merges: MergeCache::default(),
+        }
+    }
 }
 
 pub(crate) struct Connection {
@@ -88,14 +121,18 @@ pub(crate) struct Connection {
     pub kind: ConnectionKind,
     credentials: Option<Credentials>,
     accepts_reset_differences: bool,
+    accepts_suspension: bool,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
     active_subscriptions: Vec<Subscription>,
     pending_groups: Vec<PendingGroup>,
+    /// A one-shot query that the known application does not accept.
+    unbound_query: Option<Box<QueryRequest>>,
     /// The versions of the unanswered `sync` messages.
     sync_versions: BTreeSet<Version>,
     waits: Vec<Wait>,
     stall: Stall,
+    lag: Lag,
     /// The request rate limit admits requests while this time is less than one burst ahead.
     request_clock: Instant,
     opened_at: Instant,
@@ -105,7 +142,7 @@ pub(crate) struct Connection {
     reset_at: Option<Instant>,
     empty_update_at: Instant,
     is_empty_update_due: bool,
-    pub written_at: Instant,
+    pub heartbeat: Heartbeat,
     pub blocked_since: Option<Instant>,
     /// Whether the connection is in the gateway's queue of connections to advance.
     pub is_queued: bool,
@@ -118,19 +155,22 @@ impl Connection {
             kind,
             credentials: None,
             accepts_reset_differences: false,
+            accepts_suspension: false,
             version: None,
             active_subscriptions: Vec::new(),
             pending_groups: Vec::new(),
+            unbound_query: None,
             sync_versions: BTreeSet::new(),
             waits: Vec::new(),
             stall: Stall::default(),
+            lag: Lag::default(),
             request_clock: now,
             opened_at: now,
             next_update_at: now,
             reset_at: None,
             empty_update_at: now,
             is_empty_update_due: false,
-            written_at: now,
+            heartbeat: Heartbeat { interval_ms: 0, written_at: now },
             blocked_since: None,
             is_queued: false,
         };
@@ -151,6 +191,7 @@ impl Connection {
 
     /// Releases the connection's cursors and waits.
     pub fn close(mut self, upstream: &mut Upstream) {
+        upstream.subjects.remove_connection(self.id);
         self.cancel_waits(upstream);
         self.iter_subscriptions().for_each(|subscription| subscription.close_cursors(upstream));
     }
@@ -168,25 +209,39 @@ impl Connection {
             return Err(ClientError::new(error_code::UNAVAILABLE, message).into());
         }
         if self.kind == ConnectionKind::Query && age >= QUERY_TIMEOUT {
-            let message = format!("the result was not available within {QUERY_TIMEOUT:?}");
+            let table_wait = self.iter_subscriptions().find_map(Subscription::get_table_wait);
+            let suffix = table_wait.map(|wait| format!(", because {}", wait.message)).unwrap_or_default();
+            let message = format!("the result was not available within {QUERY_TIMEOUT:?}{suffix}");
             return Err(ClientError::new(error_code::UNAVAILABLE, message).into());
         }
         self.check_expiry(services.unix_time_s)?;
+        if let Some(credentials) = &self.credentials {
+            credentials.key.check_presence().map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
+        }
         if self.blocked_since.is_some_and(|since| services.now >= since + BLOCKED_TIMEOUT) {
             let cursors = self.iter_subscriptions().flat_map(Subscription::list_cursors);
             cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
         }
         self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
+        let is_heartbeat_due = self.blocked_since.is_none() && self.heartbeat.is_heartbeat_due(services.now);
+        // An empty update that would be due before the next heartbeat replaces this one.
+        let lead_time = if is_heartbeat_due { self.heartbeat.get_interval() } else { Duration::ZERO };
         // It stays due until an update is sent. If a stall cost a whole interval, the client would give up the connection.
-        self.is_empty_update_due = services.now >= self.empty_update_at
+        self.is_empty_update_due = services.now + lead_time >= self.empty_update_at
             && !self.active_subscriptions.is_empty()
             && highest_frontier > self.version;
+        if is_heartbeat_due && self.is_empty_update_due {
+            self.advance_version(services)?;
+        }
+        if is_heartbeat_due && services.output.get_message_count() == 0 {
+            services.output.append_message(&ServerMessage::Heartbeat { next_bytes: None });
+        }
         // A one-shot query, and a `sync` without subscriptions, wait for one link, which may no longer be the best one.
         Ok(self.is_empty_update_due || !self.sync_versions.is_empty() || self.kind == ConnectionKind::Query)
     }
 
     pub fn is_keepalive_due(&self, now: Instant) -> bool {
-        self.blocked_since.is_none() && now >= self.written_at + KEEPALIVE_INTERVAL
+        self.blocked_since.is_none() && self.heartbeat.is_keepalive_due(now)
     }
 
     fn schedule_empty_update(&mut self, now: Instant) {

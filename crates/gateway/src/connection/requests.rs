@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, QueryRequest, ServerMessage, SubscriptionRequest, error_code};
-use serde_json::{Map, Value};
+use livejoin_protocol::client::{ClientMessage, ServerMessage, SubscriptionRequest, error_code};
 
 use super::subscription::{Subscriber, Subscription};
 use super::{Connection, ConnectionKind, Credentials, PendingGroup, Services};
+use crate::subjects::format_subject;
 use crate::{ClientError, Termination};
 
 /// A connection may send the requests of this period at once.
@@ -29,7 +29,8 @@ impl Connection {
         };
         self.admit_requests(services, request_count)?;
         match (message, self.credentials.is_some()) {
-            (ClientMessage::Hello { token, reset_differences }, false) => {
+            (ClientMessage::Hello { token, reset_differences, suspension }, false) => {
+                self.accepts_suspension = suspension;
                 self.accepts_reset_differences = reset_differences;
                 self.authenticate_token(services, &token).map(drop)
             }
@@ -54,26 +55,17 @@ impl Connection {
                 Ok(())
             }
             (ClientMessage::Sync { version }, true) => self.add_sync_version(version),
+            (ClientMessage::Heartbeat { interval_ms }, true) => {
+                self.heartbeat.interval_ms = interval_ms;
+                Ok(())
+            }
             (ClientMessage::Unknown, true) => Ok(()),
         }
     }
 
-    pub fn start_query(
-        &mut self,
-        services: &mut Services,
-        token: &str,
-        QueryRequest { query, params, minimum_version }: QueryRequest,
-    ) -> Result<(), ClientError> {
-        self.authenticate_token(services, token)?;
-        let request = SubscriptionRequest { id: 0, query, params, resume: None };
-        let subscription = Subscription::open(services, &self.create_subscriber(), request)?;
-        self.add_group(services, vec![subscription], minimum_version);
-        Ok(())
-    }
-
     pub fn handle_deploy(&mut self, services: &mut Services) -> Result<(), Termination> {
         self.rebind_subscriptions(services);
-        if self.kind == ConnectionKind::Query && self.pending_groups.is_empty() {
+        if self.kind == ConnectionKind::Query && self.pending_groups.is_empty() && self.unbound_query.is_none() {
             return Err(Termination::Reconnect("a deploy changed the query"));
         }
         Ok(())
@@ -81,13 +73,14 @@ impl Connection {
 
     /// Binds every subscription again, after a change of the application or of the claims.
     fn rebind_subscriptions(&mut self, services: &mut Services) {
-        let subscriber = self.create_subscriber();
+        let subscriber = self.create_subscriber(services);
         self.retain_subscriptions(|subscription| {
             let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
             subscription.close_cursors(&mut services.upstream);
             services.append_error(Some(subscription.id), error);
             false
         });
+        self.suspend_waiting_subscriptions(services);
     }
 
     /// The generic cell rate algorithm.
@@ -103,23 +96,26 @@ impl Connection {
     }
 
     /// Returns the token's expiry.
-    fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
+    pub(super) fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
         let identity = (services.authenticator.verify_token(token, services.unix_time_s))
             .map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
-        let claims_json: Box<str> = Value::Object(identity.claims).to_string().into();
-        // Serializing sorts the keys, and the parser refuses an object that starts with its reserved key.
-        serde_json::from_str::<Map<String, Value>>(&claims_json).map_err(|error| {
-            ClientError::new(error_code::UNAUTHORIZED, format!("the token's claims are invalid: {error}"))
-        })?;
-        self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s });
+        let subject = format_subject(&identity.claims, token);
+        services.upstream.subjects.admit_connection(self.id, subject, &services.config)?;
+        let claims_json = serde_json::to_string(&identity.claims).expect("the claims have string keys").into();
+        self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s, key: identity.key });
         Ok(identity.expires_at_s)
     }
 
-    fn create_subscriber(&self) -> Subscriber {
+    pub(super) fn create_subscriber(&self, services: &Services) -> Subscriber {
         let claims_json = self.credentials.as_ref().map_or("{}", |credentials| &credentials.claims_json);
         Subscriber {
             connection: self.id,
-            claims: serde_json::from_str(claims_json).expect("authenticate_token has parsed the text"),
+            claims: serde_json::from_str(claims_json).expect("authenticate_token has serialized the claims"),
+            subject: services
+                .upstream
+                .subjects
+                .get_account(self.id)
+                .map_or_else(Default::default, |it| it.subject.clone()),
             version: self.version.unwrap_or(Version::INITIAL),
         }
     }
@@ -140,7 +136,7 @@ impl Connection {
                 format!("subscription id {} is in use", pair[0]),
             ));
         }
-        let subscriber = self.create_subscriber();
+        let subscriber = self.create_subscriber(services);
         let mut subscriptions = Vec::with_capacity(requests.len().min(free_count));
         for request in requests {
             let id = request.id;
@@ -156,14 +152,10 @@ impl Connection {
             }
         }
         if !subscriptions.is_empty() {
-            self.add_group(services, subscriptions, None);
+            self.pending_groups.push(PendingGroup::new(subscriptions, None, services.now));
+            self.suspend_waiting_subscriptions(services);
         }
         Ok(())
-    }
-
-    fn add_group(&mut self, services: &Services, subscriptions: Vec<Subscription>, minimum_version: Option<Version>) {
-        let group = PendingGroup { subscriptions, minimum_version, requested_at: services.now, behind_since: None };
-        self.pending_groups.push(group);
     }
 
     fn add_sync_version(&mut self, version: Version) -> Result<(), ClientError> {

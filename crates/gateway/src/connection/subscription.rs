@@ -3,32 +3,45 @@
 use std::sync::Arc;
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{SubscriptionRequest, error_code};
+use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::client::{Params, Staleness, SubscriptionRequest, error_code};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
-use serde_json::{Map, Value};
+use livejoin_sql::JsonObject;
 
 use super::Services;
 use crate::catalog::{PreparedQuery, ViewSpec};
-use crate::merge::{self, MergeError};
-use crate::output::{ResultEntry, append_json};
-use crate::upstream::{CursorId, CursorRole, CursorStart, Upstream};
-use crate::{ClientError, ConnectionId};
+use crate::merge::{self, MergeCache, MergeError};
+use crate::output::{ResultEntry, ResultsMessage, SHARED_BYTES_MIN, append_json};
+use crate::subjects::format_claim;
+use crate::upstream::{CursorId, CursorRole, CursorStart, CursorStatus, Upstream, VERSION_MAX};
+use crate::{ClientError, ConnectionId, GatewayMetrics};
 
 pub(super) struct Subscription {
     pub id: u64,
     query: Arc<PreparedQuery>,
     /// Kept to bind the query again after a deploy or a token refresh.
-    params_json: Box<str>,
+    params: Params,
     result: CursorId,
     guard: Option<CursorId>,
+    /// Whether the client has been sent a result on this connection. It stays set during a suspension.
     is_active: bool,
 }
 
 /// The properties of a connection that its subscriptions depend on.
 pub(super) struct Subscriber {
     pub connection: ConnectionId,
-    pub claims: Map<String, Value>,
+    pub claims: JsonObject,
+    pub subject: Arc<str>,
     pub version: Version,
+}
+
+impl Subscriber {
+    /// Returns the name of those who pay for the views of `query`: the first among the configured claim, the claim that
+    /// confines `query`, and the subject.
+    fn get_tenant(&self, services: &Services, query: &PreparedQuery) -> Arc<str> {
+        let mut claims = services.tenant_claim.iter().chain(&query.confining_claim);
+        claims.find_map(|claim| format_claim(&self.claims, claim)).unwrap_or_else(|| self.subject.clone())
+    }
 }
 
 impl Subscription {
@@ -38,6 +51,7 @@ impl Subscription {
         request: SubscriptionRequest,
     ) -> Result<Self, ClientError> {
         let binding = services.get_catalog().bind_query(&request.query, &request.params, &subscriber.claims)?;
+        let tenant = subscriber.get_tenant(services, &binding.query);
         let resume = request.resume.map(|token| Some((Handle::decode_text(&token.handle)?, token.version)));
         let start = CursorStart {
             resume: resume.flatten(),
@@ -48,35 +62,48 @@ impl Subscription {
         let mut subscription = Self {
             id: request.id,
             query: binding.query,
-            params_json: request.params.to_string().into(),
-            result: services.upstream.open_cursor(subscriber.connection, binding.view, CursorRole::Result, start),
+            params: request.params,
+            result: services.upstream.open_cursor(
+                subscriber.connection,
+                binding.view,
+                &tenant,
+                CursorRole::Result,
+                start,
+            ),
             guard: None,
             is_active: false,
         };
-        subscription.replace_guard(&mut services.upstream, subscriber, binding.guard);
+        subscription.replace_guard(&mut services.upstream, subscriber, &tenant, binding.guard);
         Ok(subscription)
     }
 
     /// Moves the cursors to the views that the current application and claims select, where those differ.
     pub fn rebind_query(&mut self, services: &mut Services, subscriber: &Subscriber) -> Result<(), ClientError> {
-        let params = serde_json::from_str(&self.params_json)
-            .map_err(|error| ClientError::new(error_code::INVALID_PARAMS, format!("\"params\" is invalid: {error}")))?;
-        let binding = services.get_catalog().bind_query(&self.query.name, &params, &subscriber.claims)?;
+        let binding = services.get_catalog().bind_query(&self.query.name, &self.params, &subscriber.claims)?;
+        let tenant = subscriber.get_tenant(services, &binding.query);
         let upstream = &mut services.upstream;
-        if *upstream.get_view_spec(self.result) != binding.view {
+        let old_view = upstream.get_view_spec(self.result);
+        if *old_view != binding.view {
+            let is_same_result = ViewSpec { is_waiting: binding.view.is_waiting, ..old_view.clone() } == binding.view;
             let mut start = upstream.close_cursor(self.result);
             // The token of a pending subscription may be from the new view already, so the engine judges it.
-            if self.is_active {
+            if self.is_active && !is_same_result {
                 start.forced_reset = Some(ResetReason::QueryChanged);
             }
-            self.result = upstream.open_cursor(subscriber.connection, binding.view, CursorRole::Result, start);
+            self.result = upstream.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
         }
         self.query = binding.query;
-        self.replace_guard(upstream, subscriber, binding.guard);
+        self.replace_guard(upstream, subscriber, &tenant, binding.guard);
         Ok(())
     }
 
-    fn replace_guard(&mut self, upstream: &mut Upstream, subscriber: &Subscriber, spec: Option<ViewSpec>) {
+    fn replace_guard(
+        &mut self,
+        upstream: &mut Upstream,
+        subscriber: &Subscriber,
+        tenant: &Arc<str>,
+        spec: Option<ViewSpec>,
+    ) {
         if self.guard.map(|guard| upstream.get_view_spec(guard)) == spec.as_ref() {
             return;
         }
@@ -85,11 +112,24 @@ impl Subscription {
         }
         let (minimum_version, is_active) = (subscriber.version, self.is_active);
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
-        self.guard = spec.map(|spec| upstream.open_cursor(subscriber.connection, spec, CursorRole::Guard, start));
+        self.guard =
+            spec.map(|spec| upstream.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start));
     }
 
-    pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + use<> {
+    pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + Clone + use<> {
         std::iter::once(self.result).chain(self.guard)
+    }
+
+    pub fn get_table_wait(&self) -> Option<&Staleness> {
+        self.query.table_wait.as_ref()
+    }
+
+    /// Returns the lower of the frontiers of the result and the guard, or `None` while either is detached.
+    pub fn get_frontier(&self, upstream: &Upstream) -> Option<Version> {
+        self.list_cursors().try_fold(VERSION_MAX, |lowest, cursor| match upstream.get_cursor_status(cursor) {
+            CursorStatus::Readable { upper, .. } => Some(lowest.min(upper)),
+            _ => None,
+        })
     }
 
     pub fn close_cursors(&self, upstream: &mut Upstream) {
@@ -100,7 +140,7 @@ impl Subscription {
     ///
     /// The guard comes first, because even the failure of a query tells something about its rows.
     pub fn find_error(&self, upstream: &Upstream, version: Version) -> Option<ClientError> {
-        if let Some(guard) = self.guard {
+        if let Some(guard) = self.guard.filter(|&guard| !(self.is_active && upstream.is_cursor_idle(guard))) {
             if let Some(failure) = upstream.get_failure(guard) {
                 let message = format!("the guard of query {:?} failed", self.query.name);
                 return Some(ClientError::new(&failure.error.code, message));
@@ -115,28 +155,33 @@ impl Subscription {
         upstream.get_failure(self.result).map(|failure| failure.error.clone())
     }
 
-    /// Appends the subscription's entry to the started message, if it has changes through `version`.
-    pub fn append_result(&self, services: &mut Services, version: Version) -> Result<(), MergeError> {
-        let Services { upstream, output, metrics, unix_time_us, .. } = services;
+    /// Appends the subscription's entry to the started `message`. An update omits one without changes through `version`.
+    pub fn append_result(
+        &self,
+        services: &mut Services,
+        connection: ConnectionId,
+        message: ResultsMessage,
+        version: Version,
+    ) -> Result<(), MergeError> {
+        let Services { upstream, output, merge_cache, metrics, unix_time_us, .. } = services;
+        let is_first = message == ResultsMessage::Subscribed;
+        if !is_first && upstream.is_cursor_idle(self.result) {
+            return Ok(());
+        }
         let (kind, changes) = upstream.read_changes(self.result, version);
-        let Some((last_index, last_change)) = changes.clone().enumerate().last() else { return Ok(()) };
-        let members: &[u8] = if last_index == 0 {
-            &last_change.members
-        } else {
-            metrics.merges.inc();
-            &merge::merge_changes(changes, &self.query.column_names)?
+        let (handle, body): (Handle, &ChangeBody) = match changes.clone().enumerate().last() {
+            None if is_first => {
+                (upstream.get_client_handle(self.result).expect("the subscription rejoins"), &ChangeBody::default())
+            }
+            None => return Ok(()),
+            Some((0, change)) => (change.handle, &change.body),
+            Some((_, last_change)) => {
+                let merge = || self.merge_changes(upstream, metrics, connection, version);
+                (last_change.handle, &merge_cache.get_or_merge(changes.clone(), merge)?)
+            }
         };
-        let (handle, is_first) = (last_change.handle, !self.is_active);
         let is_rewound = upstream.is_result_discarded(self.result);
-        output.append_result(ResultEntry {
-            id: self.id,
-            query: &self.query,
-            handle,
-            kind,
-            is_first,
-            is_rewound,
-            members,
-        });
+        output.append_result(ResultEntry { id: self.id, query: &self.query, handle, kind, is_first, is_rewound, body });
         metrics.deliveries.inc();
         if let Some(commit_time_us) = upstream.get_oldest_commit_time_us(self.result, version) {
             metrics.delivery_latency_seconds.observe(unix_time_us.saturating_sub(commit_time_us) as f64 / 1e6);
@@ -149,6 +194,35 @@ impl Subscription {
         Ok(())
     }
 
+    /// Adds to `cache` the large merge that `append_result` will need. Returns whether that took work.
+    pub fn prepare_merge(
+        &self,
+        services: &Services,
+        cache: &mut MergeCache,
+        connection: ConnectionId,
+        version: Version,
+    ) -> Result<bool, MergeError> {
+        let (_, changes) = services.upstream.read_changes(self.result, version);
+        let size_bytes: usize = changes.clone().map(|change| change.body.get_size_bytes()).sum();
+        if size_bytes < SHARED_BYTES_MIN || changes.clone().nth(1).is_none() {
+            return Ok(false);
+        }
+        cache.insert_merge(changes, || self.merge_changes(&services.upstream, &services.metrics, connection, version))
+    }
+
+    fn merge_changes(
+        &self,
+        upstream: &Upstream,
+        metrics: &GatewayMetrics,
+        connection: ConnectionId,
+        version: Version,
+    ) -> Result<ChangeBody, MergeError> {
+        metrics.merges.inc();
+        let mut body = merge::merge_changes(upstream.read_changes(self.result, version).1, &self.query.column_names)?;
+        upstream.subjects.charge_change(connection, &mut body);
+        Ok(body)
+    }
+
     /// Records that the client has the result at `version`.
     pub fn consume_changes(&mut self, upstream: &mut Upstream, version: Version) {
         self.list_cursors().for_each(|cursor| upstream.consume_changes(cursor, version));
@@ -156,13 +230,17 @@ impl Subscription {
     }
 
     /// Returns the answer to a one-shot query at `version`.
-    pub fn encode_rows(&self, upstream: &Upstream, version: Version) -> Result<Vec<u8>, MergeError> {
+    pub fn encode_rows(&self, services: &Services, version: Version) -> Result<Vec<u8>, MergeError> {
         let mut body = br#"{"version":"#.to_vec();
         append_json(&mut body, &version);
+        if let Some(cause) = services.find_staleness(Some(version)) {
+            body.extend_from_slice(br#","stale":"#);
+            append_json(&mut body, &Staleness::from(cause));
+        }
         body.extend_from_slice(br#","columns":"#);
         body.extend_from_slice(&self.query.columns_json);
         body.extend_from_slice(br#","rows":"#);
-        merge::append_rows(&mut body, upstream.read_changes(self.result, version).1, &self.query.column_names)?;
+        merge::append_rows(&mut body, services.upstream.read_changes(self.result, version).1)?;
         body.push(b'}');
         Ok(body)
     }

@@ -2,6 +2,7 @@
 //!
 //! Every origin is allowed. Credentials are explicit tokens and never cookies, so a foreign page gains nothing.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,15 +17,20 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use livejoin_protocol::client::error_code;
 use serde_json::json;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 
 use super::Server;
+use super::descriptors::Registration;
+use super::stream::ClientStream;
 use super::websocket::serve_websocket;
 use crate::{ClientError, ConnectionId, Termination};
 
-/// Applies to the header and to the body of a request, and to the wait for the next request.
+/// Applies to the header of a connection's first request, and to each body.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Applies to the header of each later request. A proxy must close an idle connection first, or its next request races
+/// this close. Common ones do so after 60 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 const HEADER_BYTES_MAX: usize = 64 << 10;
 
@@ -33,11 +39,22 @@ const METHOD_NOT_ALLOWED: &str = "method_not_allowed";
 
 type Response = hyper::Response<Full<Bytes>>;
 
-pub(super) async fn serve_http(server: Rc<Server>, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-    let service = service_fn(|request| handle_request(server.clone(), request));
+pub(super) async fn serve_http(server: &Rc<Server>, stream: ClientStream, registration: &Registration<'_>) {
+    let has_request = Cell::new(false);
+    let service = service_fn(|request| {
+        has_request.set(true);
+        registration.record_activity();
+        handle_request(server.clone(), request)
+    });
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(HEADER_BYTES_MAX);
-    if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).with_upgrades().await {
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEADER_BYTES_MAX);
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service).with_upgrades());
+    let result = match tokio::time::timeout(READ_TIMEOUT, &mut connection).await {
+        Ok(result) => result,
+        Err(_) if has_request.get() => connection.await,
+        Err(_) => return tracing::debug!("a client sent no request within {READ_TIMEOUT:?}"),
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "a client's HTTP connection failed");
     }
 }
@@ -63,8 +80,12 @@ fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<
     server.gateway.inspect_node(|gateway| gateway.check_admission())?;
     let upgrade = hyper::upgrade::on(request);
     tokio::task::spawn_local(async move {
-        if let Ok(stream) = upgrade.await {
-            serve_websocket(server, stream).await;
+        if let Ok(upgraded) = upgrade.await {
+            let parts = upgraded.downcast::<TokioIo<ClientStream>>().expect("serve_http has passed this type");
+            // A copy, so that the connection does not keep the HTTP server's buffer.
+            let early_input = parts.read_buf.to_vec();
+            drop(parts.read_buf);
+            serve_websocket(server, parts.io.into_inner(), early_input).await;
         }
     });
     Ok(response)
@@ -134,6 +155,7 @@ fn create_error_response(ClientError { code, message }: ClientError) -> Response
         METHOD_NOT_ALLOWED => StatusCode::METHOD_NOT_ALLOWED,
         error_code::REWOUND => StatusCode::CONFLICT,
         error_code::MESSAGE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
+        error_code::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         error_code::INTERNAL => StatusCode::INTERNAL_SERVER_ERROR,
         error_code::UNAVAILABLE => StatusCode::SERVICE_UNAVAILABLE,
         // The query failed at run time.
@@ -142,7 +164,7 @@ fn create_error_response(ClientError { code, message }: ClientError) -> Response
     create_json_response(status, json!({"error": {"code": code, "message": message}}).to_string().into())
 }
 
-fn create_json_response(status: StatusCode, body: Vec<u8>) -> Response {
+fn create_json_response(status: StatusCode, body: Bytes) -> Response {
     hyper::Response::builder()
         .status(status)
         .header(header::CONTENT_TYPE, "application/json")

@@ -13,7 +13,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use livejoin_cluster::Secret;
+use livejoin_runtime::Secret;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 
 use super::Server;
@@ -97,6 +97,7 @@ pub(super) async fn refresh_key_set(server: Rc<Server>, client: HttpClient, url:
         if has_unknown_key || Instant::now() >= next_refresh_at {
             next_refresh_at = Instant::now();
             match load_key_set(&server, &client, &url).await {
+                Ok(0) => tracing::warn!(%url, "the key set holds no public signature key, so it verifies no token"),
                 Ok(key_count) => {
                     tracing::debug!(key_count, "loaded the key set");
                     next_refresh_at += REFRESH_INTERVAL;

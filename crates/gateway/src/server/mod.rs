@@ -1,10 +1,12 @@
 //! The gateway's I/O shell: the client listener, on the same thread as the state machine.
 
+mod descriptors;
 mod http;
 mod keys;
 #[cfg(target_os = "linux")]
 mod retransmission;
 mod socket;
+mod stream;
 mod websocket;
 
 use std::net::SocketAddr;
@@ -12,18 +14,26 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{LocalHandle, NodeOptions, NodeRuntime, Role, ServerTls, accept_connection, bind_listener};
+use livejoin_cluster::Role;
+use livejoin_runtime::{
+    LocalHandle, MemoryOptions, NodeOptions, NodeRuntime, ServerTls, accept_connection, bind_listener,
+};
 use prometheus_client::registry::Registry;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
 
+use self::descriptors::{EvictableSockets, Registration};
 use self::keys::AuthenticationOptions;
 use self::socket::SocketTransport;
+use self::stream::ClientStream;
 use crate::{Gateway, GatewayConfig, GatewayMetrics};
 
 /// The kernel closes a connection whose peer has accepted no data for this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The connections accepted before other tasks run. Handshakes that wait in the kernel's queue delay no delivery.
+const ACCEPT_BATCH_COUNT: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct GatewayOptions {
@@ -39,11 +49,24 @@ pub struct GatewayOptions {
     #[arg(long, env = "LIVEJOIN_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
 
+    /// Claim whose value names the tenant that pays for a view; by default the one that confines the query, else sub
+    #[arg(long, env = "LIVEJOIN_TENANT_CLAIM", value_name = "CLAIM")]
+    pub tenant_claim: Option<String>,
+
+    /// Under load, read input at most this often, which saves CPU time and adds up to this much latency; 0 reads at once
+    // 2000 saves 7% of a gateway's CPU time on 8 cores, and adds 1 ms to the median delivery and 3 ms to a first result, so it
+    // is off. Turn it on if gateways are short of CPU and have many engines. See journal/gateway-cpu.md.
+    #[arg(long, env = "LIVEJOIN_WAKE_INTERVAL_US", value_name = "MICROSECONDS", default_value_t = 0)]
+    pub wake_interval_us: u16,
+
     #[command(flatten)]
     pub authentication: AuthenticationOptions,
 
     #[command(flatten)]
     pub config: GatewayConfig,
+
+    #[command(flatten)]
+    pub memory: MemoryOptions,
 
     #[command(flatten)]
     pub node: NodeOptions,
@@ -54,24 +77,33 @@ struct Server {
     gateway: LocalHandle<Gateway<SocketTransport>>,
     config: GatewayConfig,
     tls: Option<ServerTls>,
+    evictable_sockets: EvictableSockets,
 }
 
-/// Runs a gateway until SIGTERM. Must be called inside `livejoin_cluster::block_on_local`.
+/// Runs a gateway until SIGTERM. Must be called inside `livejoin_runtime::block_on_local`.
 pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let authenticator = options.authentication.create_authenticator()?;
     let tls = ServerTls::read_files(options.tls_certificate.as_deref(), options.tls_key.as_deref())?;
     let listener = bind_client_listener(options.client_listen)?;
+    let evictable_sockets = EvictableSockets::for_descriptor_limit();
+    evictable_sockets.reserve_descriptors(&listener, options.config.max_connections)?;
     tracing::info!(client_address = %listener.local_addr()?, "serving clients");
 
     let mut registry = Registry::default();
     let metrics = GatewayMetrics::register(&mut registry);
+    let budget = options.memory.read_budget()?;
+    let config = options.config.fit_buffers(budget);
     let transport = SocketTransport::default();
-    let gateway = Gateway::new(options.config, authenticator, metrics, transport, rand::random(), Instant::now());
-    let runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
-    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config: options.config, tls });
+    let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
+    gateway.set_tenant_claim(options.tenant_claim);
+    let mut runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
+    runtime.set_wake_interval(Duration::from_micros(options.wake_interval_us.into()));
+    let server = Rc::new(Server { gateway: runtime.get_local_handle(), config, tls, evictable_sockets });
     if let Some(url) = options.authentication.jwks_url {
         spawn_local(keys::refresh_key_set(server.clone(), keys::create_http_client()?, url));
     }
+    let handle = runtime.get_local_handle();
+    spawn_local(budget.watch_pressure(move |pressure| handle.call(|gateway, _| gateway.set_memory_pressure(pressure))));
     spawn_local(accept_clients(server, listener));
     runtime.run().await
 }
@@ -89,13 +121,27 @@ fn bind_client_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 async fn accept_clients(server: Rc<Server>, listener: TcpListener) {
     loop {
-        spawn_local(serve_client(server.clone(), accept_connection(&listener).await.0));
+        for _ in 0..ACCEPT_BATCH_COUNT {
+            let (stream, _) = accept_connection(&listener).await;
+            let websocket_count = server.gateway.inspect_node(|gateway| gateway.get_transport().sockets.len());
+            server.evictable_sockets.make_room(websocket_count);
+            let server = server.clone();
+            spawn_local(async move {
+                let serve = async |registration: &Registration<'_>| serve_client(&server, stream, registration).await;
+                server.evictable_sockets.serve_socket(serve).await;
+            });
+        }
+        tokio::task::yield_now().await;
     }
 }
 
-async fn serve_client(server: Rc<Server>, stream: TcpStream) {
-    let Some(tls) = server.tls.clone() else { return http::serve_http(server, stream).await };
-    if let Some(stream) = tls.accept_stream(stream).await {
-        http::serve_http(server, stream).await;
+async fn serve_client(server: &Rc<Server>, stream: TcpStream, registration: &Registration<'_>) {
+    let stream = match &server.tls {
+        None => Some(ClientStream::Plain(stream)),
+        // Boxed, so that the handshake's large state is not part of a plain connection's task.
+        Some(tls) => Box::pin(tls.accept_stream(stream)).await.map(|stream| ClientStream::Tls(Box::new(stream))),
+    };
+    if let Some(stream) = stream {
+        http::serve_http(server, stream, registration).await;
     }
 }

@@ -3,68 +3,84 @@
 //! A delivery is one non-blocking write. The socket's task is woken only if the socket does not take all of it.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 
-use hyper::upgrade::Upgraded;
-use hyper_util::rt::TokioIo;
+use bytes::{Buf, Bytes};
 use livejoin_data::prefetch_value;
+use livejoin_runtime::wake_after_io;
 use slotmap::SecondaryMap;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
+use super::stream::ClientStream;
 use crate::output::RETAINED_BUFFER_BYTES;
-use crate::{ClientTransport, ConnectionId, MessageBuffer, Termination, Writability};
+use crate::{ClientTransport, ConnectionId, MessageBuffer, Termination, TextPart, Writability};
+
+/// The bytes that one socket writes before other tasks run.
+const TURN_BYTES_MAX: usize = 1 << 20;
 
 /// An upgraded connection, with or without TLS. Shared by its task and the transport, on one thread.
 pub(super) struct Socket {
-    stream: TokioIo<Upgraded>,
+    stream: ClientStream,
     /// The socket's task.
     waker: Waker,
     /// Whole frames, or their remainder, that the stream has not taken.
-    unwritten: Vec<u8>,
-    written_bytes: usize,
+    unwritten: VecDeque<Bytes>,
     /// Whether `unwritten` or the TLS session holds data, or a write has failed.
     pub is_blocked: bool,
     pub termination: Option<Termination>,
 }
 
 impl Socket {
-    pub fn new(stream: Upgraded, waker: Waker) -> Self {
-        let stream = TokioIo::new(stream);
-        Self { stream, waker, unwritten: Vec::new(), written_bytes: 0, is_blocked: false, termination: None }
+    pub fn new(stream: ClientStream, waker: Waker) -> Self {
+        Self { stream, waker, unwritten: VecDeque::new(), is_blocked: false, termination: None }
     }
 
     /// Writes what the stream takes at once, and leaves the remainder and any error to the socket's task.
-    fn write_frames(&mut self, mut frames: &[u8]) -> Writability {
+    fn write_bytes(&mut self, mut bytes: &[u8], keep_remainder: impl FnOnce(&[u8]) -> Bytes) {
         if !self.is_blocked {
             // A write beyond tokio's budget of 128 operations per task would report a socket as blocked.
-            let write = poll_fn(|context| poll_write_all(&mut self.stream, context, &mut frames));
+            let write = poll_fn(|context| poll_write_all(&mut self.stream, context, &mut bytes));
             let outcome = pin!(tokio::task::unconstrained(write)).poll(&mut Context::from_waker(&self.waker));
             if let Poll::Ready(Ok(())) = outcome {
-                return Writability::Writable;
+                return;
             }
-            self.is_blocked = true;
-            self.waker.wake_by_ref();
+            self.set_blocked();
         }
-        self.unwritten.extend_from_slice(frames);
-        Writability::Blocked
+        self.unwritten.push_back(keep_remainder(bytes));
+    }
+
+    /// Leaves all further writes to the socket's task, until it has finished them.
+    fn set_blocked(&mut self) {
+        self.is_blocked = true;
+        self.waker.wake_by_ref();
     }
 
     /// Completes when the socket is no longer blocked.
     pub fn poll_unblock(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.is_blocked {
-            let mut remainder = &self.unwritten[self.written_bytes..];
+        let mut allowed_bytes = TURN_BYTES_MAX;
+        while let Some(part) = self.unwritten.front_mut() {
+            if allowed_bytes == 0 {
+                wake_after_io(context);
+                return Poll::Pending;
+            }
+            let length = part.len().min(allowed_bytes);
+            let mut remainder = &part[..length];
             let outcome = poll_write_all(&mut self.stream, context, &mut remainder);
-            self.written_bytes = self.unwritten.len() - remainder.len();
+            part.advance(length - remainder.len());
             ready!(outcome)?;
-            (self.unwritten, self.written_bytes, self.is_blocked) = (Vec::new(), 0, false);
+            allowed_bytes -= length;
+            self.unwritten.pop_front_if(|part| part.is_empty());
         }
+        self.unwritten = VecDeque::new();
+        self.is_blocked = false;
         Poll::Ready(Ok(()))
     }
 
@@ -74,11 +90,7 @@ impl Socket {
     }
 }
 
-fn poll_write_all(
-    stream: &mut TokioIo<Upgraded>,
-    context: &mut Context<'_>,
-    bytes: &mut &[u8],
-) -> Poll<io::Result<()>> {
+fn poll_write_all(stream: &mut ClientStream, context: &mut Context<'_>, bytes: &mut &[u8]) -> Poll<io::Result<()>> {
     while !bytes.is_empty() {
         match ready!(Pin::new(&mut *stream).poll_write(context, bytes))? {
             0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
@@ -102,7 +114,7 @@ impl io::Read for Socket {
 /// For the WebSocket library's control frames. Takes every write whole, so frames never interleave.
 impl io::Write for Socket {
     fn write(&mut self, frames: &[u8]) -> io::Result<usize> {
-        self.write_frames(frames);
+        self.write_bytes(frames, Bytes::copy_from_slice);
         Ok(frames.len())
     }
 
@@ -118,28 +130,32 @@ pub(super) struct SocketTransport {
     frames: Vec<u8>,
 }
 
-impl SocketTransport {
-    fn send_frames<'a>(
-        &mut self,
-        connection: ConnectionId,
-        opcode: OpCode,
-        payloads: impl Iterator<Item = &'a [u8]>,
-    ) -> Writability {
-        let header = FrameHeader { opcode, ..FrameHeader::default() };
-        for payload in payloads {
-            header.format(payload.len() as u64, &mut self.frames).expect("a vector accepts every write");
-            self.frames.extend_from_slice(payload);
-        }
-        let writability = self.sockets[connection].borrow_mut().write_frames(&self.frames);
-        self.frames.clear();
-        self.frames.shrink_to(RETAINED_BUFFER_BYTES);
-        writability
-    }
+fn append_frame_header(frames: &mut Vec<u8>, opcode: OpCode, payload_length: usize) {
+    let header = FrameHeader { opcode, ..FrameHeader::default() };
+    header.format(payload_length as u64, frames).expect("a vector accepts every write");
 }
 
 impl ClientTransport for SocketTransport {
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability {
-        self.send_frames(connection, OpCode::Data(Data::Text), messages.iter())
+        let (mut socket, frames) = (self.sockets[connection].borrow_mut(), &mut self.frames);
+        if messages.get_byte_count() > TURN_BYTES_MAX {
+            socket.set_blocked();
+        }
+        for message in messages.iter() {
+            append_frame_header(frames, OpCode::Data(Data::Text), message.get_length());
+            message.visit_parts(|part| match part {
+                TextPart::Inline(bytes) => frames.extend_from_slice(bytes),
+                TextPart::Shared(bytes) => {
+                    socket.write_bytes(frames, |remainder| messages.copy_unsent_bytes(remainder));
+                    frames.clear();
+                    socket.write_bytes(bytes, |remainder| bytes.slice_ref(remainder));
+                }
+            });
+        }
+        socket.write_bytes(frames, |remainder| messages.copy_unsent_bytes(remainder));
+        frames.clear();
+        frames.shrink_to(RETAINED_BUFFER_BYTES);
+        if socket.is_blocked { Writability::Blocked } else { Writability::Writable }
     }
 
     fn prefetch_connection(&self, connection: ConnectionId) {
@@ -150,7 +166,9 @@ impl ClientTransport for SocketTransport {
 
     /// An unsolicited pong is a heartbeat that the peer does not answer (RFC 6455, section 5.5.3).
     fn send_keepalive(&mut self, connection: ConnectionId) {
-        self.send_frames(connection, OpCode::Control(Control::Pong), std::iter::once(&[][..]));
+        append_frame_header(&mut self.frames, OpCode::Control(Control::Pong), 0);
+        self.sockets[connection].borrow_mut().write_bytes(&self.frames, Bytes::copy_from_slice);
+        self.frames.clear();
     }
 
     fn close_connection(&mut self, connection: ConnectionId, termination: Termination) {

@@ -7,15 +7,17 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use hyper::upgrade::Upgraded;
 use livejoin_protocol::client::error_code;
+use livejoin_runtime::wake_after_io;
 use tungstenite::error::ProtocolError;
 use tungstenite::protocol::frame::coding::CloseCode;
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Error, Message};
 
 use super::Server;
+use super::descriptors::Registration;
 use super::socket::Socket;
+use super::stream::ClientStream;
 use crate::{ClientError, ConnectionId, Termination};
 
 /// Every connection keeps this much. A larger message grows the buffer.
@@ -33,12 +35,13 @@ struct Session {
     protocol: WebSocketContext,
 }
 
-pub(super) async fn serve_websocket(server: Rc<Server>, stream: Upgraded) {
+/// `early_input` is what the HTTP server has read beyond the handshake.
+pub(super) async fn serve_websocket(server: Rc<Server>, stream: ClientStream, early_input: Vec<u8>) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let size_limit = Some(server.config.max_message_bytes);
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
-    let protocol =
-        WebSocketContext::new(Role::Server, Some(config.max_message_size(size_limit).max_frame_size(size_limit)));
+    let config = config.max_message_size(size_limit).max_frame_size(size_limit);
+    let protocol = WebSocketContext::from_partially_read(early_input, Role::Server, Some(config));
     let mut session = Session { server, socket: Rc::new(RefCell::new(Socket::new(stream, waker))), protocol };
 
     let opened = session.server.gateway.call(|gateway, environment| {
@@ -58,8 +61,12 @@ pub(super) async fn serve_websocket(server: Rc<Server>, stream: Upgraded) {
         // The gateway admitted the handshake, and has filled up or started to drain since.
         None => Some(Termination::Reconnect("the gateway accepts no connections")),
     };
+    let server = session.server.clone();
+    let close_socket = async |_: &Registration<'_>| {
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, session.close_socket(termination)).await;
+    };
     // Boxed, so that the timer is not part of every open connection's task.
-    _ = Box::pin(tokio::time::timeout(CLOSE_TIMEOUT, session.close_socket(termination))).await;
+    Box::pin(server.evictable_sockets.serve_socket(close_socket)).await;
 }
 
 impl Session {
@@ -95,7 +102,7 @@ impl Session {
             };
             self.server.gateway.call(|gateway, _| gateway.handle_client_error(id, error));
         }
-        context.waker().wake_by_ref();
+        wake_after_io(context);
         Poll::Pending
     }
 

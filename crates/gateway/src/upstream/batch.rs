@@ -7,41 +7,67 @@
 use std::sync::Arc;
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_progress::Version;
-use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
+use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::view::{Batch, BatchPart, EndCause, ResetReason, ViewEvent};
 
 use super::cursor::{CursorState, Failure};
+use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
-use crate::ClientError;
+use crate::{ClientError, ConnectionId};
 
 impl Upstream {
     pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, batch: Batch) {
-        let Some(&link_key) = self.links_by_id.get(&link_id) else { return };
+        let last_part = BatchPart { previous: batch.previous, index: batch.part_count, events: batch.events };
+        let Some(link_key) = self.apply_part(environment, link_id, last_part, Some(batch.frontier)) else { return };
         let link = &mut self.links[link_key];
-        if !link.has_context() || batch.previous != link.frontier || Some(batch.frontier) < link.frontier {
-            tracing::error!(
-                engine = link.address, expected_previous = ?link.frontier, previous = ?batch.previous,
-                frontier = %batch.frontier, "a batch does not continue its link"
-            );
-            self.metrics.broken_chains.inc();
-            return self.abandon_link(environment, link_id);
-        }
-        link.heard_at = environment.get_time();
+        link.is_streaming = batch.is_streaming;
         if batch.is_following_log {
             link.followed_log_at = link.heard_at;
+            link.has_followed_log = true;
         }
-        self.prefetch_deltas(link_key, &batch.events);
-        for event in batch.events {
-            self.apply_event(link_key, event);
-        }
-        self.links[link_key].advance_frontier(batch.frontier, &batch.exceptions, &mut self.woken_connections);
+        link.advance_frontier(batch.frontier, &batch.exceptions, &mut self.woken_connections);
     }
 
-    fn apply_event(&mut self, link_key: LinkKey, event: ViewEvent) {
-        let (ViewEvent::Delta { view, .. } | ViewEvent::Fetched { view, .. } | ViewEvent::Ended { view, .. }) = &event;
-        // The event of a view that is no longer listed crossed its `Close`.
-        let Some(&key) = self.links[link_key].views.get(view) else { return };
+    pub fn handle_batch_part(&mut self, environment: &mut dyn Environment, link_id: LinkId, part: BatchPart) {
+        if let Some(link_key) = self.apply_part(environment, link_id, part, None) {
+            self.links[link_key].part_count += 1;
+        }
+    }
+
+    /// Applies the events and returns the link, unless they do not continue it. `frontier` is that of a last part.
+    fn apply_part(
+        &mut self,
+        environment: &mut dyn Environment,
+        link_id: LinkId,
+        BatchPart { previous, index, events }: BatchPart,
+        frontier: Option<Frontier>,
+    ) -> Option<LinkKey> {
+        let link_key = *self.links_by_id.get(&link_id)?;
+        let link = &mut self.links[link_key];
+        let is_next = previous == link.frontier && index == link.part_count;
+        if !link.has_context() || !is_next || (frontier.is_some() && frontier < link.frontier) {
+            tracing::error!(
+                engine = link.address, expected_previous = ?link.frontier, ?previous, expected_index = link.part_count,
+                index, ?frontier, "a batch does not continue its link"
+            );
+            self.metrics.broken_chains.inc();
+            self.abandon_link(environment, link_id);
+            return None;
+        }
+        link.heard_at = environment.get_time();
+        self.prefetch_deltas(link_key, &events);
+        events.into_iter().for_each(|event| self.apply_event(link_key, event));
+        Some(link_key)
+    }
+
+    fn apply_event(&mut self, link_key: LinkKey, mut event: ViewEvent) {
+        let (view, link) = (event.get_view(), &mut self.links[link_key]);
+        // The event of a view that is not listed belongs to a warm-up, or crossed its `Close`.
+        let Some(&key) = link.views.get(&view) else { return self.moves.handle_event(view) };
+        if event.get_body_mut().is_some_and(|body| link.chunks.complete_body(view, body).is_err()) {
+            return self.repair_broken_body(key);
+        }
         match event {
             ViewEvent::Delta { version, commit_unix_time_us, previous_checksum, change, .. } => {
                 self.apply_delta(
@@ -50,14 +76,27 @@ impl Upstream {
                     Delta { version, commit_unix_time_us, change, reader_count: 0 },
                 );
             }
-            ViewEvent::Fetched { request_id, version, kind, change, .. } => {
+            ViewEvent::Skipped { previous, version, .. } => self.apply_skip(key, Gap { previous, version }),
+            ViewEvent::Fetched { request_id, lane, version, kind, change, .. } => {
                 let checksum = change.handle.checksum;
                 if self.get_head(key).is_some_and(|head| head.checksum != checksum || version < head.version) {
                     return self.repair_broken_chain(key, version);
                 }
                 self.set_head(key, version, checksum);
+                self.views[key].opening.as_mut().expect("a link lists only open views").lane = lane;
                 self.attach_cursors(key, request_id, version, kind, change);
             }
+            ViewEvent::Withheld { .. } => {
+                let frontier = self.get_view_frontier(&self.views[key]);
+                self.links[link_key].withheld_views.insert(view, frontier);
+            }
+            ViewEvent::Chunk { offset, body_bytes, bytes, .. } => {
+                if link.chunks.append_chunk(view, offset as usize, body_bytes as usize, &bytes).is_err() {
+                    self.repair_broken_body(key);
+                }
+            }
+            // A connection that waits for the view is woken by the end of this batch.
+            ViewEvent::Released { .. } => _ = link.withheld_views.remove(&view),
             ViewEvent::Ended { cause, .. } => match cause {
                 EndCause::Invalidated | EndCause::QueryChanged => self.reopen_view(key, None),
                 EndCause::FrontierViolation => self.reopen_view(key, Some(ResetReason::FrontierViolation)),
@@ -68,7 +107,7 @@ impl Upstream {
         }
     }
 
-    fn apply_delta(&mut self, key: ViewKey, previous_checksum: u64, delta: Delta) {
+    fn apply_delta(&mut self, key: ViewKey, previous_checksum: u64, mut delta: Delta) {
         let version = delta.version;
         self.metrics.deltas.inc();
         // No cursor is attached before the first answer.
@@ -80,28 +119,46 @@ impl Upstream {
         let view = &self.views[key];
         let mut promised_version = self.get_view_frontier(view).unwrap_or(head.version);
         let mut reader_count = 0;
-        for cursor in view.cursors.iter().map(|&id| &self.cursors[id]) {
+        let mut reader = ConnectionId::default();
+        for &id in &view.cursors {
+            let cursor = &mut self.cursors[id];
+            cursor.idle_link = None;
             if let CursorState::Attached { version: consumed_version, .. } = cursor.state {
                 promised_version = promised_version.max(consumed_version);
                 reader_count += 1;
+                reader = cursor.connection;
                 self.woken_connections.push(cursor.connection);
             }
         }
         if version <= promised_version {
-            tracing::error!(
-                query_fingerprint = view.spec.query_fingerprint, partition = view.spec.partition.0, %version,
-                frontier = %promised_version, "a delta is at or below its view's frontier"
-            );
-            self.metrics.frontier_violations.inc();
-            return self.reopen_view(key, Some(ResetReason::FrontierViolation));
+            return self.repair_violated_frontier(key, version, promised_version);
         }
         self.set_head(key, version, delta.change.handle.checksum);
         if reader_count > 0 {
+            self.subjects.charge_change(reader, &mut delta.change.body);
             let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
             view.buffered_bytes += delta.get_size_bytes();
             self.buffered_bytes += delta.get_size_bytes();
             view.deltas.push_back(delta);
         }
+    }
+
+    fn apply_skip(&mut self, key: ViewKey, gap: Gap) {
+        let (Some(head), view) = (self.get_head(key), &self.views[key]) else { return };
+        let consumed_versions = view.cursors.iter().filter_map(|&id| match self.cursors[id].state {
+            CursorState::Attached { version, .. } => Some(version),
+            _ => None,
+        });
+        let frontier = self.get_view_frontier(view).unwrap_or(head.version);
+        let promised_version = consumed_versions.clone().fold(frontier, Version::max);
+        if gap.previous < promised_version {
+            return self.repair_violated_frontier(key, gap.previous, promised_version);
+        }
+        let lowest_cursor_version = consumed_versions.fold(gap.previous, Version::min);
+        self.set_head(key, gap.previous, head.checksum);
+        let opening = self.views[key].opening.as_mut().expect("a link lists only open views");
+        opening.gaps.get_or_insert_default().add_gap(gap, lowest_cursor_version);
+        self.highest_gap_end = self.highest_gap_end.max(gap.version);
     }
 
     /// Suspends the cursors that hold the view's oldest deltas. The limits may be exceeded by one delta per view, so
@@ -134,6 +191,20 @@ impl Upstream {
         opening.head = Some(Head { version, checksum, first_batch_index });
     }
 
+    fn repair_violated_frontier(&mut self, key: ViewKey, version: Version, frontier: Version) {
+        let spec = &self.views[key].spec;
+        tracing::error!(
+            query_fingerprint = spec.query_fingerprint, partition = spec.partition.0, %version, %frontier,
+            "an event contradicts its view's frontier"
+        );
+        self.metrics.frontier_violations.inc();
+        self.reopen_view(key, Some(ResetReason::FrontierViolation));
+    }
+
+    fn repair_broken_body(&mut self, key: ViewKey) {
+        self.repair_broken_chain(key, self.get_head(key).map_or(Version::INITIAL, |head| head.version));
+    }
+
     fn repair_broken_chain(&mut self, key: ViewKey, version: Version) {
         let spec = &self.views[key].spec;
         tracing::error!(
@@ -151,6 +222,7 @@ impl Upstream {
             if matches!(self.cursors[id].state, CursorState::Attached { .. } | CursorState::Fetching { .. }) {
                 self.detach_cursor(id);
                 detached_cursors.push(id);
+                self.woken_connections.push(self.cursors[id].connection);
             }
             let start = &mut self.cursors[id].start;
             if start.is_active && start.resume.is_some() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
-use super::{CursorId, Upstream, ViewKey};
+use super::{CursorId, LinkKey, Upstream, ViewKey};
 use crate::catalog::ViewSpec;
 use crate::{ClientError, ConnectionId};
 
@@ -55,6 +55,9 @@ pub(super) struct Cursor {
     pub role: CursorRole,
     pub start: CursorStart,
     pub state: CursorState,
+    /// The view's link, while the cursor is *idle*: attached, with nothing to consume, and covered by the link's batches.
+    /// Most cursors of an update are idle, and are then served without reading their views, which are rarely cached.
+    pub idle_link: Option<LinkKey>,
 }
 
 pub(super) enum CursorState {
@@ -91,8 +94,8 @@ pub(crate) enum CursorStatus {
     Suspended {
         since: Version,
     },
-    /// The cursor can be read at any record's version in `lower..=upper`. The connection has to act on reaching
-    /// `next_change`.
+    /// The cursor can be read at any record's version in `lower..=upper` that is in no gap of its view. The connection
+    /// has to act on reaching `next_change`.
     Readable {
         lower: Version,
         upper: Version,
@@ -114,7 +117,7 @@ impl Cursor {
             CursorRole::Guard => answer.change.row_count > 0,
             CursorRole::Result => {
                 answer.kind == FetchKind::Resumed
-                    && answer.change.members.is_empty()
+                    && answer.change.body.get_members().is_empty()
                     && self.start.resume.is_some_and(|(handle, _)| handle == answer.change.handle)
             }
         }
@@ -126,13 +129,14 @@ impl Upstream {
         &mut self,
         connection: ConnectionId,
         spec: ViewSpec,
+        tenant: &Arc<str>,
         role: CursorRole,
         start: CursorStart,
     ) -> CursorId {
-        let view = self.get_or_create_view(spec);
+        let view = self.get_or_create_view(spec, tenant);
         let index_in_view = self.views[view].cursors.len() as u32;
         let state = CursorState::Suspended { since: Version::INITIAL };
-        let id = self.cursors.insert(Cursor { connection, view, index_in_view, role, start, state });
+        let id = self.cursors.insert(Cursor { connection, view, index_in_view, role, start, state, idle_link: None });
         self.views[view].cursors.push(id);
         self.resume_cursor(id);
         id
@@ -156,6 +160,11 @@ impl Upstream {
         &self.views[self.cursors[id].view].spec
     }
 
+    /// Returns the handle of the result that the client holds.
+    pub fn get_client_handle(&self, id: CursorId) -> Option<Handle> {
+        self.cursors[id].start.resume.map(|(handle, _)| handle)
+    }
+
     pub fn get_cursor_status(&self, id: CursorId) -> CursorStatus {
         let cursor = &self.cursors[id];
         match &cursor.state {
@@ -169,6 +178,10 @@ impl Upstream {
                 reset_bytes: 0,
             },
             CursorState::Attached { version, answer } => {
+                if let Some(frontier) = cursor.idle_link.and_then(|link| self.links[link].get_common_frontier()) {
+                    let upper = frontier.max(*version);
+                    return CursorStatus::Readable { lower: *version, upper, next_change: None, reset_bytes: 0 };
+                }
                 let view = &self.views[cursor.view];
                 let next_change = match answer {
                     Some(answer) if !cursor.is_answer_redundant(answer) => Some(*version),
@@ -176,10 +189,24 @@ impl Upstream {
                 };
                 let upper = self.get_view_frontier(view).map_or(*version, |frontier| frontier.max(*version));
                 let reset = answer.as_ref().filter(|answer| matches!(cursor.get_kind(answer), FetchKind::Reset(_)));
-                let reset_bytes = reset.map_or(0, |answer| answer.change.members.len());
+                let reset_bytes = reset.map_or(0, |answer| answer.change.body.get_members().len());
                 CursorStatus::Readable { lower: *version, upper, next_change, reset_bytes }
             }
         }
+    }
+
+    /// Returns the version from which the cursor would resume if its view moved now.
+    pub(super) fn find_resume_version(&self, id: CursorId) -> Option<Version> {
+        let start = &self.cursors[id].start;
+        let (_, version) = start.resume.filter(|_| start.forced_reset.is_none())?;
+        match self.get_cursor_status(id) {
+            CursorStatus::Readable { upper, next_change: None, .. } if start.is_active => Some(upper),
+            _ => Some(version),
+        }
+    }
+
+    pub fn is_cursor_idle(&self, id: CursorId) -> bool {
+        self.cursors[id].idle_link.is_some()
     }
 
     pub fn get_failure(&self, id: CursorId) -> Option<&Failure> {
@@ -229,14 +256,21 @@ impl Upstream {
     pub fn consume_changes(&mut self, id: CursorId, through: Version) {
         let cursor = &mut self.cursors[id];
         let CursorState::Attached { version, answer } = &mut cursor.state else { return };
-        let view = &mut self.views[cursor.view];
-        let indexes = view.find_deltas(std::mem::replace(version, through), through);
-        let handle = (indexes.clone().next_back().map(|index| view.deltas[index].change.handle))
-            .or(answer.take().map(|answer| answer.change.handle))
-            .or(cursor.start.resume.map(|(handle, _)| handle));
+        let previous_version = std::mem::replace(version, through);
+        let mut handle = answer.take().map(|answer| answer.change.handle);
+        if cursor.idle_link.is_none() {
+            let view = &mut self.views[cursor.view];
+            let indexes = view.find_deltas(previous_version, through);
+            handle = indexes.clone().next_back().map(|index| view.deltas[index].change.handle).or(handle);
+            if indexes.end == view.deltas.len() {
+                let opening = view.opening.as_ref().filter(|opening| opening.is_covered_by(&self.links[opening.link]));
+                cursor.idle_link = opening.map(|opening| opening.link);
+            }
+            self.buffered_bytes -= view.release_deltas(indexes);
+        }
+        let handle = handle.or(cursor.start.resume.map(|(handle, _)| handle));
         let resume = handle.filter(|_| cursor.role == CursorRole::Result).map(|handle| (handle, through));
         cursor.start = CursorStart { resume, forced_reset: None, minimum_version: through, is_active: true };
-        self.buffered_bytes -= view.release_deltas(indexes);
     }
 
     /// Drops the answer and the deltas that are held for the cursor, until `resume_cursor` is called.
@@ -249,6 +283,7 @@ impl Upstream {
 
     /// Leaves the cursor suspended, unless it has failed or diverged, which is final.
     pub(super) fn detach_cursor(&mut self, id: CursorId) {
+        self.cursors[id].idle_link = None;
         let cursor = &self.cursors[id];
         let since = match (&cursor.state, self.get_cursor_status(id)) {
             (&CursorState::Fetching { request_id }, _) => {
@@ -256,6 +291,7 @@ impl Upstream {
                 Version::INITIAL
             }
             (CursorState::Attached { .. }, CursorStatus::Readable { lower, upper, next_change, .. }) => {
+                let upper = self.lower_below_gaps([id].into_iter(), upper).max(lower);
                 let cursor = &mut self.cursors[id];
                 if let (Some((_, version)), None) = (&mut cursor.start.resume, next_change)
                     && cursor.start.is_active

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
-use livejoin_protocol::view::{Fetch, FetchKind, Handle, ResetReason, ResultChange, ViewRequest};
+use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange, ViewRequest};
 
 use super::cursor::{Answer, CursorState};
-use super::queue::QueueKey;
+use super::queue::QueuedFetch;
 use super::{CursorId, Upstream, ViewKey, get_successor};
 
 pub(super) struct PendingFetch {
@@ -17,7 +17,7 @@ pub(super) struct PendingFetch {
     /// The highest version of the connections that wait for the answer. `None` for first results.
     connection_version: Option<Version>,
     /// Set once the view has a link.
-    queue_key: Option<QueueKey>,
+    is_queued: bool,
     resume: Option<(Handle, Version)>,
     minimum_version: Version,
     /// The answer is a reset of clients at this version, so the log has to move past it.
@@ -62,7 +62,7 @@ impl Upstream {
         view.fetches.push(PendingFetch {
             request_id,
             connection_version,
-            queue_key: None,
+            is_queued: false,
             resume,
             minimum_version,
             advance_above,
@@ -79,10 +79,12 @@ impl Upstream {
     /// Adds the new fetches of an open view to its link's queue.
     pub(super) fn queue_fetches(&mut self, view_key: ViewKey) {
         let view = &mut self.views[view_key];
-        let queue = &mut self.links[view.opening.as_ref().expect("the view has a link").link].queued_fetches;
-        for fetch in view.fetches.iter_mut().rev().take_while(|fetch| fetch.queue_key.is_none()) {
-            let target = (view_key, view.spec.partition);
-            fetch.queue_key = Some(queue.push_fetch(fetch.request_id, target, fetch.connection_version));
+        let queue = &mut self.links[view.opening.as_ref().expect("the view has a link").link].fetches;
+        for fetch in view.fetches.iter_mut().rev().take_while(|fetch| !fetch.is_queued) {
+            fetch.is_queued = true;
+            let (tenant, connection_version) = (view.tenant.clone(), fetch.connection_version);
+            let is_resume = fetch.resume.is_some();
+            queue.push_fetch(fetch.request_id, QueuedFetch { view: view_key, tenant, connection_version, is_resume });
         }
     }
 
@@ -116,10 +118,8 @@ impl Upstream {
         if view.fetches.is_empty() {
             view.fetches = Vec::new();
         }
-        if let (Some(opening), Some(queue_key)) = (&view.opening, fetch.queue_key) {
-            let link = &mut self.links[opening.link];
-            link.queued_fetches.remove_fetch(queue_key);
-            link.fetches_in_flight.remove(&request_id);
+        if let Some(opening) = &view.opening {
+            self.links[opening.link].fetches.remove_fetch(request_id);
         }
         Some(fetch)
     }
@@ -127,8 +127,8 @@ impl Upstream {
     pub(super) fn send_fetches(&mut self, environment: &mut dyn Environment) {
         for link in self.links.values_mut().filter(|link| link.has_context()) {
             let mut fetches = Vec::new();
-            while link.fetches_in_flight.len() < self.config.max_fetches_in_flight.into()
-                && let Some((request_id, view_key)) = link.queued_fetches.pop_fetch()
+            while link.fetches.get_sent_count() < self.config.max_fetches_in_flight.into()
+                && let Some((request_id, view_key)) = link.fetches.send_fetch(environment.get_time())
             {
                 let view = &mut self.views[view_key];
                 let fetch = view
@@ -137,16 +137,10 @@ impl Upstream {
                     .find(|fetch| fetch.request_id == request_id)
                     .expect("a queued fetch exists");
                 fetch.is_sent = true;
-                link.fetches_in_flight.insert(request_id, environment.get_time());
                 link.request_log_advance(fetch.advance_above);
-                fetches.push(Fetch {
-                    request_id,
-                    view: view.opening.as_ref().expect("a queued fetch's view has a link").id,
-                    query_fingerprint: view.spec.query_fingerprint,
-                    parameters: view.spec.parameters.clone(),
-                    minimum_version: fetch.minimum_version,
-                    resume: fetch.resume,
-                });
+                let (minimum_version, resume) = (fetch.minimum_version, fetch.resume);
+                let id = view.opening.as_ref().expect("a queued fetch's view has a link").id;
+                fetches.push(view.create_fetch(request_id, id, minimum_version, resume));
             }
             if !fetches.is_empty() {
                 self.metrics.fetches.inc_by(fetches.len() as u64);
@@ -162,20 +156,21 @@ impl Upstream {
         request_id: u64,
         version: Version,
         kind: FetchKind,
-        change: ResultChange,
+        mut change: ResultChange,
     ) {
         let Some(fetch) = self.remove_fetch(view_key, request_id) else { return };
         // A client accepts a changed result only at a higher version. The fetch is then repeated above that version.
         let is_at_resume_version = fetch.resume.is_some_and(|(_, resume_version)| version <= resume_version);
         let forced_reset = match kind {
             FetchKind::Reset(reason) if is_at_resume_version && reason != ResetReason::UnknownHistory => Some(reason),
-            FetchKind::Resumed if is_at_resume_version && !change.members.is_empty() => {
+            FetchKind::Resumed if is_at_resume_version && !change.body.get_members().is_empty() => {
                 tracing::error!(%version, "an engine changed a result without a higher version");
                 self.metrics.frontier_violations.inc();
                 Some(ResetReason::FrontierViolation)
             }
             _ => None,
         };
+        self.subjects.charge_change(self.cursors[fetch.cursors[0]].connection, &mut change.body);
         let answer = Arc::new(Answer { kind, change });
         if let Some(opening) = &mut self.views[view_key].opening
             && self.config.cache_results

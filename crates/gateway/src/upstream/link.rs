@@ -1,30 +1,32 @@
 //! A link to one engine: its frontier, the connections that wait for it, and the requests that are not yet sent.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
+use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::PartitionId;
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::Address;
-use livejoin_protocol::view::{FrontierException, ViewId, ViewRequest};
+use livejoin_protocol::view::{FrontierException, Lane, ViewId, ViewRequest};
 use rustc_hash::FxHashMap;
 
+use super::chunks::ChunkBuffer;
+use super::moves::ReportedLoad;
 use super::queue::FetchQueue;
 use super::{VERSION_MAX, ViewKey};
 use crate::ConnectionId;
-use crate::catalog::ViewSpec;
-
-/// A fetch stops counting as in flight after this time, so that fetches which wait for a lagging input or for a
-/// future version cannot block the others.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// An engine keeps each `AwaitFrontier` until it is reached, and a client can `sync` to any version. So a request is
 /// at most this many positions ahead of the frontier.
 const AWAITED_DISTANCE_MAX: u64 = 1 << 16;
 
-/// The views of one query in one partition, which share a frontier.
-type Scope = (u64, PartitionId);
+/// The views that share a frontier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Scope {
+    pub query_fingerprint: u64,
+    pub partition: PartitionId,
+    pub lane: Lane,
+}
 
 /// Ordered so that the waiters of one frontier are adjacent, the earliest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,17 +42,25 @@ pub(super) struct Link {
     pub address: Address,
     /// The version of the engine's newest context, once the gateway has accepted one.
     pub context_version: Option<Version>,
+    pub reported_load: Option<ReportedLoad>,
     pub frontier: Option<Frontier>,
+    /// As in the newest batch.
+    pub is_streaming: bool,
     /// The number of batches that have been applied as a whole.
     pub batch_count: u64,
-    pub exceptions: FxHashMap<(u64, Option<PartitionId>), Version>,
+    /// The number of parts of the next batch that have been applied.
+    pub part_count: u32,
+    pub exceptions: FxHashMap<(u64, Option<PartitionId>, Option<Lane>), Version>,
     pub views: FxHashMap<ViewId, ViewKey>,
-    pub queued_fetches: FetchQueue,
-    /// The time at which each request was sent.
-    pub fetches_in_flight: BTreeMap<u64, Instant>,
+    /// The frontier that each withheld view had at `ViewEvent::Withheld`. It replaces the link's.
+    pub withheld_views: FxHashMap<ViewId, Option<Version>>,
+    pub chunks: ChunkBuffer,
+    pub fetches: FetchQueue,
     pub heard_at: Instant,
     /// When the engine last reported that it follows the log.
     pub followed_log_at: Instant,
+    /// Whether the engine has ever reported that. Until then, `followed_log_at` is when the link was opened.
+    pub has_followed_log: bool,
     /// When the link last had views.
     pub used_at: Instant,
     closed_views: Vec<ViewId>,
@@ -72,14 +82,19 @@ impl Link {
             id,
             address: address.clone(),
             context_version: None,
+            reported_load: None,
             frontier: None,
+            is_streaming: false,
             batch_count: 0,
+            part_count: 0,
             exceptions: FxHashMap::default(),
             views: FxHashMap::default(),
-            queued_fetches: FetchQueue::default(),
-            fetches_in_flight: BTreeMap::new(),
+            withheld_views: FxHashMap::default(),
+            chunks: ChunkBuffer::default(),
+            fetches: FetchQueue::default(),
             heard_at: now,
             followed_log_at: now,
+            has_followed_log: false,
             used_at: now,
             closed_views: Vec::new(),
             waiters: BTreeSet::new(),
@@ -98,14 +113,18 @@ impl Link {
         self.frontier.map(Frontier::get_complete_version)
     }
 
-    pub fn get_view_frontier(&self, spec: &ViewSpec) -> Option<Version> {
-        self.get_scope_frontier(Some((spec.query_fingerprint, spec.partition)))
+    /// Returns the link's frontier if it holds for all views.
+    pub fn get_common_frontier(&self) -> Option<Version> {
+        self.get_complete_version().filter(|_| self.exceptions.is_empty() && self.withheld_views.is_empty())
     }
 
-    fn get_scope_frontier(&self, scope: Option<Scope>) -> Option<Version> {
+    pub fn get_scope_frontier(&self, scope: Option<Scope>) -> Option<Version> {
         let version = self.get_complete_version()?;
-        let Some((fingerprint, partition)) = scope else { return Some(version) };
-        let exceptions = [Some(partition), None].map(|partition| self.exceptions.get(&(fingerprint, partition)));
+        let Some(Scope { query_fingerprint, partition, lane }) = scope.filter(|_| !self.exceptions.is_empty()) else {
+            return Some(version);
+        };
+        let exceptions = [(Some(partition), Some(lane)), (Some(partition), None), (None, None)]
+            .map(|(partition, lane)| self.exceptions.get(&(query_fingerprint, partition, lane)));
         Some(exceptions.into_iter().flatten().copied().fold(version, Version::min))
     }
 
@@ -118,10 +137,14 @@ impl Link {
     ) {
         self.frontier = Some(frontier);
         self.batch_count += 1;
+        self.part_count = 0;
         self.exceptions.clear();
         for exception in exceptions {
             let version = exception.frontier.get_complete_version();
-            let entry = self.exceptions.entry((exception.query_fingerprint, exception.partition)).or_insert(version);
+            let entry = self
+                .exceptions
+                .entry((exception.query_fingerprint, exception.partition, exception.lane))
+                .or_insert(version);
             *entry = version.min(*entry);
         }
         self.awaited_version.take_if(|version| frontier.is_version_complete(*version));
@@ -147,9 +170,9 @@ impl Link {
     }
 
     /// A connection that waits for the link's frontier is woken by it, and then waits for any exception that remains.
-    pub fn add_waiter(&mut self, connection: ConnectionId, version: Version, view: Option<&ViewSpec>) -> Waiter {
-        let view = view.filter(|_| Some(version) <= self.get_complete_version());
-        let waiter = Waiter { scope: view.map(|view| (view.query_fingerprint, view.partition)), version, connection };
+    pub fn add_waiter(&mut self, connection: ConnectionId, version: Version, scope: Option<Scope>) -> Waiter {
+        let scope = scope.filter(|_| Some(version) <= self.get_complete_version());
+        let waiter = Waiter { scope, version, connection };
         self.waiters.insert(waiter);
         waiter
     }
@@ -164,6 +187,8 @@ impl Link {
 
     pub fn close_view(&mut self, id: ViewId) {
         self.views.remove(&id);
+        self.withheld_views.remove(&id);
+        self.chunks.remove_view(id);
         if self.has_context() {
             self.closed_views.push(id);
         }
@@ -177,7 +202,7 @@ impl Link {
     }
 
     pub fn handle_tick(&mut self, now: Instant) {
-        self.fetches_in_flight.retain(|_, sent_at| now < *sent_at + ADMISSION_TIMEOUT);
+        self.fetches.expire_fetches(now);
         self.is_advance_due = true;
         if !self.views.is_empty() {
             self.used_at = now;
@@ -204,7 +229,8 @@ impl Link {
         if !self.closed_views.is_empty() {
             environment.send_message(self.id, ViewRequest::Close(std::mem::take(&mut self.closed_views)).into());
         }
-        if let Some(version) = self.get_version_to_await()
+        if !self.is_streaming
+            && let Some(version) = self.get_version_to_await()
             && self.awaited_version.is_none_or(|awaited_version| version < awaited_version)
         {
             self.awaited_version = Some(version);

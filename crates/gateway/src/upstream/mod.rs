@@ -8,14 +8,18 @@
 //! the link's, computed on demand.
 
 mod batch;
+mod chunks;
 mod cursor;
 mod fetch;
+mod gaps;
 mod link;
+mod moves;
 mod prefetch;
 mod queue;
 mod rewind;
 mod router;
 mod routing;
+mod spread;
 mod view;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -31,9 +35,12 @@ use slotmap::SlotMap;
 use self::cursor::Cursor;
 pub(crate) use self::cursor::{CursorRole, CursorStart, CursorStatus, VERSION_MAX};
 use self::link::{Link, Waiter};
+use self::moves::Moves;
 use self::router::Router;
+pub(crate) use self::routing::EngineContact;
 use self::view::View;
 use crate::catalog::ViewSpec;
+use crate::subjects::Subjects;
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 
 slotmap::new_key_type! {
@@ -51,6 +58,7 @@ pub(crate) struct Wait {
 pub(crate) struct Upstream {
     config: GatewayConfig,
     metrics: GatewayMetrics,
+    pub subjects: Subjects,
     cursors: SlotMap<CursorId, Cursor>,
     views: SlotMap<ViewKey, View>,
     /// Randomly seeded, because clients choose the parameters. Never iterated.
@@ -62,9 +70,8 @@ pub(crate) struct Upstream {
     router: Router,
     /// Spreads the gateways' spare links over the engines.
     seed: u64,
-    /// Views that are on a working engine other than their route.
-    misplaced_views: Vec<ViewKey>,
-    next_move_at: Option<Instant>,
+    moves: Moves,
+    next_lease_at: Option<Instant>,
     /// The highest frontier of any link at recent ticks, the oldest first.
     recent_frontiers: VecDeque<(Instant, Option<Version>)>,
     /// The source of view ids and request ids.
@@ -72,6 +79,8 @@ pub(crate) struct Upstream {
     buffered_bytes: usize,
     /// The version of the newest context. No fetch is answered, and no result sent, below it.
     pub context_version: Version,
+    /// No view has a gap at or above this version.
+    highest_gap_end: Version,
     timelines: TimelineHistory,
     /// The log's tag, and the highest version of any adopted context or closed link.
     highest_version: Option<(u32, Version)>,
@@ -83,6 +92,7 @@ impl Upstream {
         Self {
             config,
             metrics,
+            subjects: Subjects::default(),
             cursors: SlotMap::default(),
             views: SlotMap::default(),
             views_by_spec: HashMap::new(),
@@ -91,12 +101,13 @@ impl Upstream {
             links_by_id: FxHashMap::default(),
             router: Router::default(),
             seed,
-            misplaced_views: Vec::new(),
-            next_move_at: None,
+            moves: Moves::default(),
+            next_lease_at: None,
             recent_frontiers: VecDeque::new(),
             next_id: 0,
             buffered_bytes: 0,
             context_version: Version::INITIAL,
+            highest_gap_end: Version::INITIAL,
             timelines: TimelineHistory::default(),
             highest_version: None,
             woken_connections: Vec::new(),
@@ -119,12 +130,22 @@ impl Upstream {
         self.links.values().filter_map(Link::get_complete_version).max()
     }
 
+    /// Returns a version that every attached cursor has reached.
+    pub fn get_lowest_frontier(&self) -> Option<Version> {
+        let links = self.links.values().filter(|link| !link.views.is_empty());
+        let frontiers = links.flat_map(|link| {
+            let withheld_frontiers = link.withheld_views.values().flatten();
+            link.exceptions.values().chain(withheld_frontiers).copied().chain(link.get_complete_version())
+        });
+        frontiers.chain(self.get_highest_frontier()).min()
+    }
+
     /// Wakes the connection of `cursor` once the cursor's view is complete through `version`.
     pub fn wait_for_cursor(&mut self, cursor: CursorId, version: Version) -> Option<Wait> {
         let cursor = &self.cursors[cursor];
         let view = &self.views[cursor.view];
         let link = view.opening.as_ref()?.link;
-        Some(Wait { link, waiter: self.links[link].add_waiter(cursor.connection, version, Some(&view.spec)) })
+        Some(Wait { link, waiter: self.links[link].add_waiter(cursor.connection, version, view.get_scope()) })
     }
 
     /// Wakes `connection` once the link with the highest frontier has passed `version`.
@@ -151,7 +172,7 @@ impl Upstream {
         self.metrics.subscriptions.set(self.cursors.len() as i64);
         self.metrics.views.set(self.views.len() as i64);
         self.metrics.engine_links.set(self.links.len() as i64);
-        self.metrics.queued_fetches.set(self.links.values().map(|link| link.queued_fetches.get_length() as i64).sum());
+        self.metrics.queued_fetches.set(self.links.values().map(|link| link.fetches.get_queued_count() as i64).sum());
         self.metrics.buffered_bytes.set(self.buffered_bytes as i64);
     }
 
@@ -163,13 +184,14 @@ impl Upstream {
                 "frontier": link.get_complete_version(),
                 "exception_count": link.exceptions.len(),
                 "view_count": link.views.len(),
-                "queued_fetch_count": link.queued_fetches.get_length(),
+                "queued_fetch_count": link.fetches.get_queued_count(),
             })
         };
         json!({
             "subscription_count": self.cursors.len(),
             "view_count": self.views.len(),
             "buffered_bytes": self.buffered_bytes,
+            "unsent_bytes": self.subjects.get_held_bytes(),
             "frontier": self.get_highest_frontier(),
             "engines": self.links.values().map(describe_link).collect::<Vec<_>>(),
         })

@@ -34,6 +34,7 @@ impl Upstream {
 
     pub fn prefetch_cursors(&self, ids: &[CursorId]) {
         ids.iter().for_each(|&id| prefetch_value(&self.cursors[id]));
-        ids.iter().for_each(|&id| prefetch_value(&self.views[self.cursors[id].view]));
+        let busy_cursors = ids.iter().map(|&id| &self.cursors[id]).filter(|cursor| cursor.idle_link.is_none());
+        busy_cursors.for_each(|cursor| prefetch_value(&self.views[cursor.view]));
     }
 }

@@ -1,86 +1,142 @@
-//! The order in which a link's waiting fetches are sent.
+//! The order in which a link's waiting fetches are sent, and which of them count as in flight.
 //!
-//! Half of the turns go to the active subscriptions whose connection was updated last, since it is the most likely to
-//! have a change pending. A quarter go to those whose connection is furthest behind, and a quarter to first results, so
-//! that nothing starves under overload. First results are sent in rounds, in which each partition has the same quota, so
-//! that one tenant's requests delay other tenants by at most one round.
+//! Each tenant has a bounded number of fetches *admitted*: in the link's queue or in flight. Its others wait in a queue
+//! of its own, so one tenant's requests delay other tenants by at most that number.
+//!
+//! In either queue, half of the turns go to the active subscriptions whose connection was updated last, since it is the
+//! most likely to have a change pending. A quarter go to those whose connection is furthest behind, and a quarter to new
+//! subscriptions, so that nothing starves under overload. Among those, resumes and whole results alternate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use livejoin_data::PartitionId;
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
 use super::ViewKey;
 
 /// Exceeds the subscriptions of a typical connection, which is answered only once all of them are.
-const ROUND_FETCH_COUNT_MAX: u64 = 32;
+const TENANT_FETCH_COUNT_MAX: usize = 32;
 
-#[derive(Clone, Copy)]
-pub(super) enum QueueKey {
-    Active { connection_version: Version, request_id: u64 },
-    FirstResult { round: u64, request_id: u64 },
+/// A fetch stops counting as in flight after this time, so that fetches which wait for a lagging input or for a
+/// future version cannot block the others.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(super) struct QueuedFetch {
+    pub view: ViewKey,
+    pub tenant: Arc<str>,
+    /// `None` for a first result.
+    pub connection_version: Option<Version>,
+    pub is_resume: bool,
+}
+
+/// Holds request ids.
+#[derive(Default)]
+struct PriorityQueue {
+    active: BTreeSet<(Version, u64)>,
+    /// Without and with a resume point.
+    first_results: [BTreeSet<u64>; 2],
+    was_resume_last: bool,
+    turn_count: u64,
+}
+
+impl PriorityQueue {
+    fn push_request(&mut self, request_id: u64, fetch: &QueuedFetch) {
+        match fetch.connection_version {
+            Some(version) => self.active.insert((version, request_id)),
+            None => self.first_results[usize::from(fetch.is_resume)].insert(request_id),
+        };
+    }
+
+    /// Returns whether the request was present.
+    fn remove_request(&mut self, request_id: u64, fetch: &QueuedFetch) -> bool {
+        match fetch.connection_version {
+            Some(version) => self.active.remove(&(version, request_id)),
+            None => self.first_results[usize::from(fetch.is_resume)].remove(&request_id),
+        }
+    }
+
+    fn pop_request(&mut self) -> Option<u64> {
+        let turn = self.turn_count % 4;
+        let [has_whole_result, has_resume] = self.first_results.each_ref().map(|ids| !ids.is_empty());
+        let request_id = if (has_whole_result || has_resume) && (turn == 3 || self.active.is_empty()) {
+            self.was_resume_last = has_resume && !(has_whole_result && self.was_resume_last);
+            self.first_results[usize::from(self.was_resume_last)].pop_first()?
+        } else {
+            if turn == 2 { self.active.pop_first() } else { self.active.pop_last() }?.1
+        };
+        self.turn_count += 1;
+        Some(request_id)
+    }
+}
+
+#[derive(Default)]
+struct TenantFetches {
+    admitted_count: usize,
+    /// Empty unless `admitted_count` is at its limit.
+    waiting: PriorityQueue,
 }
 
 /// Needs no bound of its own, because it holds at most one entry per cursor.
 #[derive(Default)]
 pub(super) struct FetchQueue {
-    active: BTreeMap<(Version, u64), ViewKey>,
-    first_results: BTreeMap<(u64, u64), ViewKey>,
-    turn_count: u64,
-    current_round: u64,
-    /// The quota that each partition has used since round 0.
-    used_quotas: FxHashMap<PartitionId, u64>,
+    /// The waiting and the admitted fetches, by request id.
+    fetches: FxHashMap<u64, QueuedFetch>,
+    /// Randomly seeded, because clients may choose their subject. Never iterated.
+    tenants: HashMap<Arc<str>, TenantFetches>,
+    admitted: PriorityQueue,
+    /// The time at which each fetch in flight was sent.
+    sent_times: BTreeMap<u64, Instant>,
 }
 
 impl FetchQueue {
-    pub fn get_length(&self) -> usize {
-        self.active.len() + self.first_results.len()
+    pub fn get_queued_count(&self) -> usize {
+        self.fetches.len() - self.sent_times.len()
     }
 
-    /// `connection_version` is `None` for a first result.
-    pub fn push_fetch(
-        &mut self,
-        request_id: u64,
-        (view, partition): (ViewKey, PartitionId),
-        connection_version: Option<Version>,
-    ) -> QueueKey {
-        if let Some(connection_version) = connection_version {
-            self.active.insert((connection_version, request_id), view);
-            return QueueKey::Active { connection_version, request_id };
-        }
-        if self.first_results.is_empty() {
-            (self.current_round, self.used_quotas) = (0, FxHashMap::default());
-        }
-        let used_quota = self.used_quotas.entry(partition).or_default();
-        let index = (*used_quota).max(self.current_round * ROUND_FETCH_COUNT_MAX);
-        *used_quota = index + 1;
-        let round = index / ROUND_FETCH_COUNT_MAX;
-        self.first_results.insert((round, request_id), view);
-        QueueKey::FirstResult { round, request_id }
+    pub fn get_sent_count(&self) -> usize {
+        self.sent_times.len()
     }
 
-    pub fn remove_fetch(&mut self, key: QueueKey) {
-        match key {
-            QueueKey::Active { connection_version, request_id } => {
-                self.active.remove(&(connection_version, request_id))
-            }
-            QueueKey::FirstResult { round, request_id } => self.first_results.remove(&(round, request_id)),
-        };
+    pub fn push_fetch(&mut self, request_id: u64, fetch: QueuedFetch) {
+        let tenant = self.tenants.entry(fetch.tenant.clone()).or_default();
+        if tenant.admitted_count < TENANT_FETCH_COUNT_MAX {
+            tenant.admitted_count += 1;
+            self.admitted.push_request(request_id, &fetch);
+        } else {
+            tenant.waiting.push_request(request_id, &fetch);
+        }
+        self.fetches.insert(request_id, fetch);
     }
 
-    /// Returns the request id and the view of the next fetch.
-    pub fn pop_fetch(&mut self) -> Option<(u64, ViewKey)> {
-        let turn = self.turn_count % 4;
-        self.turn_count += u64::from(self.get_length() > 0);
-        if (turn == 3 || self.active.is_empty())
-            && let Some(((round, request_id), view)) = self.first_results.pop_first()
-        {
-            self.current_round = round;
-            return Some((request_id, view));
+    /// Forgets an answered, cancelled or expired fetch, and admits the next one of its tenant.
+    pub fn remove_fetch(&mut self, request_id: u64) {
+        let Some(fetch) = self.fetches.remove(&request_id) else { return };
+        let tenant = self.tenants.get_mut(&fetch.tenant).expect("a fetch's tenant is listed");
+        if tenant.waiting.remove_request(request_id, &fetch) {
+            return;
         }
-        let ((_, request_id), view) = if turn == 2 { self.active.pop_first() } else { self.active.pop_last() }?;
-        Some((request_id, view))
+        self.admitted.remove_request(request_id, &fetch);
+        self.sent_times.remove(&request_id);
+        match tenant.waiting.pop_request() {
+            Some(next_id) => self.admitted.push_request(next_id, &self.fetches[&next_id]),
+            None if tenant.admitted_count == 1 => _ = self.tenants.remove(&fetch.tenant),
+            None => tenant.admitted_count -= 1,
+        }
+    }
+
+    /// Returns the request id and the view of the next fetch, which is then in flight.
+    pub fn send_fetch(&mut self, now: Instant) -> Option<(u64, ViewKey)> {
+        let request_id = self.admitted.pop_request()?;
+        self.sent_times.insert(request_id, now);
+        Some((request_id, self.fetches[&request_id].view))
+    }
+
+    pub fn expire_fetches(&mut self, now: Instant) {
+        let expired = self.sent_times.iter().filter(|(_, sent_at)| **sent_at + ADMISSION_TIMEOUT <= now);
+        let request_ids: Vec<u64> = expired.map(|(request_id, _)| *request_id).collect();
+        request_ids.into_iter().for_each(|request_id| self.remove_fetch(request_id));
     }
 }
 
@@ -88,29 +144,39 @@ impl FetchQueue {
 mod tests {
     use super::*;
 
-    fn push_fetch(queue: &mut FetchQueue, request_id: u64, partition: u32, connection_position: Option<u64>) {
+    fn push_fetch(queue: &mut FetchQueue, request_id: u64, tenant: &str, connection_position: Option<u64>) {
         let connection_version = connection_position.map(|position| Version::new(1, position));
-        queue.push_fetch(request_id, (ViewKey::default(), PartitionId(partition)), connection_version);
+        queue.push_fetch(
+            request_id,
+            QueuedFetch { view: ViewKey::default(), tenant: tenant.into(), connection_version, is_resume: false },
+        );
     }
 
-    fn pop_request_ids(queue: &mut FetchQueue, count: usize) -> Vec<u64> {
-        std::iter::from_fn(|| queue.pop_fetch()).take(count).map(|(request_id, _)| request_id).collect()
+    fn send_fetches(queue: &mut FetchQueue, now: Instant, count: usize) -> Vec<u64> {
+        std::iter::from_fn(|| queue.send_fetch(now)).take(count).map(|(request_id, _)| request_id).collect()
     }
 
     #[test]
     fn prefer_the_newest_connection_versions_and_starve_no_other_fetch() {
         let mut queue = FetchQueue::default();
-        (1..=100).for_each(|position| push_fetch(&mut queue, position, 0, Some(position)));
-        push_fetch(&mut queue, 200, 0, None);
-        assert_eq!(pop_request_ids(&mut queue, 8), [100, 99, 1, 200, 98, 97, 2, 96]);
+        (1..=100).for_each(|position| push_fetch(&mut queue, position, &position.to_string(), Some(position)));
+        push_fetch(&mut queue, 200, "a", None);
+        assert_eq!(send_fetches(&mut queue, Instant::now(), 8), [100, 99, 1, 200, 98, 97, 2, 96]);
     }
 
     #[test]
-    fn delay_a_first_result_by_at_most_one_round_of_another_partition() {
-        let mut queue = FetchQueue::default();
-        (0..10_000).for_each(|request_id| push_fetch(&mut queue, request_id, 0, None));
-        assert_eq!(pop_request_ids(&mut queue, 100), Vec::from_iter(0..100));
-        push_fetch(&mut queue, 10_000, 1, None);
-        assert_eq!(pop_request_ids(&mut queue, 30), Vec::from_iter((100..128).chain([10_000, 128])));
+    fn send_a_fetch_at_once_behind_a_burst_of_another_tenant() {
+        let (mut queue, start) = (FetchQueue::default(), Instant::now());
+        (0..10_000).for_each(|request_id| push_fetch(&mut queue, request_id, "a", None));
+        assert_eq!(send_fetches(&mut queue, start, 128), Vec::from_iter(0..32));
+        push_fetch(&mut queue, 10_000, "b", None);
+        assert_eq!(send_fetches(&mut queue, start, 128), [10_000]);
+
+        [5, 33, 6].into_iter().for_each(|request_id| queue.remove_fetch(request_id));
+        assert_eq!(send_fetches(&mut queue, start, 128), [32, 34]);
+        queue.expire_fetches(start + ADMISSION_TIMEOUT);
+        assert_eq!(send_fetches(&mut queue, start, 128), Vec::from_iter(35..67));
+        (0..10_000).for_each(|request_id| queue.remove_fetch(request_id));
+        assert!(queue.tenants.is_empty() && queue.fetches.is_empty() && queue.sent_times.is_empty());
     }
 }

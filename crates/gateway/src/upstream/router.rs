@@ -1,17 +1,21 @@
-//! The choice of an engine for each partition.
+//! The choice of an engine for each view.
 //!
-//! A partition goes to its healthiest replica, the placement's first choice among equals. If that engine reports that it
-//! cannot serve the partition, it goes to any working engine that can, even one that the member list lacks.
+//! A view goes to the healthiest replica of its partition, the placement's first choice among equals. If that engine
+//! reports that it cannot serve the partition, or a whole table of the view's query, the view goes to any working engine
+//! that can, even one that the member list lacks. The views of a hot partition are [spread](super::spread) over more engines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Member, Placement};
 use livejoin_data::PartitionId;
 use livejoin_protocol::Address;
-use livejoin_protocol::view::PartitionReport;
+use livejoin_protocol::view::{Availability, AvailabilityReport};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+
+use super::spread::{Bucket, Spreads};
+use crate::catalog::ViewSpec;
 
 /// An engine is still tried for this long after it left the member list, since this gateway may be the isolated node.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,13 +33,14 @@ pub(super) enum Health {
     Down,
 }
 
-/// The state of one partition on one engine, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Availability {
-    /// Also on an engine that has sent no report.
-    Current,
-    Delayed,
-    Unavailable,
+/// The views that share a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct RouteKey {
+    partition: PartitionId,
+    is_confined: bool,
+    /// Only for a query that some engine reports as not current. The views of all others share their routes.
+    query_fingerprint: Option<u64>,
+    bucket: Option<Bucket>,
 }
 
 #[derive(Default)]
@@ -46,8 +51,11 @@ pub(super) struct Router {
     /// The engines that are not `Healthy`, each with the time of its last failure.
     failures: BTreeMap<Address, (Health, Instant)>,
     /// The newest report on each open link.
-    reports: BTreeMap<Address, PartitionReport>,
-    routes: FxHashMap<PartitionId, Option<Address>>,
+    reports: BTreeMap<Address, AvailabilityReport>,
+    /// The queries that any of `reports` lists.
+    impaired_queries: BTreeSet<u64>,
+    spreads: Spreads,
+    routes: FxHashMap<RouteKey, Option<Address>>,
     have_routes_changed: bool,
 }
 
@@ -65,6 +73,10 @@ impl Router {
 
     pub fn get_health(&self, address: &Address) -> Health {
         self.failures.get(address).map_or(Health::Healthy, |&(health, _)| health)
+    }
+
+    pub fn has_down_engine(&self) -> bool {
+        self.failures.values().any(|&(health, _)| health == Health::Down)
     }
 
     pub fn get_failure_time(&self, address: &Address) -> Option<Instant> {
@@ -93,56 +105,107 @@ impl Router {
         self.failures.iter().map(|(address, &(_, failed_at))| (address.clone(), failed_at)).collect()
     }
 
-    pub fn get_availability(&self, address: &Address, partition: PartitionId) -> Availability {
-        find_availability(self.reports.get(address), partition)
+    pub fn get_availability(&self, address: &Address, view: &ViewSpec) -> Availability {
+        find_availability(self.reports.get(address), self.get_route_key(view))
     }
 
-    /// Recomputes only the routes of the partitions whose availability has changed.
-    pub fn set_report(&mut self, address: &Address, report: PartitionReport) {
+    /// Returns whether `report` may offer an input that was unavailable in the previous report from `address`.
+    pub fn has_new_input(&self, address: &Address, report: &AvailabilityReport) -> bool {
+        self.reports.get(address).is_none_or(|previous| {
+            report.partitions.keys().any(|partition| !previous.partitions.contains_key(partition))
+                || previous.queries.values().any(|availability| *availability == Availability::Unavailable)
+        })
+    }
+
+    /// Recomputes only the routes whose availability has changed.
+    pub fn set_report(&mut self, address: &Address, report: AvailabilityReport) {
         let previous = self.reports.remove(address);
-        let has_changed = |partition: &PartitionId| {
-            previous.is_none()
-                || find_availability(previous.as_ref(), *partition) != find_availability(Some(&report), *partition)
+        let has_changed = |key: &RouteKey| {
+            previous.is_none() || find_availability(previous.as_ref(), *key) != find_availability(Some(&report), *key)
         };
-        let partitions: Vec<PartitionId> = self.routes.keys().copied().filter(has_changed).collect();
+        let keys: Vec<RouteKey> = self.routes.keys().copied().filter(has_changed).collect();
         self.reports.insert(address.clone(), report);
-        for partition in partitions {
-            let route = self.choose_route(partition);
-            self.have_routes_changed |= self.routes[&partition] != route;
-            self.routes.insert(partition, route);
+        self.update_impaired_queries();
+        if self.spreads.update_engine_counts(self.reports.values()) {
+            return self.invalidate_routes();
+        }
+        for key in keys {
+            let route = self.choose_route(key);
+            self.have_routes_changed |= self.routes.get(&key) != Some(&route);
+            self.routes.insert(key, route);
         }
     }
 
     pub fn remove_report(&mut self, address: &Address) {
         self.reports.remove(address);
+        self.update_impaired_queries();
     }
 
-    /// Returns `None` while the partition has to wait for an engine.
-    pub fn get_route(&mut self, partition: PartitionId) -> Option<&Address> {
-        if !self.routes.contains_key(&partition) {
-            self.routes.insert(partition, self.choose_route(partition));
+    /// Returns `None` while the view has to wait for an engine.
+    pub fn get_route(&mut self, view: &ViewSpec) -> Option<&Address> {
+        let key = self.get_route_key(view);
+        if !self.routes.contains_key(&key) {
+            self.routes.insert(key, self.choose_route(key));
         }
-        self.routes[&partition].as_ref()
+        self.routes[&key].as_ref()
+    }
+
+    /// Returns the partitions that working engines should load, whether or not they own them.
+    pub fn list_leases(&self) -> Vec<(PartitionId, Address)> {
+        let mut leases = self.spreads.list_leases(&self.placement);
+        leases.retain(|(_, address)| self.get_health(address) < Health::Lagging);
+        leases
     }
 
     pub fn take_change_flag(&mut self) -> bool {
         std::mem::take(&mut self.have_routes_changed)
     }
 
-    fn choose_route(&self, partition: PartitionId) -> Option<Address> {
-        let replicas = self.placement.get_replicas(partition).map(|member| &member.address);
+    fn get_route_key(&self, view: &ViewSpec) -> RouteKey {
+        let query_fingerprint = self.impaired_queries.get(&view.query_fingerprint).copied();
+        RouteKey {
+            partition: view.partition,
+            is_confined: view.is_confined,
+            query_fingerprint,
+            bucket: self.spreads.find_bucket(view),
+        }
+    }
+
+    fn update_impaired_queries(&mut self) {
+        let queries = self.reports.values().flat_map(|report| report.queries.keys().copied()).collect();
+        self.have_routes_changed |= self.impaired_queries != queries;
+        self.impaired_queries = queries;
+    }
+
+    /// Returns the first healthy engine of the bucket that has reported that it can serve it.
+    fn choose_spread_route(&self, key: RouteKey) -> Option<Address> {
+        let engines = self.spreads.rank_engines(&self.placement, key.partition, key.bucket?);
+        let can_serve = |address: &&Address| {
+            self.get_health(address) == Health::Healthy
+                && self
+                    .reports
+                    .get(*address)
+                    .is_some_and(|it| find_availability(Some(it), key) < Availability::Unavailable)
+        };
+        engines.into_iter().map(|engine| &engine.address).find(can_serve).cloned()
+    }
+
+    fn choose_route(&self, key: RouteKey) -> Option<Address> {
+        if let Some(address) = self.choose_spread_route(key) {
+            return Some(address);
+        }
+        let get_availability = |address: &Address| find_availability(self.reports.get(address), key);
+        let replicas = self.placement.get_replicas(key.partition).map(|member| &member.address);
         let preferred = replicas.clone().min_by_key(|address| self.get_health(address));
         let health = preferred.map_or(Health::Down, |address| self.get_health(address));
-        let is_available = preferred.is_some_and(|it| self.get_availability(it, partition) < Availability::Unavailable);
+        let is_available = preferred.is_some_and(|it| get_availability(it) < Availability::Unavailable);
         if health < Health::Down && is_available {
             return preferred.cloned();
         }
         let can_serve = |address: &&Address, worst_availability| {
-            self.get_health(address) < Health::Lagging
-                && self.get_availability(address, partition) <= worst_availability
+            self.get_health(address) < Health::Lagging && get_availability(address) <= worst_availability
         };
-        let previous =
-            self.routes.get(&partition).and_then(Option::as_ref).filter(|it| can_serve(it, Availability::Delayed));
+        let previous = self.routes.get(&key).and_then(Option::as_ref).filter(|it| can_serve(it, Availability::Delayed));
         let substitute =
             previous.or_else(|| replicas.chain(self.reports.keys()).find(|it| can_serve(it, Availability::Current)));
         // When links return after an outage, the one to an engine that has the partition may be next.
@@ -155,21 +218,32 @@ impl Router {
     }
 }
 
-fn find_availability(report: Option<&PartitionReport>, partition: PartitionId) -> Availability {
-    match report {
-        Some(report) if report.delayed.binary_search(&partition).is_ok() => Availability::Delayed,
-        Some(report) if report.current.binary_search(&partition).is_err() => Availability::Unavailable,
-        _ => Availability::Current,
-    }
+/// An engine that has sent no report counts as current.
+fn find_availability(report: Option<&AvailabilityReport>, key: RouteKey) -> Availability {
+    let Some(report) = report else { return Availability::Current };
+    let of_streams = match key.is_confined {
+        true => report.partitions.get(&key.partition).copied().unwrap_or(Availability::Unavailable),
+        false => Availability::Current,
+    };
+    let of_tables = key.query_fingerprint.and_then(|fingerprint| report.queries.get(&fingerprint).copied());
+    of_streams.max(of_tables.unwrap_or(Availability::Current))
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use livejoin_cluster::MemberState;
 
     use super::*;
 
     const PARTITION: PartitionId = PartitionId(0);
+    static VIEW: ViewSpec = ViewSpec {
+        query_fingerprint: 1,
+        parameters: Bytes::new(),
+        partition: PARTITION,
+        is_confined: true,
+        is_waiting: false,
+    };
 
     /// Returns a router for three engines, and their addresses: the two replicas of `PARTITION`, then the other engine.
     fn create_router() -> (Router, [Address; 3]) {
@@ -187,9 +261,21 @@ mod tests {
     }
 
     fn report_availability(router: &mut Router, address: &Address, availability: Availability) {
-        let list_partitions = |listed| Vec::from_iter((availability == listed).then_some(PARTITION));
-        let (current, delayed) = (list_partitions(Availability::Current), list_partitions(Availability::Delayed));
-        router.set_report(address, PartitionReport { current, delayed });
+        let partitions = [(PARTITION, availability)].into();
+        router.set_report(address, AvailabilityReport { partitions, ..AvailabilityReport::default() });
+    }
+
+    #[test]
+    fn move_only_the_views_of_a_query_whose_table_is_unavailable() {
+        let (mut router, [first, second, _]) = create_router();
+        let other_view = ViewSpec { query_fingerprint: 2, ..VIEW.clone() };
+        let partitions = [(PARTITION, Availability::Current)].into();
+        let queries = [(VIEW.query_fingerprint, Availability::Unavailable)].into();
+        router.set_report(&first, AvailabilityReport { partitions, queries, ..AvailabilityReport::default() });
+        assert_eq!(router.get_route(&VIEW), Some(&second));
+        assert_eq!(router.get_route(&other_view), Some(&first));
+        report_availability(&mut router, &first, Availability::Current);
+        assert_eq!(router.get_route(&VIEW), Some(&first));
     }
 
     #[test]
@@ -210,7 +296,7 @@ mod tests {
         .enumerate()
         {
             report_availability(&mut router, &addresses[engine_index], availability);
-            assert_eq!(router.get_route(PARTITION), Some(&addresses[expected_index]), "step {step}");
+            assert_eq!(router.get_route(&VIEW), Some(&addresses[expected_index]), "step {step}");
         }
     }
 
@@ -222,11 +308,11 @@ mod tests {
         router.set_members(&members, now);
         router.set_health(&other, Health::Recovering, now);
         report_availability(&mut router, &other, Availability::Unavailable);
-        assert_eq!(router.get_route(PARTITION), None);
+        assert_eq!(router.get_route(&VIEW), None);
         assert!(router.list_failures(now, |_| false).contains(&(replica.clone(), now)));
 
         report_availability(&mut router, &replica, Availability::Current);
         router.set_health(&replica, Health::Recovering, now);
-        assert_eq!(router.get_route(PARTITION), Some(&replica));
+        assert_eq!(router.get_route(&VIEW), Some(&replica));
     }
 }

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId, Member, MemberState};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::view::{PartitionReport, ViewId};
+use livejoin_protocol::view::{Availability, AvailabilityReport, ViewId, ViewRequest};
 
 use super::link::Link;
-use super::router::{Availability, Health};
+use super::moves::ReportedLoad;
+use super::router::Health;
 use super::view::Opening;
 use super::{LinkKey, Upstream, ViewKey};
 
@@ -27,23 +28,35 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(150);
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Far below the time for which an engine keeps a leased partition.
+const LEASE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One link tells the application and the frontier. The second one reveals when the first is behind.
 const LINK_COUNT_MIN: usize = 2;
 
-/// A gradual move takes one window of views per interval, and only to a link with fewer unanswered fetches than that.
-/// The window is this total divided by the number of engines. In a large cluster, many gateways share the queue of a
-/// restarted engine; in a small one, each has many views to move before a drain times out.
-const MOVE_WINDOW_TOTAL: usize = 384;
-const MOVE_WINDOW_MIN: usize = 16;
-const MOVE_STEP_INTERVAL: Duration = Duration::from_millis(2);
+/// What the gateway has heard from engines within `LAG_TIMEOUT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EngineContact {
+    /// Some engine follows the log.
+    Following,
+    /// Every engine that the gateway has tried answers, and none follows the log.
+    AllWithoutLog,
+    /// Some engines do not answer, and none of the others follows the log.
+    SomeWithoutLog,
+    Unreachable,
+}
 
 impl Upstream {
     pub fn handle_members(&mut self, members: &[Member], now: Instant) {
         self.router.set_members(members, now);
     }
 
-    pub fn handle_partition_report(&mut self, link_id: LinkId, report: PartitionReport) {
+    pub fn handle_availability_report(&mut self, link_id: LinkId, report: AvailabilityReport, now: Instant) {
         if let Some(&key) = self.links_by_id.get(&link_id) {
+            if self.router.has_new_input(&self.links[key].address, &report) {
+                let version = self.get_highest_frontier().max(self.links[key].context_version);
+                self.links[key].reported_load = version.map(|version| ReportedLoad { version, reported_at: now });
+            }
             self.router.set_report(&self.links[key].address, report);
         }
     }
@@ -62,7 +75,25 @@ impl Upstream {
 
     /// Returns whether some engine has recently reported that it follows the log of the gateway's context.
     pub fn is_log_followed(&self, now: Instant) -> bool {
-        self.links.values().any(|link| link.frontier.is_some() && now < link.followed_log_at + LAG_TIMEOUT)
+        self.get_log_followed_time().is_some_and(|time| now < time + LAG_TIMEOUT)
+    }
+
+    /// Returns when the engine of any open link last reported that it follows the log.
+    pub fn get_log_followed_time(&self) -> Option<Instant> {
+        self.links.values().filter(|link| link.has_followed_log).map(|link| link.followed_log_at).max()
+    }
+
+    pub fn get_engine_contact(&self, now: Instant) -> EngineContact {
+        let is_answering = |link: &Link| link.frontier.is_some() && now < link.heard_at + LAG_TIMEOUT;
+        if self.is_log_followed(now) {
+            EngineContact::Following
+        } else if !self.links.values().any(is_answering) {
+            EngineContact::Unreachable
+        } else if self.router.has_down_engine() || !self.links.values().all(is_answering) {
+            EngineContact::SomeWithoutLog
+        } else {
+            EngineContact::AllWithoutLog
+        }
     }
 
     /// Closes a link whose engine cannot be used, and tries the engine again later.
@@ -100,7 +131,7 @@ impl Upstream {
         link
     }
 
-    fn get_or_open_link(&mut self, environment: &mut dyn Environment, address: &Address) -> LinkKey {
+    pub(super) fn get_or_open_link(&mut self, environment: &mut dyn Environment, address: &Address) -> LinkKey {
         self.find_link(address).unwrap_or_else(|| {
             let key = self.links.insert(Link::open(environment, address));
             self.links_by_id.insert(self.links[key].id, key);
@@ -154,6 +185,21 @@ impl Upstream {
             }
         }
         self.open_spare_links(environment);
+        if Some(now) >= self.next_lease_at {
+            self.next_lease_at = Some(now + LEASE_INTERVAL);
+            self.lease_spread_partitions(environment);
+        }
+    }
+
+    /// The links also bring the reports that tell when those engines can serve the partitions.
+    fn lease_spread_partitions(&mut self, environment: &mut dyn Environment) {
+        for (partition, address) in self.router.list_leases() {
+            let key = self.get_or_open_link(environment, &address);
+            self.links[key].used_at = environment.get_time();
+            if self.links[key].has_context() {
+                environment.send_message(self.links[key].id, ViewRequest::LeasePartition(partition).into());
+            }
+        }
     }
 
     /// Returns the highest frontier that any link had at least `LAG_TIMEOUT` ago.
@@ -194,28 +240,26 @@ impl Upstream {
         if self.router.take_change_flag() {
             self.review_routes();
         }
-        let now = environment.get_time();
-        if !self.misplaced_views.is_empty() && Some(now) >= self.next_move_at {
-            self.move_misplaced_views(environment);
-            self.next_move_at = Some(now + MOVE_STEP_INTERVAL);
-        }
+        let deadline = self.advance_moves(environment);
         // A view without a route leaves the set, and `review_routes` puts it back when the routes change.
         while let Some(key) = self.unrouted_views.pop_first() {
             if !self.views[key].fetches.is_empty()
-                && let Some(address) = self.router.get_route(self.views[key].spec.partition).cloned()
+                && !self.views[key].spec.is_waiting
+                && let Some(address) = self.router.get_route(&self.views[key].spec).cloned()
             {
                 let (link, id) = (self.get_or_open_link(environment, &address), ViewId(self.allocate_id()));
-                self.views[key].opening = Some(Opening { link, id, head: None, cached_result: None });
+                self.views[key].opening =
+                    Some(Opening { link, id, lane: 0, head: None, gaps: None, cached_result: None });
                 self.links[link].views.insert(id, key);
                 self.queue_fetches(key);
             }
         }
-        self.next_move_at.filter(|_| !self.misplaced_views.is_empty())
+        deadline
     }
 
     /// Compares every view with its route. Runs once per change of the routes.
     fn review_routes(&mut self) {
-        self.misplaced_views.clear();
+        self.moves.misplaced_views.clear();
         for key in self.views.keys().collect::<Vec<_>>() {
             let view = &self.views[key];
             let Some(opening) = &view.opening else {
@@ -223,45 +267,21 @@ impl Upstream {
                 continue;
             };
             let address = &self.links[opening.link].address;
-            let Some(route) = self.router.get_route(view.spec.partition).filter(|route| *route != address).cloned()
-            else {
+            let Some(route) = self.router.get_route(&view.spec).filter(|route| *route != address).cloned() else {
                 continue;
             };
             if self.router.get_health(&route) >= Health::Lagging {
                 continue;
             }
-            let get_availability = |address| self.router.get_availability(address, view.spec.partition);
+            let get_availability = |address| self.router.get_availability(address, &view.spec);
             if self.router.get_health(address) >= Health::Lagging
                 || (get_availability(address) == Availability::Unavailable
                     && get_availability(&route) == Availability::Current)
             {
-                self.metrics.moved_views.inc();
-                self.reopen_view(key, None);
+                self.move_view(key);
             } else {
-                self.misplaced_views.push(key);
+                self.moves.misplaced_views.push_back(key);
             }
-        }
-    }
-
-    /// Moves a view only to a link that is established and has no backlog, because its connections wait meanwhile.
-    fn move_misplaced_views(&mut self, environment: &mut dyn Environment) {
-        let window = (MOVE_WINDOW_TOTAL / self.router.get_members().len().max(1)).max(MOVE_WINDOW_MIN);
-        for _ in 0..window {
-            let Some(&key) = self.misplaced_views.last() else { return };
-            if let Some(view) = self.views.get(key)
-                && let Some(current_link) = view.opening.as_ref().map(|opening| opening.link)
-                && let Some(address) = self.router.get_route(view.spec.partition).cloned()
-                && address != self.links[current_link].address
-            {
-                let link = self.get_or_open_link(environment, &address);
-                let Link { frontier, queued_fetches, fetches_in_flight, .. } = &self.links[link];
-                if frontier.is_none() || queued_fetches.get_length() > 0 || fetches_in_flight.len() >= window {
-                    return;
-                }
-                self.metrics.moved_views.inc();
-                self.reopen_view(key, None);
-            }
-            self.misplaced_views.pop();
         }
     }
 }

@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use livejoin_progress::Version;
-use livejoin_protocol::view::{ResultChange, ViewId};
+use livejoin_protocol::view::{Fetch, Handle, Lane, ResultChange, ViewId};
 
 use super::cursor::Answer;
 use super::fetch::PendingFetch;
+use super::gaps::Gaps;
+use super::link::{Link, Scope};
 use super::{CursorId, LinkKey, Upstream, ViewKey};
 use crate::catalog::ViewSpec;
 
@@ -17,6 +19,8 @@ const RETAINED_DELTA_COUNT: usize = 4;
 
 pub(super) struct View {
     pub spec: ViewSpec,
+    /// That of the subscription that created the view.
+    pub tenant: Arc<str>,
     pub opening: Option<Opening>,
     /// In version order. Invariant: `Delta::reader_count` counts the attached cursors below the delta's version.
     pub deltas: VecDeque<Delta>,
@@ -29,8 +33,11 @@ pub(super) struct View {
 pub(super) struct Opening {
     pub link: LinkKey,
     pub id: ViewId,
+    /// Known once there is a `head`.
+    pub lane: Lane,
     /// `None` until the first fetch is answered.
     pub head: Option<Head>,
+    pub gaps: Option<Box<Gaps>>,
     /// The whole result at `head`, if `GatewayConfig::cache_results` is set and no delta has followed it.
     pub cached_result: Option<Arc<Answer>>,
 }
@@ -51,13 +58,44 @@ pub(super) struct Delta {
     pub reader_count: u32,
 }
 
+impl Opening {
+    /// Returns whether a batch has ended since the view's first event, so that the frontiers of `link` apply to it.
+    pub fn is_covered_by(&self, link: &Link) -> bool {
+        self.head.is_some_and(|head| head.first_batch_index < link.batch_count)
+    }
+}
+
 impl Delta {
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + self.change.members.len() + size_of_val(self.change.removed_indexes.as_slice())
+        size_of::<Self>() + self.change.body.get_size_bytes()
     }
 }
 
 impl View {
+    /// Returns `None` unless the view is open.
+    pub fn get_scope(&self) -> Option<Scope> {
+        let ViewSpec { query_fingerprint, partition, .. } = self.spec;
+        Some(Scope { query_fingerprint, partition, lane: self.opening.as_ref()?.lane })
+    }
+
+    pub fn create_fetch(
+        &self,
+        request_id: u64,
+        id: ViewId,
+        minimum_version: Version,
+        resume: Option<(Handle, Version)>,
+    ) -> Fetch {
+        Fetch {
+            request_id,
+            view: id,
+            query_fingerprint: self.spec.query_fingerprint,
+            parameters: self.spec.parameters.clone(),
+            minimum_version,
+            resume,
+            tenant: self.tenant.as_ref().to_owned(),
+        }
+    }
+
     /// Returns the indexes of the deltas in `(after, through]`.
     pub fn find_deltas(&self, after: Version, through: Version) -> Range<usize> {
         let start = self.deltas.partition_point(|delta| delta.version <= after);
@@ -83,10 +121,11 @@ impl View {
 }
 
 impl Upstream {
-    pub(super) fn get_or_create_view(&mut self, spec: ViewSpec) -> ViewKey {
+    pub(super) fn get_or_create_view(&mut self, spec: ViewSpec, tenant: &Arc<str>) -> ViewKey {
         *self.views_by_spec.entry(spec).or_insert_with_key(|spec| {
             self.views.insert(View {
                 spec: spec.clone(),
+                tenant: tenant.clone(),
                 opening: None,
                 deltas: VecDeque::new(),
                 buffered_bytes: 0,
@@ -115,7 +154,10 @@ impl Upstream {
     pub(super) fn get_view_frontier(&self, view: &View) -> Option<Version> {
         let opening = view.opening.as_ref()?;
         let (head, link) = (opening.head?, &self.links[opening.link]);
-        let link_frontier = link.get_view_frontier(&view.spec).filter(|_| head.first_batch_index < link.batch_count);
+        if let Some(&frontier) = link.withheld_views.get(&opening.id) {
+            return frontier.max(Some(head.version));
+        }
+        let link_frontier = link.get_scope_frontier(view.get_scope()).filter(|_| opening.is_covered_by(link));
         link_frontier.max(Some(head.version))
     }
 }

@@ -23,7 +23,7 @@ fn paste_a_lone_change_and_merge_paced_ones() {
     expect![[r#"
         {"type":"subscribed","version":[1,10],"results":[{"id":1,"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"ordered":true,"insert":{"k1":[10,11],"k2":[20,21]},"index":{"k1":0,"k2":1}}]}
         {"type":"update","version":[1,20],"results":[{"id":1,"update":{"k1":{"rank":12}}}]}
-        {"type":"update","version":[1,40],"results":[{"id":1,"insert":{"k3":[32,31]},"update":{"k1":{"rank":13,"ti\"tle":10}},"delete":["k2"],"index":{"k1":0,"k3":1}}]}
+        {"type":"update","version":[1,40],"results":[{"id":1,"insert":{"k3":[32,31]},"update":{"k1":{"ti\"tle":10,"rank":13}},"delete":["k2"],"index":{"k1":0,"k3":1}}]}
     "#]].assert_eq(&cluster.take_transcript(client));
     assert_eq!(cluster.metrics.merges.get(), 1);
 }
@@ -126,30 +126,36 @@ fn send_an_idle_connection_only_periodic_updates_and_keepalives() {
 fn retry_a_periodic_update_that_was_due_during_a_short_stall() {
     let mut cluster = Cluster::start();
     let client = cluster.add_client(&[("items", 0)]);
+    let take_message_types = |cluster: &mut Cluster| -> Vec<serde_json::Value> {
+        let parse_type = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["type"].take();
+        cluster.take_transcript(client).lines().map(parse_type).collect()
+    };
     cluster.take_transcript(client);
     cluster.run_for_ms(17_000);
     cluster.stall_list(0);
     cluster.commit_change(1);
     cluster.run_for_ms(6000);
-    assert_eq!(cluster.take_transcript(client), "");
+    assert_eq!(take_message_types(&mut cluster), ["stale"]);
     cluster.clear_stalls();
     cluster.run_for_ms(2000);
-    assert_eq!(cluster.take_transcript(client).lines().count(), 1);
+    assert_eq!(take_message_types(&mut cluster), ["current", "update"]);
 }
 
 #[test]
 fn retry_a_periodic_update_that_was_due_while_no_engine_was_reachable() {
-    let mut cluster = Cluster::start();
-    let client = cluster.add_client(&[("items", 0)]);
-    cluster.take_transcript(client);
-    cluster.run_for_ms(10_000);
-    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = true);
-    cluster.run_for_ms(13_000);
-    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = false);
-    cluster.run_for_ms(2000);
-    cluster.commit_change(1);
-    cluster.run_for_ms(2000);
-    cluster.assert_current(client);
+    // A longer outage closes the connection. Together these cover every time at which the update can be due.
+    for outage_start_ms in (17_000..=21_000).step_by(1000) {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.run_for_ms(outage_start_ms);
+        cluster.engines.iter_mut().for_each(|engine| engine.is_down = true);
+        cluster.run_for_ms(1200);
+        cluster.engines.iter_mut().for_each(|engine| engine.is_down = false);
+        cluster.run_for_ms(25_000 - 1200 - outage_start_ms);
+        cluster.commit_change(1);
+        cluster.run_for_ms(2000);
+        cluster.assert_current(client);
+    }
 }
 
 #[test]
@@ -252,4 +258,22 @@ fn answer_from_the_result_cache_until_the_view_changes() {
         cluster.run_for_ms(5);
         clients.into_iter().for_each(|client| cluster.assert_current(client));
     }
+}
+
+#[test]
+fn merge_each_large_first_result_once_with_the_changes_that_followed_it() {
+    let mut cluster = Cluster::start();
+    let remote_list_id = cluster.find_remote_list();
+    let mut rows = Vec::from_iter((0..3000).map(|key| (key, [1_000_000, 1_000_000])));
+    cluster.commit_rows(Table::Items, 0, &rows);
+    let remote_engine_index = cluster.find_engine(remote_list_id);
+    cluster.engines[remote_engine_index].is_cold = true;
+    let client = cluster.add_client(&[("items", 0), ("items", 0), ("my_items", 0), ("items", remote_list_id)]);
+    rows.pop();
+    cluster.commit_rows(Table::Items, 0, &rows);
+    cluster.run_for_ms(5);
+    cluster.engines[remote_engine_index].is_cold = false;
+    cluster.run_for_ms(5);
+    cluster.assert_current(client);
+    assert_eq!(cluster.metrics.merges.get(), 2);
 }

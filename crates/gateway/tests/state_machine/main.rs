@@ -3,6 +3,9 @@
 mod delivery;
 mod guards;
 mod harness;
+mod isolation;
 mod random;
 mod recovery;
 mod requests;
+mod staleness;
+mod suspension;

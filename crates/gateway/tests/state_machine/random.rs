@@ -1,7 +1,7 @@
 //! Seeded property tests. `LIVEJOIN_SEED_COUNT` raises the number of seeds.
 
 use livejoin_cluster::{MemberState, Node};
-use livejoin_gateway::GatewayConfig;
+use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{EndCause, ResetReason};
 use rand::rngs::StdRng;
@@ -133,6 +133,28 @@ fn run_fault_schedule(seed: u64) -> Vec<Vec<String>> {
 }
 
 fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<String>> {
+    run_schedule(seed, config, inject_fault)
+}
+
+/// Adds waiting tables, and stalls that are long enough for a suspension.
+fn inject_fault_or_wait(cluster: &mut Cluster, random: &mut StdRng) -> Option<ResetReason> {
+    match random.random_range(0..8) {
+        0 => _ = cluster.log.set_waiting_table([Table::Items, Table::Members].choose(random).copied()),
+        1 | 2 => _ = cluster.log.set_waiting_table(None),
+        3 => {
+            cluster.stall_list(random.random_range(0..LIST_COUNT));
+            commit_edits(cluster, random, LIST_COUNT);
+            cluster.run_for_ms(random.random_range(1400..2000));
+        }
+        4 => cluster.clear_stalls(),
+        _ => return inject_fault(cluster, random),
+    }
+    None
+}
+
+type FaultInjector = fn(&mut Cluster, &mut StdRng) -> Option<ResetReason>;
+
+fn run_schedule(seed: u64, config: GatewayConfig, inject_fault: FaultInjector) -> Vec<Vec<String>> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::start_with_config(GatewayConfig {
         min_update_interval_ms: if seed.is_multiple_of(2) { 4 } else { config.min_update_interval_ms },
@@ -140,10 +162,11 @@ fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<S
         max_view_buffer_bytes: *[0, 500, 1 << 20].choose(&mut random).unwrap(),
         ..config
     });
-    (0..CLIENT_COUNT).for_each(|_| _ = cluster.add_client(&[]));
+    (0..CLIENT_COUNT / 2).for_each(|_| _ = cluster.add_client(&[]));
+    (0..CLIENT_COUNT / 2).for_each(|_| _ = cluster.add_suspending_client(&[]));
     (0..CLIENT_COUNT).step_by(2).for_each(|client| cluster.enable_reset_differences(client));
     cluster.engines[0].reloads_at_fork = true;
-    let mut expected_resets = Vec::new();
+    let (mut expected_resets, mut has_lost_all_engines) = (Vec::new(), false);
     for _ in 0..1000 {
         match random.random_range(0..20) {
             0 => expected_resets.extend(inject_fault(&mut cluster, &mut random)),
@@ -151,10 +174,14 @@ fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<S
             5..=11 => commit_edits(&mut cluster, &mut random, LIST_COUNT),
             _ => cluster.run_for_ms(random.random_range(1..4)),
         }
+        has_lost_all_engines |= cluster.engines.iter().all(|it| it.is_down || it.is_paused || it.is_cut_off);
     }
     check_recovery(&mut cluster);
     for client in &cluster.clients {
-        assert_eq!(client.termination, None);
+        let isolation = Termination::Reconnect("the gateway is cut off from the cluster");
+        assert!(
+            client.termination.as_ref().is_none_or(|termination| has_lost_all_engines && *termination == isolation)
+        );
         assert!(client.errors.iter().all(|(_, code)| code == "forbidden"), "{:?}", client.errors);
         assert!(client.resets.iter().all(|reason| expected_resets.contains(reason)), "{:?}", client.resets);
     }
@@ -164,6 +191,12 @@ fn run_fault_schedule_with_config(seed: u64, config: GatewayConfig) -> Vec<Vec<S
 /// Heals all faults. Every result becomes current without a `sync`, and nothing remains after the clients leave.
 fn check_recovery(cluster: &mut Cluster) {
     cluster.engines.iter_mut().for_each(|engine| *engine = Default::default());
+    if cluster.log.get_head().waiting_table.is_some() {
+        cluster.log.set_waiting_table(None);
+    }
+    if !cluster.gateway.is_ready() {
+        cluster.run_for_ms(500);
+    }
     for client in 0..CLIENT_COUNT {
         cluster.set_blocked(client, false);
         if cluster.clients[client].connection.is_none() {
@@ -194,6 +227,14 @@ fn check_recovery(cluster: &mut Cluster) {
 #[test]
 fn keep_every_result_exact_under_random_faults() {
     run_seeds(|seed| drop(run_fault_schedule(seed)));
+}
+
+#[test]
+fn keep_every_result_exact_under_random_suspensions() {
+    run_seeds(|seed| {
+        let transcripts = run_schedule(seed, GatewayConfig::default(), inject_fault_or_wait);
+        assert!(transcripts.iter().flatten().any(|message| message.starts_with(r#"{"type":"suspended""#)));
+    });
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Resumes, engine failures, rewinds, deploys and broken chains.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use expect_test::expect;
 use livejoin_cluster::{MemberState, Node};
 use livejoin_gateway::{GatewayConfig, Termination};
@@ -63,6 +66,29 @@ fn fail_over_without_a_reset_and_return_after_recovery() {
         assert_eq!(cluster.count_views(engine_index), 1, "{fault}");
         assert!(cluster.clients.iter().all(|client| client.resets.is_empty() && client.termination.is_none()));
     }
+}
+
+#[test]
+fn keep_a_view_on_its_substitute_until_the_recovered_engine_can_answer() {
+    let mut cluster = Cluster::start();
+    let (client, engine_index) = (cluster.add_client(&[("items", 0)]), cluster.find_engine(0));
+    cluster.engines[engine_index].is_down = true;
+    cluster.run_for_ms(10);
+    cluster.engines[engine_index].is_down = false;
+    cluster.engines[engine_index].is_cold = true;
+    for _ in 0..600 {
+        cluster.commit_change(0);
+        cluster.run_for_ms(10);
+        cluster.assert_current(client);
+    }
+    cluster.engines[engine_index].is_cold = false;
+    for _ in 0..3 {
+        cluster.commit_change(0);
+        cluster.run_for_ms(10);
+        cluster.assert_current(client);
+    }
+    assert_eq!((cluster.count_views(engine_index), cluster.count_all_views()), (1, 1));
+    assert_eq!(cluster.clients[client].resets, []);
 }
 
 #[test]
@@ -298,6 +324,44 @@ fn fetch_again_after_a_gap_or_a_duplicate() {
         cluster.run_for_ms(5);
         cluster.assert_current(client);
         assert_eq!((cluster.metrics.broken_chains.get(), cluster.clients[client].resets.len()), (1, 0));
+    }
+}
+
+#[test]
+fn hold_a_withheld_view_until_its_chunks_have_arrived_and_fetch_again_if_one_is_lost() {
+    for is_chunk_lost in [false, true] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        // Only the view's engine may send the batches that the editors see.
+        let engine_index = cluster.find_engine(0);
+        cluster.engines.iter_mut().enumerate().for_each(|(index, engine)| engine.is_paused = index != engine_index);
+        let withheld_delta = Rc::new(Cell::new(None));
+        let delta_slot = withheld_delta.clone();
+        cluster.batch_editor = Some(Box::new(move |batch| {
+            let Some(mut delta) = batch.events.pop() else { return false };
+            let (view, body) = (delta.get_view(), delta.get_body_mut().unwrap());
+            let body_bytes = body.get_size_bytes() as u32;
+            let chunks = [0, 5].map(|offset| ViewEvent::Chunk { view, offset, body_bytes, bytes: body.split_chunk(5) });
+            batch.events.push(ViewEvent::Withheld { view });
+            batch.events.extend(chunks.into_iter().take(if is_chunk_lost { 1 } else { 2 }));
+            delta_slot.set(Some(delta));
+            true
+        }));
+        let previous_version = cluster.clients[client].version;
+        let version = cluster.commit_change(0);
+        cluster.send_message(client, ClientMessage::Sync { version });
+        cluster.run_for_ms(600);
+        assert_eq!(cluster.clients[client].version, previous_version);
+
+        cluster.batch_editor = Some(Box::new(move |batch| {
+            let delta: ViewEvent = withheld_delta.take().unwrap();
+            let view = delta.get_view();
+            batch.events.extend([delta, ViewEvent::Released { view }]);
+            true
+        }));
+        cluster.run_for_ms(600);
+        cluster.assert_current(client);
+        assert_eq!(cluster.metrics.broken_chains.get(), u64::from(is_chunk_lost));
     }
 }
 

@@ -6,7 +6,6 @@ use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, QueryRequest};
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
-use serde_json::value::RawValue;
 
 use crate::harness::{Cluster, QUERIES, Table, sign_token};
 
@@ -85,6 +84,20 @@ fn enforce_the_limits_on_subscriptions_requests_and_connections() {
 }
 
 #[test]
+fn close_the_oldest_connection_without_hello_to_admit_a_new_one() {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { max_connections: 8, ..Default::default() });
+    let first_client = cluster.add_client(&[("items", 0)]);
+    let anonymous_clients: Vec<usize> = (0..20).map(|_| cluster.open_client()).collect();
+    let second_client = cluster.add_client(&[("items", 0)]);
+    cluster.commit_change(0);
+    cluster.run_for_ms(10);
+    [first_client, second_client].into_iter().for_each(|client| cluster.assert_current(client));
+    let (closed_clients, open_clients) = anonymous_clients.split_at(14);
+    closed_clients.iter().for_each(|&client| assert_closed(&cluster, client, "unavailable"));
+    assert!(open_clients.iter().all(|&client| cluster.clients[client].termination.is_none()));
+}
+
+#[test]
 fn disconnect_on_expiry_unless_the_token_is_refreshed() {
     let mut cluster = Cluster::start();
     let [busy, idle, refreshed] = [0, 1, 0].map(|list_id| cluster.add_client(&[("items", list_id)]));
@@ -125,14 +138,14 @@ fn answer_one_shot_queries() {
     cluster.commit_rows(Table::Items, 0, &[(2, [20, 21]), (1, [10, 11])]);
     let mut run_query = |query: &str, position: u64, act: &dyn Fn(&mut Cluster)| {
         let minimum_version = Some(Version::new(1, position));
-        let request = QueryRequest { query: query.to_owned(), params: json!({"list_id": 0}), minimum_version };
+        let request = QueryRequest { query: query.to_owned(), params: json!({"list_id": 0}).into(), minimum_version };
         let token = sign_token(json!({"exp": 100}));
         let id = cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request)).unwrap();
         cluster.run_for_ms(5);
         act(&mut cluster);
         cluster.run_for_ms(5);
         match cluster.gateway.get_transport_mut().terminations.remove(&id).unwrap() {
-            Termination::Answered(body) => String::from_utf8(body).unwrap(),
+            Termination::Answered(body) => String::from_utf8(body.into()).unwrap(),
             Termination::Error(error) => error.to_string(),
             Termination::Reconnect(cause) => cause.to_owned(),
         }
@@ -142,39 +155,19 @@ fn answer_one_shot_queries() {
         run_query("items", 15, &|cluster| _ = cluster.commit_rows(Table::Items, 0, &[(3, [30, 31]), (2, [20, 22])])),
         run_query("private_items", 0, &|_| {}),
         run_query("items", 1000, &|cluster| cluster.run_for_ms(31_000)),
-        run_query("items", 1000, &|cluster| _ = cluster.log.rewind_to(10)),
+        run_query("new_items", 30, &|cluster| {
+            _ = cluster.log.deploy_queries(&QUERIES.replace("name: items\n", "name: new_items\n"))
+        }),
+        run_query("own_rows", 40, &|cluster| _ = cluster.commit_change(0)),
+        run_query("new_items", 1000, &|cluster| _ = cluster.log.rewind_to(40)),
     ];
     expect![[r#"
         {"version":[1,10],"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[20,21],[10,11]]}
         {"version":[1,20],"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
         forbidden: the guard of query "private_items" returns no row
         unavailable: the result was not available within 30s
+        {"version":[1,30],"columns":[{"name":"ti\"tle","type":"text"},{"name":"rank","type":"integer"}],"rows":[[30,31],[20,22]]}
+        unknown_query: query "own_rows" is not defined
         rewound: a rewind discarded version [1, 1000]
     "#]].assert_eq(&(outcomes.join("\n") + "\n"));
-}
-
-#[test]
-fn refuse_parameters_and_claims_with_the_reserved_key_of_the_json_parser() {
-    // The parser accepts this order of keys, but not the sorted one in which the gateway stores them.
-    let object = r#"{"a":1,"$serde_json::private::RawValue":2}"#;
-    let mut cluster = Cluster::start();
-    cluster.log.deploy_queries(&format!("{QUERIES}-- name: echo\nSELECT :value::jsonb AS value;"));
-    cluster.run_for_ms(10);
-    let client = cluster.add_client(&[("items", 0)]);
-    let request = format!(r#"{{"id":2,"query":"echo","params":{{"value":{object}}}}}"#);
-    cluster.send_text(client, &format!(r#"{{"type":"subscribe","subscriptions":[{request}]}}"#));
-    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(json!({"exp": 100})) });
-    assert_eq!(cluster.clients[client].errors, [(Some(2), "invalid_params".to_owned())]);
-
-    let claims = RawValue::from_string(format!(r#"{{"exp":100,"profile":{object}}}"#)).unwrap();
-    cluster.send_message(client, ClientMessage::Refresh { token: sign_token(claims) });
-    assert_closed(&cluster, client, "unauthorized");
-}
-
-#[test]
-fn parse_a_double_parameter_exactly() {
-    for value in (1..1000).map(|index| f64::from(index) / 7919.0 * 1e3) {
-        let request: QueryRequest = serde_json::from_str(&format!(r#"{{"query":"","params":[{value}]}}"#)).unwrap();
-        assert_eq!(request.params[0].as_f64(), Some(value));
-    }
 }

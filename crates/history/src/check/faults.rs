@@ -6,7 +6,7 @@ use super::deadlines::RECOVERY_LIMIT;
 
 /// From the restart of all machines until everything that their loss delayed has completed.
 const COLD_START_LIMIT: f64 = 60.0;
-/// The time after which a tab of the benchmark closes a silent connection.
+/// Exceeds the time after which a tab of the benchmark closes a silent connection.
 const BENCHMARK_SILENCE_TIMEOUT: f64 = 30.0;
 
 #[derive(Clone, Copy, Debug)]

@@ -33,6 +33,9 @@ enum ServerMessage {
         code: String,
         message: String,
     },
+    /// A type that changes no result, such as `stale`.
+    #[serde(other)]
+    Other,
 }
 
 /// A subscription, across the connections of its tab.
@@ -273,6 +276,7 @@ impl Tab<'_> {
                 self.handle_results(time, version, &results, true, report)
             }
             ServerMessage::Update { version, results } => self.handle_results(time, version, &results, false, report),
+            ServerMessage::Other => Ok(()),
             ServerMessage::Rewound { version } => {
                 report.increment_count("rewound_syncs");
                 self.end_syncs(time, report, |sync_version| sync_version == version);

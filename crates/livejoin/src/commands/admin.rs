@@ -15,6 +15,10 @@ pub struct DeployOptions {
     #[arg(long, env = "LIVEJOIN_APP", value_name = "DIR")]
     app: PathBuf,
 
+    /// Discard this stored table or column, which schema.sql no longer has; repeatable
+    #[arg(long = "drop", value_name = "TABLE[.COLUMN]")]
+    allowed_drops: Vec<String>,
+
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -44,10 +48,19 @@ pub struct FailoverOptions {
 }
 
 pub async fn run_deploy(options: DeployOptions) -> anyhow::Result<()> {
-    let source = ApplicationSource::read_directory(&options.app)
-        .with_context(|| format!("invalid application directory {}", options.app.display()))?;
-    let body = json!({"schema": source.schema_sql, "queries": source.queries_sql, "configuration": source.config_toml});
+    let describe_directory = || format!("invalid application directory {}", options.app.display());
+    let mut source = ApplicationSource::read_with_optional_schema(&options.app).with_context(describe_directory)?;
     let primary = connect_primary(options.connection).await?;
+    // PostgreSQL supplies the schema.
+    if !primary.follows_postgres {
+        source = ApplicationSource::read_directory(&options.app).with_context(describe_directory)?;
+    }
+    let body = json!({
+        "schema": source.schema_sql,
+        "queries": source.queries_sql,
+        "configuration": source.config_toml,
+        "drop": options.allowed_drops,
+    });
     println!("Deployed at version {}.", primary.post_request("admin/deploy", body).await?);
     Ok(())
 }

@@ -1,9 +1,11 @@
 //! `livejoin check` and `livejoin explain`, which compile an application directory without a cluster.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use livejoin_postgres::{PostgresUrl, SlotName, check_database};
+use livejoin_postgres::{CheckReport, PostgresUrl, SlotName, check_database};
+use livejoin_primary::list_dropped_objects;
 use livejoin_sql::{Application, ApplicationSource};
 
 use crate::local::UpstreamOptions;
@@ -35,7 +37,8 @@ pub struct ExplainOptions {
 pub fn compile_directory(directory: &Path, previous: Option<&Application>) -> anyhow::Result<Application> {
     let source = ApplicationSource::read_directory(directory)?;
     // The trailing separator makes the error's file name a path that editors can open.
-    Application::compile(&source, previous).map_err(|error| anyhow::anyhow!("{}{error}", directory.join("").display()))
+    let prefix = directory.join("").display().to_string();
+    Application::compile(&source, previous).map_err(|error| anyhow::anyhow!(error.format_with_prefix(&prefix)))
 }
 
 /// Compiles `directory` against the catalog of the database at `url`, and checks that a source can follow it.
@@ -43,30 +46,36 @@ async fn compile_with_database(
     directory: &Path,
     url: &PostgresUrl,
     slot_name: &SlotName,
-) -> anyhow::Result<Application> {
+) -> anyhow::Result<CheckReport> {
     let report = check_database(url, slot_name, &ApplicationSource::read_with_optional_schema(directory)?).await?;
     report.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     tracing::info!(tables = report.replicated_table_names.join(", "), "PostgreSQL is ready for replication");
-    Ok(report.application)
+    Ok(report)
 }
 
 impl UpstreamOptions {
-    pub async fn compile_application(
-        &self,
-        directory: &Path,
-        previous: Option<&Application>,
-    ) -> anyhow::Result<Application> {
+    pub async fn compile_application(&self, directory: &Path) -> anyhow::Result<Application> {
         match &self.postgres {
-            Some(url) => compile_with_database(directory, url, &self.postgres_slot).await,
-            None => compile_directory(directory, previous),
+            Some(url) => Ok(compile_with_database(directory, url, &self.postgres_slot).await?.application),
+            None => compile_directory(directory, None),
         }
     }
 }
 
 pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
     let previous = options.previous_directory.as_deref().map(|directory| compile_directory(directory, None));
-    let application = options.upstream.compile_application(&options.directory, previous.transpose()?.as_ref()).await?;
+    let previous = previous.transpose()?;
+    let (application, row_counts) = match &options.upstream.postgres {
+        Some(url) => {
+            let report = compile_with_database(&options.directory, url, &options.upstream.postgres_slot).await?;
+            (report.application, report.row_counts)
+        }
+        None => (compile_directory(&options.directory, previous.as_ref())?, BTreeMap::new()),
+    };
     let (schema, queries) = (application.get_schema(), application.list_queries());
+    for name in previous.iter().flat_map(|previous| list_dropped_objects(previous.get_schema(), schema)) {
+        eprintln!("warning: the stored values of {name} would be lost, so the deploy needs --drop={name}");
+    }
     for warning in application.list_warnings() {
         eprintln!("warning: {}{warning}", options.directory.join("").display());
     }
@@ -75,11 +84,12 @@ pub async fn check_application(options: &CheckOptions) -> anyhow::Result<()> {
             eprintln!("warning: query \"{}\": {reference}", query.name);
         }
     }
+    write!(std::io::stdout(), "{}", application.describe_routings(&row_counts))?;
     Ok(writeln!(std::io::stdout(), "ok: {} tables, {} queries", schema.tables.len(), queries.len())?)
 }
 
 pub async fn explain_queries(options: &ExplainOptions) -> anyhow::Result<()> {
-    let application = options.upstream.compile_application(&options.directory, None).await?;
+    let application = options.upstream.compile_application(&options.directory).await?;
     let queries: Vec<_> = match options.query_names.as_slice() {
         [] => application.list_queries().iter().collect(),
         names => names.iter().map(|name| application.get_query(name)).collect::<Result<_, _>>()?,

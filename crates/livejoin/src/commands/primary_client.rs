@@ -19,6 +19,8 @@ pub struct ActivePrimary {
     pub url: String,
     /// The newest committed version when the primary was found.
     pub version: Version,
+    /// Whether it is a PostgreSQL source instead of the simulated primary.
+    pub follows_postgres: bool,
     client: Client,
     admin_token: String,
 }
@@ -34,10 +36,11 @@ pub async fn find_active_primary(
             let request = client.get(format!("{url}/v1/status")).bearer_auth(admin_token).timeout(STATUS_TIMEOUT);
             match request.send().await {
                 Ok(response) if response.status() != StatusCode::SERVICE_UNAVAILABLE => {
-                    let version = read_version(response).await?;
+                    let Answer { version, lsn_offset } = read_answer(response).await?;
                     return Ok(ActivePrimary {
                         url: url.to_owned(),
                         version,
+                        follows_postgres: lsn_offset.is_some(),
                         client: client.clone(),
                         admin_token: admin_token.clone(),
                     });
@@ -57,17 +60,29 @@ pub async fn find_active_primary(
 impl ActivePrimary {
     /// Posts to `/v1/{path}` once, since repeating a failover would discard further commits.
     pub async fn post_request(&self, path: &str, body: Value) -> anyhow::Result<Version> {
-        let request = self.client.post(format!("{}/v1/{path}", self.url)).bearer_auth(&self.admin_token);
-        let response = request.json(&body).timeout(REQUEST_TIMEOUT).send().await;
-        read_version(response.with_context(|| format!("the outcome of POST /v1/{path} is unknown"))?).await
+        let mut request = self.client.post(format!("{}/v1/{path}", self.url)).bearer_auth(&self.admin_token);
+        // A deploy may have to copy tables or build routings of any size.
+        if path != "admin/deploy" {
+            request = request.timeout(REQUEST_TIMEOUT);
+        }
+        let response = request.json(&body).send().await;
+        let response = response.with_context(|| format!("the outcome of POST /v1/{path} is unknown"))?;
+        Ok(read_answer(response).await?.version)
     }
 }
 
-async fn read_version(response: reqwest::Response) -> anyhow::Result<Version> {
+#[derive(Deserialize)]
+struct Answer {
+    version: Version,
+    /// Only in the status of a PostgreSQL source.
+    lsn_offset: Option<u64>,
+}
+
+async fn read_answer(response: reqwest::Response) -> anyhow::Result<Answer> {
     #[derive(Deserialize)]
     #[serde(untagged)]
     enum Body {
-        Success { version: Version },
+        Success(Answer),
         Failure { error: Failure },
     }
     #[derive(Deserialize)]
@@ -76,7 +91,7 @@ async fn read_version(response: reqwest::Response) -> anyhow::Result<Version> {
     }
     let (url, status) = (response.url().clone(), response.status());
     match response.json().await.with_context(|| format!("{url} is not a primary's API (status {status})"))? {
-        Body::Success { version } => Ok(version),
+        Body::Success(answer) => Ok(answer),
         Body::Failure { error } => bail!("{} (status {status})", error.message),
     }
 }

@@ -5,13 +5,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::bail;
-use livejoin_cluster::wait_for_termination;
-use livejoin_load::client::{ClientEvent, LiveClient, Outcome};
-use serde_json::{Value, json};
+use livejoin_load::client::{ClientEvent, Column, Outcome};
+use livejoin_progress::Version;
+use livejoin_runtime::wait_for_termination;
+use livejoin_sql::JsonObject;
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::token::{parse_assignment, sign_development_token};
+use super::token::{Assignment, parse_assignment, sign_development_token};
 use crate::local::{DEFAULT_DATA_DIRECTORY, Manifest};
-use crate::terminal::{LiveTable, REDRAW_INTERVAL, Screen};
+use crate::terminal::{LiveClient, LiveTable, REDRAW_INTERVAL, Screen};
 
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -22,11 +25,11 @@ pub struct SubscribeOptions {
 
     /// Parameters such as project_id=7; a value is JSON, or else a string
     #[arg(value_name = "NAME=VALUE", value_parser = parse_assignment)]
-    parameters: Vec<(String, Value)>,
+    parameters: Vec<Assignment>,
 
     /// Claim of the token that is signed when --token is absent; repeatable
     #[arg(long = "claim", value_name = "NAME=VALUE", value_parser = parse_assignment, conflicts_with = "token")]
-    claims: Vec<(String, Value)>,
+    claims: Vec<Assignment>,
 
     /// JWT with which to authenticate
     #[arg(long, env = "LIVEJOIN_TOKEN", hide_env_values = true, value_name = "JWT")]
@@ -58,8 +61,8 @@ pub async fn run_subscribe(options: SubscribeOptions) -> anyhow::Result<()> {
         Some(token) => token,
         None => sign_development_token(&options.data_directory, options.claims, TOKEN_LIFETIME)?,
     };
-    let parameters = Value::Object(options.parameters.into_iter().collect());
-    let mut client = LiveClient::new(gateway_urls, token);
+    let parameters = to_raw_value(&JsonObject::from_iter(options.parameters))?;
+    let mut client = LiveClient::with_cell_type(gateway_urls, token);
     let id = client.subscribe(&options.query, &parameters);
     if options.json || options.count.is_some() || !stdout().is_terminal() {
         return print_results(client, id, options.count.unwrap_or(u64::MAX)).await;
@@ -77,6 +80,13 @@ async fn receive_update(client: &mut LiveClient) -> anyhow::Result<()> {
     }
 }
 
+#[derive(Serialize)]
+struct PrintedResult<'a> {
+    columns: &'a [Column],
+    rows: Vec<&'a [Box<RawValue>]>,
+    version: Option<Version>,
+}
+
 /// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`.
 pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u64) -> anyhow::Result<()> {
     while result_count > 0 {
@@ -86,10 +96,10 @@ pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u6
             continue;
         }
         let result = &subscription.result;
-        let columns: Vec<_> =
-            result.get_columns().iter().map(|column| json!({"name": column.name, "type": column.type_name})).collect();
-        let rows: Vec<_> = result.iterate_rows().collect();
-        match writeln!(stdout(), "{}", json!({"version": subscription.version, "columns": columns, "rows": rows})) {
+        let rows = result.iterate_rows().collect();
+        let printed = PrintedResult { columns: result.get_columns(), rows, version: subscription.version };
+        // A `json` value keeps its line breaks, which JSON allows only between tokens.
+        match writeln!(stdout(), "{}", serde_json::to_string(&printed)?.replace(['\n', '\r'], " ")) {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             result => result?,
         }

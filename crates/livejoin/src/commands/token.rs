@@ -3,15 +3,18 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::local::{DEFAULT_DATA_DIRECTORY, JWT_SECRET_VARIABLE, read_secret};
+
+/// A name and its JSON value, which is unparsed so that a number keeps every digit.
+pub type Assignment = (String, Box<RawValue>);
 
 #[derive(Debug, clap::Args)]
 pub struct TokenOptions {
     /// Claims such as team_id=7; a query reads them as :jwt_team_id
     #[arg(value_name = "NAME=VALUE", value_parser = parse_assignment)]
-    claims: Vec<(String, Value)>,
+    claims: Vec<Assignment>,
 
     /// Time until the token expires
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = humantime::parse_duration)]
@@ -29,10 +32,10 @@ pub fn print_token(options: TokenOptions) -> anyhow::Result<()> {
 
 pub fn sign_development_token(
     data_directory: &Path,
-    claims: Vec<(String, Value)>,
+    claims: Vec<Assignment>,
     lifetime: Duration,
 ) -> anyhow::Result<String> {
-    livejoin_load::sign_token(
+    livejoin_load::client::sign_unparsed_claims(
         &read_secret(data_directory, JWT_SECRET_VARIABLE)?,
         claims.into_iter().collect(),
         lifetime,
@@ -40,7 +43,8 @@ pub fn sign_development_token(
 }
 
 /// Parses `NAME=VALUE`. The value is JSON if it parses as JSON, and otherwise a string.
-pub fn parse_assignment(text: &str) -> Result<(String, Value), String> {
+pub fn parse_assignment(text: &str) -> Result<Assignment, String> {
     let (name, value) = text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("expected NAME=VALUE")?;
-    Ok((name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+    let json = serde_json::from_str(value).or_else(|_| to_raw_value(value)).map_err(|error| error.to_string())?;
+    Ok((name.to_owned(), json))
 }

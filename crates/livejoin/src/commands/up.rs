@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
-use livejoin_cluster::wait_for_termination;
+use livejoin_runtime::wait_for_termination;
 
 use crate::local::{ClusterOptions, LocalCluster, Manifest, SECRETS_FILE_NAME};
 use crate::logging::{LogFormat, LoggingOptions};
 
 pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyhow::Result<()> {
-    options.upstream.compile_application(&options.app_directory, None).await?;
+    options.upstream.compile_application(&options.app_directory).await?;
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(options, logging, None)?;
     let supervise_cluster = async {

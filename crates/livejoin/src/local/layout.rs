@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::value_parser;
-use livejoin_cluster::{ReservedPort, Role};
+use livejoin_cluster::Role;
 use livejoin_postgres::{PostgresUrl, SlotName, URL_VARIABLE};
+use livejoin_runtime::ReservedPort;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct ClusterOptions {
@@ -152,13 +153,14 @@ fn plan_node(options: &ClusterOptions, data_directory: &Path, role: Role, index:
             arguments.extend(["--app".into(), options.app_directory.canonicalize()?.into()]);
             if let Some(url) = &options.upstream.postgres {
                 arguments[0] = "postgres-source".into();
+                arguments.extend(["--data-dir".into(), data_directory.clone().into()]);
                 arguments.push(format!("--postgres-slot={}", options.upstream.postgres_slot.as_str()).into());
                 environment.push((URL_VARIABLE, url.expose_text().to_owned()));
             }
             // The first of `primary_urls` is then normally the active one.
             arguments.extend((index > 0).then(|| "--standby-delay=2s".into()));
         }
-        Role::Engine => {}
+        Role::Engine => arguments.extend(["--data-dir".into(), data_directory.clone().into()]),
         Role::Gateway => {
             let offset = if index == 0 { 0 } else { u32::from(options.primaries) + u32::from(index) };
             let port = client_port.insert(options.reserve_api_port(&name, offset)?);

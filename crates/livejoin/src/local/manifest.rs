@@ -5,7 +5,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use livejoin_cluster::{ReservedPort, Role};
+use livejoin_cluster::Role;
+use livejoin_runtime::ReservedPort;
 use serde::{Deserialize, Serialize};
 
 use super::layout::PlannedNode;
@@ -85,4 +86,19 @@ impl Manifest {
 
 fn format_url(port: &ReservedPort) -> String {
     format!("http://{}", port.get_address())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_a_released_manifest() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/76a3214");
+        let manifest = Manifest::read(&directory).unwrap();
+        let names: Vec<&str> = manifest.nodes.iter().map(|node| node.name.as_str()).collect();
+        assert_eq!(names, ["log-0", "log-1", "log-2", "primary-0", "engine-0", "gateway-0"]);
+        assert_eq!(manifest.primary_urls, [manifest.nodes[3].http_url.clone()]);
+        assert_eq!(manifest.gateway_urls.len(), 1);
+    }
 }

@@ -103,7 +103,7 @@ impl LocalCluster {
 /// Returns the directory's absolute path, and the file whose lock lasts until it is closed.
 fn lock_data_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
     let open_lock_file = || {
-        fs::create_dir_all(directory)?;
+        create_durable_directory(&std::path::absolute(directory)?)?;
         std::io::Result::Ok((directory.canonicalize()?, File::create(directory.join("lock"))?))
     };
     let (directory, lock) =
@@ -115,6 +115,14 @@ fn lock_data_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
         }
         Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {}", directory.display())),
     }
+}
+
+/// Creates the absolute `path` and its missing ancestors, and syncs their entries, so that a power loss cannot remove
+/// the log with them.
+fn create_durable_directory(path: &Path) -> std::io::Result<()> {
+    let missing_paths: Vec<&Path> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    fs::create_dir_all(path)?;
+    missing_paths.into_iter().filter_map(Path::parent).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<()> {

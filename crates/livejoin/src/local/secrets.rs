@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use livejoin_cluster::Secret;
+use livejoin_runtime::Secret;
 
 pub const JWT_SECRET_VARIABLE: &str = "LIVEJOIN_JWT_SECRET";
 pub const ADMIN_TOKEN_VARIABLE: &str = "LIVEJOIN_ADMIN_TOKEN";
@@ -59,10 +59,11 @@ fn read_file(path: &Path) -> anyhow::Result<String> {
 }
 
 fn write_file(path: &Path, contents: &str) -> anyhow::Result<()> {
+    let directory = path.parent().expect("the path has a file name");
     // A temporary file is created with mode 0600.
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().expect("the path has a file name"))?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(contents.as_bytes())?;
     file.as_file().sync_all()?;
     file.persist(path)?;
-    Ok(())
+    Ok(fs::File::open(directory)?.sync_all()?)
 }

@@ -70,6 +70,9 @@ async fn start_counter() -> (Cluster, Version) {
     let cluster = start_cluster(&create_source(OLD_SCHEMA, OLD_QUERIES)).await;
     let row = json!({"id": 1, "value": 0, "name": "visits", "obsolete": "x"});
     let version = cluster.commit_operations([build_insert("counters", row)]).await;
+    // Otherwise a first result may precede the row.
+    let answer = cluster.run_query(json!({}), json!({"query": "unchanged", "minimum_version": version})).await;
+    assert!(answer.ends_with(r#""rows":[[0]]}"#), "{answer}");
     (cluster, version)
 }
 
@@ -81,7 +84,12 @@ async fn add_change_and_remove_queries_tables_and_columns() {
         ["unchanged", "changed", "removed"].map(|name| client.subscribe(name, json!({})));
     client.receive_through(version).await;
     let deploy = async {
-        let output = cluster.deploy_application(&create_source(NEW_SCHEMA, NEW_QUERIES)).await;
+        let output = cluster
+            .deploy_with_options(
+                &create_source(NEW_SCHEMA, NEW_QUERIES),
+                &["--drop=counters.obsolete", "--drop=drafts"],
+            )
+            .await;
         assert!(output.status.success(), "{output:?}");
     };
     let values = run_under_traffic(&cluster, deploy).await;

@@ -22,6 +22,14 @@ async fn load_items(cluster: &Cluster, ids: std::ops::RangeInclusive<u32>) -> Re
     cluster.post_to_primary("/v1/load", json!({"table": "items", "columns": ["id"], "rows": rows}).to_string()).await
 }
 
+/// Loads 1,000,000 rows in one transaction.
+async fn load_wide_items(cluster: &Cluster, text_bytes: usize) -> Result<Version, Value> {
+    let padding = "x".repeat(text_bytes - 7);
+    let rows: Vec<String> = (0..1_000_000).map(|id| format!(r#"[{id},"{id:07}{padding}"]"#)).collect();
+    let body = format!(r#"{{"table": "items", "columns": ["id", "body"], "rows": [{}]}}"#, rows.join(","));
+    cluster.post_to_primary("/v1/load", body).await
+}
+
 #[tokio::test]
 async fn send_results_up_to_the_limits_and_refuse_larger_ones() {
     let cluster = start_cluster(&create_source(SCHEMA, QUERIES)).await;
@@ -46,20 +54,21 @@ async fn send_results_up_to_the_limits_and_refuse_larger_ones() {
 }
 
 #[tokio::test]
-async fn refuse_transactions_beyond_the_limits() {
+async fn commit_transactions_up_to_the_limits_and_refuse_larger_ones() {
     let cluster = start_cluster(&create_source(SCHEMA, QUERIES)).await;
     let large_row = build_insert("items", json!({"id": 1, "body": "x".repeat(1 << 20)}));
     for (result, expected_limit) in [
-        (load_items(&cluster, 0..=250_000).await, "250000"),
+        (load_items(&cluster, 0..=1_000_000).await, "1000000"),
         (cluster.submit_operations([large_row]).await, "1048576"),
-        (cluster.post_to_primary("/v1/transactions", " ".repeat((64 << 20) + 1)).await, "67108864"),
+        (cluster.post_to_primary("/v1/transactions", " ".repeat((512 << 20) + 1)).await, "536870912"),
+        (load_wide_items(&cluster, 260).await, "268435456"),
     ] {
         let error = result.unwrap_err();
         assert!(error["code"] == "too_large" && error["message"].as_str().unwrap().contains(expected_limit), "{error}");
     }
-    let version = load_items(&cluster, 1..=250_000).await.unwrap();
+    let version = load_wide_items(&cluster, 245).await.unwrap();
     let answer = cluster.run_query(json!({}), json!({"query": "item_count", "minimum_version": version})).await;
-    assert_eq!(serde_json::from_str::<Value>(&answer).unwrap()["rows"], json!([[250_000]]));
+    assert_eq!(serde_json::from_str::<Value>(&answer).unwrap()["rows"], json!([[1_000_000]]));
 }
 
 #[tokio::test]

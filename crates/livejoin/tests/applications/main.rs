@@ -2,6 +2,10 @@
 
 mod deploys;
 mod limits;
+#[cfg(target_os = "linux")]
+mod memory;
+mod routing;
+mod scale;
 #[path = "../support/mod.rs"]
 mod support;
 mod tracker;

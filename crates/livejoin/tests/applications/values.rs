@@ -1,8 +1,9 @@
 //! Values on the wire, run-time errors, and columns that are not stored.
 
+use livejoin_test_postgres::{TestPostgres, query_text_rows};
 use serde_json::{Value, json};
 
-use crate::support::{build_insert, build_update};
+use crate::support::{build_insert, build_update, create_http_client};
 use crate::{create_source, start_cluster};
 
 #[tokio::test]
@@ -65,4 +66,62 @@ async fn refuse_only_the_writes_that_name_an_unsupported_table_or_column() {
             "{error}"
         );
     }
+}
+
+#[tokio::test]
+async fn read_parameters_claims_and_stored_values_as_postgres_reads_their_text() {
+    let cases = [
+        ("numeric", "1.000000000000000001"),
+        ("numeric", "123456789012345678901234567890.10"),
+        ("numeric", "1e400"),
+        ("bigint", "9223372036854775807"),
+        ("real", "1.00000005960464477540"),
+        ("double precision", "0.12627857052658164"),
+        ("numeric[]", "[0.10, 1.000000000000000001]"),
+        ("jsonb", r#"{"b": [18446744073709551617, 1.10], "$serde_json::private::RawValue": 2}"#),
+        ("json", r#"{"b":  1.000000000000000001, "a": 1, "a": 2}"#),
+    ];
+    let expected_texts = tokio::task::spawn_blocking(move || {
+        let database = TestPostgres::start();
+        cases.map(|(data_type, json)| {
+            let text = if data_type.ends_with("[]") { json.replace('[', "{").replace(']', "}") } else { json.into() };
+            let sql = format!("SELECT '{text}'::{data_type}::text");
+            query_text_rows(&mut database.connect(), &sql).unwrap().remove(0).remove(0).unwrap()
+        })
+    });
+    let (mut schema_sql, mut queries_sql) = (String::new(), String::new());
+    for (index, (data_type, _)) in cases.iter().enumerate() {
+        schema_sql += &format!("CREATE TABLE t{index} (id integer PRIMARY KEY, value {data_type});");
+        queries_sql += &format!(
+            "-- name: q{index}
+            SELECT value::text AS a, :value::{data_type}::text AS b, :jwt_value::{data_type}::text AS c FROM t{index};\n"
+        );
+    }
+    let cluster = start_cluster(&create_source(&schema_sql, &queries_sql)).await;
+    for (index, ((_, json), text)) in cases.into_iter().zip(expected_texts.await.unwrap()).enumerate() {
+        let insert = format!(r#"{{"op": "insert", "table": "t{index}", "row": {{"id": 1, "value": {json}}}}}"#);
+        let version = cluster.post_to_primary("/v1/transactions", format!(r#"{{"operations": [{insert}]}}"#)).await;
+        let (query, assignment) = (format!("q{index}"), format!("value={json}"));
+        let token = cluster.run_command(&["token", &assignment]);
+        let version = json!(version.unwrap());
+        let body = format!(r#"{{"query": "{query}", "params": {{"value": {json}}}, "minimum_version": {version}}}"#);
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url())).body(body);
+        let one_shot_answer = request.bearer_auth(token.trim()).send().await.unwrap().text().await.unwrap();
+        let live_answer = cluster.run_command(&["subscribe", &query, &assignment, "--claim", &assignment, "--count=1"]);
+        for answer in [one_shot_answer, live_answer] {
+            assert_eq!(
+                serde_json::from_str::<Value>(&answer).unwrap()["rows"],
+                json!([[text, text, text]]),
+                "{answer}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn print_a_json_value_on_one_line_with_every_digit() {
+    let queries_sql = "-- name: document\nSELECT '[1.000000000000000001,\n18446744073709551617]'::json AS document";
+    let cluster = start_cluster(&create_source("", queries_sql)).await;
+    let output = cluster.run_command(&["subscribe", "document", "--count=1"]);
+    assert!(output.contains("[[[1.000000000000000001, 18446744073709551617]]]"), "{output}");
 }

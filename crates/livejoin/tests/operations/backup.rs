@@ -2,16 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{ClientOptions, Environment, LinkEncryption, LinkId, Node, run_client};
+use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_load::client::ResetReason;
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
+use livejoin_runtime::{ClientOptions, LinkEncryption, run_client};
 use livejoin_writer::{LogWriter, WriterConfig};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SECRET, wait_until};
+use crate::cluster::{Cluster, QUERIES, SECRET, wait_until};
 use crate::run_test;
 use crate::traffic::{OWNER_COUNT, Traffic};
 
@@ -78,6 +79,29 @@ fn reset_connected_clients_at_a_higher_version_after_a_restore() {
         // Repeating the last note of the backup succeeds only if its idempotency key was restored.
         traffic.start_writer(&cluster, restored.delivered_id - 1);
         traffic.wait_for_progress().await;
+    });
+}
+
+#[test]
+fn restore_the_rows_of_routings() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        let mut traffic = Traffic::start_traffic(&cluster).await;
+        let queries = format!("{QUERIES}-- name: note\nSELECT owner_id FROM notes WHERE id = :id;");
+        std::fs::write(cluster.get_path("queries.sql"), queries).unwrap();
+        cluster.run_command("deploy --app=.").await.unwrap();
+        traffic.stop_writer().await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.replace_log().await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+
+        let token = cluster.run_command("token").await.unwrap();
+        let body = json!({"query": "note", "params": {"id": 1}, "minimum_version": get_version(&cluster).await});
+        let request = cluster.client.post(cluster.get_client_url("gateway-0") + "/v1/query").bearer_auth(token.trim());
+        let answer: Value = request.json(&body).send().await.unwrap().json().await.unwrap();
+        assert_eq!(answer["rows"], json!([[1 % OWNER_COUNT]]), "{answer}");
     });
 }
 

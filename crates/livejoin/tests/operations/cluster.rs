@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::ReservedPort;
+use livejoin_runtime::ReservedPort;
 use reqwest::{Certificate, Client, Method, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -1,7 +1,9 @@
 //! Runs the procedures of docs/operations.md and the operator's view on real processes, under traffic.
 
 mod backup;
+mod clock;
 mod cluster;
+mod compatibility;
 mod monitoring;
 mod procedures;
 mod traffic;
@@ -12,5 +14,5 @@ fn run_test(test: impl Future<Output = ()>) {
         test.await;
         Ok(())
     };
-    livejoin_cluster::block_on_local(run_to_end).unwrap();
+    livejoin_runtime::block_on_local(run_to_end).unwrap();
 }

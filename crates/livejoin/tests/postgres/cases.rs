@@ -89,7 +89,7 @@ fn deliver_the_same_values_from_the_snapshot_and_the_stream() {
         ALTER DATABASE postgres SET DateStyle = 'SQL, DMY';
         ALTER DATABASE postgres SET extra_float_digits = 0;"#;
     let query_sql = r#"
-        SELECT id, instant, day, ratio::text, status, labels, "the Token", document, is_open FROM "Values" ORDER BY id"#;
+        SELECT id, instant, day, ratio, status, labels, "the Token", document, is_open FROM "Values" ORDER BY id"#;
     let database = Database::start(schema_sql);
     database.execute("CREATE ROLE source SUPERUSER LOGIN; ALTER ROLE postgres SET extra_float_digits = 1");
     let url = database.server.get_url().replacen("//postgres@", "//source@", 1);
@@ -98,10 +98,9 @@ fn deliver_the_same_values_from_the_snapshot_and_the_stream() {
         r#"INSERT INTO "Values" SELECT id + 2, team_id, instant, day, ratio, status, labels, "the Token", document, is_open
            FROM "Values""#,
     );
-    script.check_reloaded(&[
-        r#"ALTER TYPE status ADD VALUE 'new' BEFORE 'open'"#,
-        r#"UPDATE "Values" SET status = 'new'"#,
-    ]);
+    script.check_followed("ALTER TYPE status ADD VALUE 'new' BEFORE 'open'");
+    script.check_followed(r#"UPDATE "Values" SET status = 'new'"#);
+    script.check_copied(&["ALTER TYPE status RENAME VALUE 'new' TO 'draft'"]);
     script.check_results();
 }
 
@@ -118,9 +117,9 @@ fn follow_partitioned_tables() {
     let mut script = Script::start(schema_sql, ITEMS_QUERY, &[]);
     script.check_followed("UPDATE items SET id = 102, amount = 11 WHERE id = 1");
     script.check_followed("INSERT INTO high VALUES (50, 1, 103)");
-    script.check_reloaded(&["TRUNCATE low"]);
-    script.check_reloaded(&["ALTER TABLE items ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)"]);
-    script.check_reloaded(&["ALTER TABLE items DETACH PARTITION high"]);
+    script.check_copied(&["TRUNCATE low"]);
+    script.check_copied(&["ALTER TABLE items ATTACH PARTITION spare FOR VALUES FROM (200) TO (300)"]);
+    script.check_copied(&["ALTER TABLE items DETACH PARTITION high"]);
     script.check_followed("TRUNCATE items");
     script.check_results();
 }
@@ -133,19 +132,28 @@ fn never_show_stale_rows_after_a_schema_change() {
     );
     script
         .check_followed("CREATE INDEX ON items (amount); CLUSTER items USING items_pkey; UPDATE items SET amount = id");
-    script.check_reloaded(&["ALTER TABLE items ALTER amount TYPE integer USING amount * 100"]);
-    script.check_reloaded(&["ALTER TABLE items DROP amount, ADD amount integer DEFAULT 5"]);
-    script.check_reloaded(&[
-        "ALTER TABLE items DROP CONSTRAINT items_pkey",
-        "ALTER TABLE items ADD PRIMARY KEY (team_id, id); INSERT INTO items (id, team_id) VALUES (3, 1)",
-    ]);
+    script.check_copied(&["ALTER TABLE items ALTER amount TYPE integer USING amount * 100"]);
+    let log = script.cluster.read_file("up.log");
+    let line = log.lines().rfind(|line| line.contains("copying a table")).unwrap();
+    assert!(line.contains(r#""table":"items""#) && line.contains(r#"column \"amount\""#), "{line}");
+    script.check_copied(&["ALTER TABLE items DROP amount, ADD amount integer DEFAULT 5"]);
+    script.check_copied(&["ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id)"]);
+    script.recorder.expect_refusal();
+    script.check_copied_after(|script| {
+        script.commit_transaction("ALTER TABLE items DROP CONSTRAINT items_pkey");
+        let refusal = script.cluster.wait_for("the query is refused", || script.recorder.get_refusal());
+        assert!(refusal.contains("it needs a primary key"), "{refusal}");
+        script.commit_transaction(
+            "ALTER TABLE items ADD PRIMARY KEY (team_id, id); INSERT INTO items (id, team_id) VALUES (3, 1)",
+        )
+    });
+    script.recorder.forbid_refusal();
     script.check_followed("UPDATE items SET amount = 6 WHERE id = 3 AND team_id = 2; DELETE FROM items WHERE id = 1");
-    script.check_reloaded(&["ALTER PUBLICATION livejoin DROP TABLE items; UPDATE items SET amount = 8;
+    script.check_copied(&["ALTER PUBLICATION livejoin DROP TABLE items; UPDATE items SET amount = 8;
         ALTER PUBLICATION livejoin ADD TABLE items"]);
-    script.check_reloaded(&[
-        "CREATE TABLE copy (LIKE items INCLUDING ALL); INSERT INTO copy (id, team_id) VALUES (4, 1);
-        DROP TABLE items; ALTER TABLE copy RENAME TO items",
-    ]);
+    script
+        .check_copied(&["CREATE TABLE copy (LIKE items INCLUDING ALL); INSERT INTO copy (id, team_id) VALUES (4, 1);
+        DROP TABLE items; ALTER TABLE copy RENAME TO items"]);
     script.check_followed("UPDATE items SET amount = 9");
     script.check_results();
 }
@@ -154,37 +162,32 @@ fn never_show_stale_rows_after_a_schema_change() {
 fn reset_a_query_of_all_columns_when_one_is_added() {
     let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);";
     let mut script = Script::start(schema_sql, "SELECT * FROM items ORDER BY id", &[]);
-    script.check_reloaded(&["ALTER TABLE items ADD status text DEFAULT 'open'"]);
+    script.check_copied(&["ALTER TABLE items ADD status text DEFAULT 'open'"]);
     script.check_results();
 }
 
 #[test]
-fn reload_only_for_a_transaction_above_the_memory_limit_or_an_unreadable_value() {
-    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, tags integer[])";
-    let query_sql = "SELECT count(*), count(tags) AS tagged_count FROM items";
-    let mut script = Script::start(schema_sql, query_sql, &["--primary-arg=--transaction-bytes-max=4000000"]);
-    script.check_followed("INSERT INTO items SELECT id, id FROM generate_series(1, 40000) id");
-    script.check_reloaded(&["INSERT INTO items SELECT id, id FROM generate_series(40001, 120000) id"]);
-    script.check_reloaded(&["TRUNCATE items"]);
+fn copy_a_table_again_after_an_unreadable_value_that_a_lookup_could_miss() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, tags numeric[])";
+    let mut script = Script::start(schema_sql, "SELECT id FROM items WHERE tags = '{1}' ORDER BY id", &[]);
     script.commit_transaction("INSERT INTO items VALUES (1, 1, '{{1},{2}}')");
     script.cluster.wait_for_log_message(r#"cannot read a value of column \"tags\""#);
-    script.check_reloaded(&["UPDATE items SET tags = '{1}'"]);
+    script.check_copied(&["UPDATE items SET tags = '{1}'"]);
     script.check_results();
 }
 
 #[test]
-fn reload_after_a_restart_only_if_stored_rows_are_insufficient() {
+fn copy_after_a_restart_only_if_stored_rows_are_insufficient() {
     const NARROW_QUERY: &str = "SELECT id FROM items WHERE team_id = 1 ORDER BY id";
     let (mut database, mut cluster) = Script::start(ITEMS_SCHEMA, ITEMS_QUERY, &[]).check_results();
-    for (query_sql, sql, expected_timeline) in [
+    for (query_sql, sql, expected_copy_count) in [
         (NARROW_QUERY, "INSERT INTO items VALUES (4, 1, 40)", 1),
         (ITEMS_QUERY, "UPDATE items SET amount = 1", 2),
         (ITEMS_QUERY, "ALTER TABLE items ALTER amount TYPE integer USING amount + 1", 3),
     ] {
         cluster.restart(query_sql, || database.execute(sql));
-        let status = cluster.wait_for_status("");
-        assert_eq!(status.version.timeline, expected_timeline, "{sql}");
-        sync_to_version(&cluster, Version::new(expected_timeline, query_flush_lsn(&mut database.server.connect())));
+        sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        assert_eq!(cluster.count_copies(), expected_copy_count, "{sql}");
         let mut script = Script::attach(database, cluster, query_sql);
         script.check_followed("UPDATE items SET amount = id, id = id + 10");
         (database, cluster) = script.check_results();

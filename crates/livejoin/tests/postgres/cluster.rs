@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{ClientOptions, LinkEncryption};
 use livejoin_progress::Version;
+use livejoin_runtime::{ClientOptions, LinkEncryption};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -51,7 +51,7 @@ pub fn create_application(query_sql: &str) -> TempDir {
     directory
 }
 
-fn write_query(directory: &Path, query_sql: &str) {
+pub fn write_query(directory: &Path, query_sql: &str) {
     fs::write(directory.join("queries.sql"), format!("-- name: result\n{query_sql};\n")).unwrap();
 }
 
@@ -75,11 +75,15 @@ pub fn create_http_client() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build().unwrap()
 }
 
-fn get_json(url: &str) -> Option<Value> {
+pub fn get_json(url: &str) -> Option<Value> {
     block_on(async {
         let response = create_http_client().get(url).bearer_auth(ADMIN_TOKEN).send().await.ok()?;
         response.error_for_status().ok()?.json().await.ok()
     })
+}
+
+pub fn get_text(url: &str) -> String {
+    block_on(async { create_http_client().get(url).bearer_auth(ADMIN_TOKEN).send().await?.text().await }).unwrap()
 }
 
 pub fn send_signal(node: &Value, signal: Signal) {
@@ -134,11 +138,15 @@ impl Cluster {
         self.wait_until("cluster.json exists", || self.directory.path().join("state/cluster.json").exists());
     }
 
+    pub fn get_path(&self, path: &str) -> PathBuf {
+        self.directory.path().join(path)
+    }
+
     pub fn read_file(&self, path: &str) -> String {
         fs::read_to_string(self.directory.path().join(path)).unwrap()
     }
 
-    fn read_manifest(&self) -> Value {
+    pub fn read_manifest(&self) -> Value {
         serde_json::from_str(&self.read_file("state/cluster.json")).unwrap()
     }
 
@@ -154,13 +162,27 @@ impl Cluster {
         let url = format!("{}/v1/members", self.list_nodes()[0]["http_url"].as_str().unwrap());
         let response = self.wait_for("a node lists the members", || get_json(&url));
         let members = response["members"].as_array().unwrap().iter().filter(|member| member["role"] == "log");
-        let secrets = self.read_file("state/secrets.env");
-        let secret = secrets.lines().find_map(|line| line.strip_prefix("export LIVEJOIN_CLUSTER_SECRET="));
         ClientOptions {
             log_servers: members.map(|member| member["address"].as_str().unwrap().to_owned()).collect(),
-            cluster_secret: secret.unwrap().parse().unwrap(),
+            cluster_secret: self.read_cluster_secret().parse().unwrap(),
             link_encryption: LinkEncryption::Remote,
         }
+    }
+
+    /// Starts a further source with its own `url`. It stops when the result is dropped.
+    pub fn spawn_source(&self, url: &str) -> tokio::process::Child {
+        let options = self.get_client_options();
+        let log_file = File::options().append(true).open(self.get_path("up.log")).unwrap();
+        let mut command = tokio::process::Command::from(create_command(self.directory.path()));
+        command.args(["postgres-source", "--name=further-source", "--app=.", "--log-format=json", "--postgres", url]);
+        command.args(["--log-servers", &options.log_servers.join(",")]);
+        command.env("LIVEJOIN_CLUSTER_SECRET", self.read_cluster_secret());
+        block_on(async { command.stderr(log_file).kill_on_drop(true).spawn() }).unwrap()
+    }
+
+    fn read_cluster_secret(&self) -> String {
+        let secrets = self.read_file("state/secrets.env");
+        secrets.lines().find_map(|line| line.strip_prefix("export LIVEJOIN_CLUSTER_SECRET=")).unwrap().to_owned()
     }
 
     /// Returns a source whose `state` is the given one.
@@ -200,6 +222,12 @@ impl Cluster {
 
     pub fn get_timeline(&self) -> u32 {
         self.wait_for_status("").version.timeline
+    }
+
+    /// Returns how often the sources have started to copy one table or all of them.
+    pub fn count_copies(&self) -> usize {
+        let log = self.read_file("up.log");
+        log.matches("\"copying a table\"").count() + log.matches("creating the replication slot").count()
     }
 
     pub fn wait_for_timeline_above(&self, timeline: u32) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_cluster::ReservedPort;
+use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::postgres::{Client, NoTls};
 use livejoin_test_postgres::{TestPostgres, query_text_rows};
 use serde_json::Value;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_cluster::ReservedPort;
 use livejoin_progress::Version;
+use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
 
@@ -246,7 +246,7 @@ fn delete_replaced_rows_after_a_crash_at_the_end_of_a_reload() {
     let mut script = Script::start(SCHEMA_SQL, QUERY_SQL, &["--primary-arg=--commit-interval=2s"]);
     script.check_reloaded_after(|script| {
         let source = script.cluster.wait_for_source("streaming");
-        let lsn = script.commit_transaction("ALTER TABLE users ALTER score TYPE bigint USING 1");
+        let lsn = script.commit_transaction("DROP PUBLICATION livejoin; UPDATE users SET score = 1");
         script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
         send_signal(&source, Signal::KILL);
         lsn

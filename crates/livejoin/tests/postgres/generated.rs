@@ -11,7 +11,7 @@ use crate::setup::{check_refusal, run_check};
 const QUERY: &str = "SELECT id, value FROM items ORDER BY id";
 
 /// Returns the URL of the new database, and a connection to it.
-fn create_database(database: &Database, name: &str, options: &str) -> (String, Client) {
+pub fn create_database(database: &Database, name: &str, options: &str) -> (String, Client) {
     database.execute(&format!("CREATE DATABASE {name} TEMPLATE template0 {options}"));
     let url = format!("postgresql://postgres@{}/{name}", database.port.get_address());
     let client = try_connect(&url).unwrap();
@@ -114,7 +114,7 @@ fn refuse_a_partition_with_its_own_expression() {
     let server_version = query_integer(&mut script.client, "SHOW server_version_num");
     if server_version >= 170_000 {
         let statements = [3, 2].map(|factor| format!("ALTER TABLE same ALTER value SET EXPRESSION AS (id * {factor})"));
-        script.check_reloaded(&[&statements[0], &statements[1]]);
+        script.check_copied(&[&statements[0], &statements[1]]);
     }
     let (database, _cluster) = script.check_results();
     match database.server.connect().batch_execute("ALTER TABLE items ATTACH PARTITION own DEFAULT") {

@@ -1,15 +1,29 @@
 //! Runs the binary against real PostgreSQL servers on loopback, and checks every recorded result at its version.
 
 mod cases;
+mod clock;
 mod cluster;
+mod collations;
+mod connection_strings;
 mod database;
 mod faults;
+mod freshness;
 mod generated;
+mod migrations;
+mod names;
 mod recorder;
+mod routing;
+mod row_file;
 mod schema_races;
 mod script;
 mod setup;
+mod shop;
 mod snapshot_races;
+mod standby;
 mod stored_rows;
+mod time_zones;
+mod unreadable_values;
+mod upstream_writes;
 mod url_target;
+mod whole_rows;
 mod workload;

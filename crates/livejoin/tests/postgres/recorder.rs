@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::cluster::{Cluster, block_on, create_http_client, create_token};
 
+const RESUBSCRIBE_INTERVAL: Duration = Duration::from_millis(50);
 const QUERY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Values as text, since a large integer is a number in PostgreSQL's JSON and a string in ours.
@@ -31,7 +32,12 @@ pub struct Recording {
     /// The newest result of the subscription.
     pub latest: Option<(Version, Rows)>,
     pub update_count: usize,
+    /// Includes the first results that follow an error.
     pub reset_count: usize,
+    /// The newest message with which the gateway refused the query because it did not compile.
+    pub refusal: Option<String>,
+    /// Otherwise a refusal after the first result fails the test.
+    is_refusal_expected: bool,
 }
 
 pub struct Recorder {
@@ -42,14 +48,18 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn start(cluster: &Cluster) -> Self {
+        Self::start_for_query(cluster, "result")
+    }
+
+    pub fn start_for_query(cluster: &Cluster, query: &'static str) -> Self {
         let (recording, url) = (Arc::<Mutex<Recording>>::default(), cluster.get_gateway_url());
         let (shared, (stop_request, stopped)) = (recording.clone(), oneshot::channel());
         let thread = std::thread::spawn(move || {
             block_on(async {
                 tokio::select! {
                     _ = stopped => {}
-                    () = record_subscription(&url, &shared) => {}
-                    () = record_queries(&url, &shared) => {}
+                    () = record_subscription(&url, query, &shared) => {}
+                    () = record_queries(&url, query, &shared) => {}
                 }
             })
         });
@@ -69,6 +79,18 @@ impl Recorder {
         self.recording.lock().unwrap().reset_count
     }
 
+    pub fn expect_refusal(&self) {
+        self.recording.lock().unwrap().is_refusal_expected = true;
+    }
+
+    pub fn forbid_refusal(&self) {
+        self.recording.lock().unwrap().is_refusal_expected = false;
+    }
+
+    pub fn get_refusal(&self) -> Option<String> {
+        self.recording.lock().unwrap().refusal.clone()
+    }
+
     pub fn wait_for_rows(&self, cluster: &Cluster, expected: &Rows) {
         cluster.wait_until(&format!("the subscription has the rows {expected:?}"), || {
             assert!(!self.thread.is_finished(), "the recorder has failed");
@@ -79,6 +101,11 @@ impl Recorder {
     pub fn wait_for_updates(&self, cluster: &Cluster, update_count: usize) {
         let expected_count = self.recording.lock().unwrap().update_count + update_count;
         cluster.wait_until("more updates arrive", || self.recording.lock().unwrap().update_count >= expected_count);
+    }
+
+    /// Calls `check` with every result so far.
+    pub fn check_rows(&self, check: impl Fn(&Rows)) {
+        self.recording.lock().unwrap().results.iter().for_each(|(_, rows)| check(rows));
     }
 
     /// Compares every result with `get_expected_rows(timeline, lsn)`, where `timeline` is that of a snapshot.
@@ -105,23 +132,34 @@ impl Recorder {
 }
 
 /// `LiveClient` fails on a version that does not increase, and on a delta that does not fit its rows.
-async fn record_subscription(url: &str, recording: &Mutex<Recording>) {
+async fn record_subscription(url: &str, query: &str, recording: &Mutex<Recording>) {
     let mut client = LiveClient::new(vec![url.to_owned()], create_token());
-    let id = client.subscribe("result", &json!({}));
+    let mut id = client.subscribe(query, &json!({}));
     loop {
         let event = client.receive_update().await.unwrap();
+        if let ClientEvent::Error { id: Some(_), message, .. } = &event
+            // A gateway learns of a deploy shortly after its source has answered.
+            && (message.contains("is refused by") || message.contains("is not defined"))
+            && recording.lock().is_ok_and(|recording| recording.latest.is_none() || recording.is_refusal_expected)
+        {
+            recording.lock().unwrap().refusal = Some(message.clone());
+            tokio::time::sleep(RESUBSCRIBE_INTERVAL).await;
+            id = client.subscribe(query, &json!({}));
+            continue;
+        }
         let ClientEvent::Advanced(version) = event else { panic!("unexpected event {event:?}") };
         let subscription = client.get_subscription(id).unwrap();
         let result = (version, convert_rows(subscription.result.iterate_rows()));
         let mut recording = recording.lock().unwrap();
+        let is_restarted = subscription.outcome == Outcome::FirstResult && recording.latest.is_some();
         recording.update_count += 1;
-        recording.reset_count += usize::from(matches!(subscription.outcome, Outcome::Reset(_)));
+        recording.reset_count += usize::from(is_restarted || matches!(subscription.outcome, Outcome::Reset(_)));
         recording.results.push(result.clone());
         recording.latest = Some(result);
     }
 }
 
-async fn record_queries(url: &str, recording: &Mutex<Recording>) {
+async fn record_queries(url: &str, query: &str, recording: &Mutex<Recording>) {
     #[derive(serde::Deserialize)]
     struct Response {
         version: Version,
@@ -130,12 +168,26 @@ async fn record_queries(url: &str, recording: &Mutex<Recording>) {
     let (client, token) = (create_http_client(), create_token());
     loop {
         let request =
-            client.post(format!("{url}/v1/query")).bearer_auth(&token).json(&json!({"query": "result", "params": {}}));
+            client.post(format!("{url}/v1/query")).bearer_auth(&token).json(&json!({"query": query, "params": {}}));
         if let Ok(Response { version, rows }) = async { request.send().await?.json().await }.await {
             recording.lock().unwrap().results.push((version, convert_rows(rows.iter().map(Vec::as_slice))));
         }
         tokio::time::sleep(QUERY_INTERVAL).await;
     }
+}
+
+/// Returns the version of a one-time result of the query `result`, or `None` if it has none within 2 s.
+pub fn query_result_version(cluster: &Cluster) -> Option<Version> {
+    let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+    let request = request.bearer_auth(create_token()).json(&json!({"query": "result", "params": {}}));
+    let mut response: Value = block_on(async { request.send().await?.json().await }).ok()?;
+    serde_json::from_value(response["version"].take()).ok()
+}
+
+pub fn wait_for_result_position(cluster: &Cluster, position: u64) {
+    cluster.wait_until("the query has a current result", || {
+        query_result_version(cluster).is_some_and(|version| version.position >= position)
+    });
 }
 
 /// Sends `messages` on a new connection, and returns the first response that satisfies `is_expected`.

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::sync_to_version;
+use crate::recorder::{query_result_version, sync_to_version};
 use crate::script::Script;
 
 const SCHEMA: &str = "
@@ -38,11 +38,18 @@ const UNRELATED_CHILD_SQL: &str = "CREATE TABLE unrelated () INHERITS (other.ite
 const SWAP_SCHEMAS_SQL: &str =
     "ALTER SCHEMA public RENAME TO t; ALTER SCHEMA other RENAME TO public; ALTER SCHEMA t RENAME TO other";
 const DETACH_SQL: &str = "ALTER TABLE items DETACH PARTITION spare";
+/// Omits the source's own barrier, which waits for the standby too.
+const WAITING_SESSIONS_SQL: &str =
+    "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name !~ 'barrier'";
 const WAIT_MESSAGE: &str = "waiting for a transaction that changes";
 
 /// A session with `synchronous_commit = on` waits for a standby that does not exist, after its commit is flushed.
 fn start_script(publication_sql: &str) -> Script {
-    let database = Database::start(&format!("{SCHEMA} {publication_sql}"));
+    start_script_with_schema(&format!("{SCHEMA} {publication_sql}"))
+}
+
+fn start_script_with_schema(schema_sql: &str) -> Script {
+    let database = Database::start(schema_sql);
     database.server.stop("fast");
     database.server.append_settings(&[("synchronous_standby_names", "absent"), ("synchronous_commit", "local")]);
     database.server.resume();
@@ -54,7 +61,8 @@ fn start_unpartitioned_script(publication_sql: &str) -> Script {
     Script::start(&format!("{UNPARTITIONED_SCHEMA} {publication_sql}"), QUERY, &[])
 }
 
-/// Keeps the first commit of `sql` invisible until the source has logged `message`, and returns its end LSN.
+/// Keeps the first commit of `sql` invisible until the source has logged `message`, and returns its end LSN. The stream
+/// may pass that LSN, but the query must not.
 fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, message: &str) -> u64 {
     let Script { cluster, client, database, .. } = script;
     let count_messages = || cluster.read_file("up.log").matches(message).count();
@@ -63,17 +71,17 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, messag
     session.batch_execute("SET synchronous_commit = on").unwrap();
     let thread = std::thread::spawn(move || session.batch_execute(sql));
     let xid: u32 = cluster.wait_for("the commit waits for the standby", || {
-        let rows = query_text_rows(client, "SELECT backend_xid FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        let rows = query_text_rows(client, &format!("SELECT backend_xid {WAITING_SESSIONS_SQL}"));
         rows.unwrap().pop()?.remove(0)?.parse().ok()
     });
     let lsn = read_commit_lsns(client, start_lsn)[&xid];
-    cluster.wait_until(message, || {
-        let position = cluster.find_status("").map(|status| status.version.position);
-        assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
-        count_messages() > message_count
+    cluster.wait_until(message, || count_messages() > message_count);
+    cluster.wait_until("the stream has passed the commit", || {
+        cluster.find_status("").is_none_or(|status| status.version.position >= lsn)
     });
-    let terminate_sql = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    client.batch_execute(terminate_sql).unwrap();
+    let position = query_result_version(cluster).map(|version| version.position);
+    assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
+    client.batch_execute(&format!("SELECT pg_terminate_backend(pid, 60000) {WAITING_SESSIONS_SQL}")).unwrap();
     thread.join().unwrap().unwrap_err();
     script.expected_results.insert(lsn, query_rows(client, QUERY));
     lsn
@@ -81,13 +89,16 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, messag
 
 fn check_invisible_commit(publication_sql: &str, sql: &'static str) -> Script {
     let mut script = start_script(publication_sql);
-    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+    script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
     script
 }
 
+/// Hides that the script's session is idle, which would prove to the source that its transaction has not committed.
+const UNTRACKED_BEGIN_SQL: &str = "SET track_activities = off; BEGIN";
+
 /// Matches the id of the script's open transaction, since the source may have waited for an earlier one too.
 fn wait_until_transaction_is_awaited(script: &mut Script) {
-    let xids = format!("{{{}}}", query_integer(&mut script.client, "SELECT txid_current()"));
+    let xids = format!(r#"\"{}\""#, query_integer(&mut script.client, "SELECT txid_current()"));
     script.cluster.wait_until("the source waits for the open transaction", || {
         script.cluster.read_file("up.log").lines().any(|line| line.contains(WAIT_MESSAGE) && line.contains(&xids))
     });
@@ -97,7 +108,8 @@ fn wait_until_transaction_is_awaited(script: &mut Script) {
 fn pause_source(Script { cluster, client, .. }: &mut Script) -> Value {
     let source = cluster.wait_for_source("streaming");
     cluster.pause_node(&source);
-    let backends_sql = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name ^@ 'livejoin'";
+    let backends_sql = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND application_name ^@ 'livejoin'
+        AND application_name !~ 'barrier'";
     let rows = query_text_rows(client, &format!("SELECT pid {backends_sql}")).unwrap();
     assert!(!rows.is_empty(), "the source has no connection for queries");
     for pid in rows.iter().map(|row| row[0].as_ref().unwrap().parse().unwrap()) {
@@ -120,13 +132,13 @@ fn commit_between_checks(script: &mut Script, statements: &[&str]) -> u64 {
 
 #[track_caller]
 fn check_reverted_change(script: &mut Script, statements: &[&str]) {
-    script.check_reloaded_after(|script| commit_between_checks(script, statements));
+    script.check_copied_after(|script| commit_between_checks(script, statements));
 }
 
 #[test]
-fn reload_before_an_invisible_attach() {
+fn copy_before_an_invisible_attach() {
     let mut script = start_script("");
-    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, ATTACH_SQL, "became a child"));
+    script.check_copied_after(|script| commit_with_delayed_visibility(script, ATTACH_SQL, "became a child"));
     script.check_results();
 }
 
@@ -142,8 +154,41 @@ fn wait_for_invisible_changes_of_tables_and_columns() {
         "CREATE SCHEMA new; CREATE TABLE new.items (LIKE items INCLUDING ALL); ALTER SCHEMA public RENAME TO old;
             ALTER SCHEMA new RENAME TO public",
     ] {
-        script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+        script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
     }
+    script.check_results();
+}
+
+/// The default search path is `"$user", public`.
+#[test]
+fn wait_for_an_invisible_table_that_shadows_another() {
+    let create_schema_sql = "CREATE SCHEMA postgres";
+    for (setup_sql, sql) in [
+        ("", "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items INCLUDING ALL)"),
+        ("", "ALTER SCHEMA other RENAME TO postgres"),
+        (create_schema_sql, "CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"),
+        (create_schema_sql, "ALTER TABLE other.items SET SCHEMA postgres"),
+        (
+            "ALTER DATABASE postgres SET track_counts = off",
+            "CREATE SCHEMA postgres; ALTER TABLE other.items SET SCHEMA postgres",
+        ),
+    ] {
+        let mut script = start_script_with_schema(&format!("{UNPARTITIONED_SCHEMA} {setup_sql}"));
+        script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+        script.check_results();
+    }
+}
+
+#[test]
+fn do_not_wait_for_a_new_table_that_shadows_none() {
+    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
+    let mut session = script.database.server.connect();
+    session.batch_execute("BEGIN; CREATE TABLE postgres.items (); ROLLBACK").unwrap();
+    script.check_followed("UPDATE items SET id = id + 1");
+    let create_sql = "CREATE TABLE postgres.notes (); CREATE SCHEMA third CREATE TABLE items ()";
+    session.batch_execute(&format!("{UNTRACKED_BEGIN_SQL}; {create_sql}")).unwrap();
+    script.check_followed("UPDATE items SET id = id + 1");
+    assert!(!script.cluster.read_file("up.log").contains(WAIT_MESSAGE));
     script.check_results();
 }
 
@@ -168,7 +213,7 @@ fn wait_for_an_invisible_publication_change() {
         ALTER PUBLICATION livejoin SET (publish = 'insert, update, delete, truncate')";
     let mut script = check_invisible_commit("", sql);
     let sql = "ALTER PUBLICATION livejoin DROP TABLE items; UPDATE items SET status = 'open'";
-    script.check_reloaded_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+    script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
     script.check_results();
 }
 
@@ -185,7 +230,7 @@ fn reload_before_an_invisible_row_filter_on_a_partition() {
 }
 
 #[test]
-fn reload_after_a_reverted_attach() {
+fn copy_after_a_reverted_attach() {
     let mut script = start_script("");
     check_reverted_change(&mut script, &[ATTACH_SQL, DETACH_SQL]);
     check_reverted_change(&mut script, &[ATTACH_SQL, "DROP TABLE spare"]);
@@ -195,7 +240,7 @@ fn reload_after_a_reverted_attach() {
 }
 
 #[test]
-fn reload_after_a_partition_that_left_no_catalog_row() {
+fn copy_after_a_partition_that_left_no_catalog_row() {
     let mut script = start_script("CREATE PUBLICATION livejoin FOR TABLE low, high");
     check_reverted_change(&mut script, &TEMPORARY_PARTITION_STATEMENTS);
     let create_sql = "CREATE TABLE brief PARTITION OF items DEFAULT; INSERT INTO items VALUES (301, 1, 'open')";
@@ -208,13 +253,13 @@ fn reload_after_a_partition_that_left_no_catalog_row() {
     check_reverted_change(&mut script, &statements.concat());
 
     let (database, mut cluster) = script.check_results();
-    let timeline = cluster.get_timeline();
+    let copy_count = cluster.count_copies();
     cluster.restart(QUERY, || TEMPORARY_PARTITION_STATEMENTS.into_iter().for_each(|sql| database.execute(sql)));
-    cluster.wait_for_timeline_above(timeline);
+    cluster.wait_until("the table is copied", || cluster.count_copies() > copy_count);
 }
 
 #[test]
-fn reload_after_a_reverted_row_filter_on_a_partition() {
+fn copy_after_a_reverted_row_filter_on_a_partition() {
     let mut script = start_script("");
     for (sql, status) in [("ADD TABLE low WHERE (id < 0)", "done"), ("SET TABLE items, low WHERE (id < 0)", "open")] {
         let filter_sql = format!("ALTER PUBLICATION livejoin {sql}; UPDATE items SET status = '{status}'");
@@ -235,15 +280,15 @@ fn follow_a_reverted_row_filter_in_a_published_schema() {
 }
 
 #[test]
-fn reload_after_a_table_was_temporarily_outside_its_published_schema() {
+fn copy_after_a_table_was_temporarily_outside_its_published_schema() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR TABLES IN SCHEMA public");
-    script.check_reloaded(&["CREATE SCHEMA third; ALTER TABLE items SET SCHEMA third;
+    script.check_copied(&["CREATE SCHEMA third; ALTER TABLE items SET SCHEMA third;
         UPDATE third.items SET status = 'done'; ALTER TABLE third.items SET SCHEMA public"]);
     script.check_results();
 }
 
 #[test]
-fn reload_after_a_table_or_partition_was_temporarily_unlogged() {
+fn copy_after_a_table_or_partition_was_temporarily_unlogged() {
     let unpartitioned_script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
     for (mut script, name) in [(unpartitioned_script, "items"), (start_script(""), "low")] {
         let sql = format!("ALTER TABLE {name} SET UNLOGGED; UPDATE items SET status = 'done'");
@@ -253,17 +298,25 @@ fn reload_after_a_table_or_partition_was_temporarily_unlogged() {
 }
 
 #[test]
-fn reload_when_a_name_refers_to_another_table() {
+fn copy_when_a_name_refers_to_another_table() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
-    script.check_reloaded(&[SWAP_SCHEMAS_SQL]);
-    script.check_reloaded(&["CREATE SCHEMA postgres; CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"]);
+    script.check_copied(&[SWAP_SCHEMAS_SQL]);
+    script.check_copied(&["CREATE SCHEMA postgres; CREATE TABLE postgres.items (LIKE public.items INCLUDING ALL)"]);
     let replace_sql = "ALTER TABLE postgres.items RENAME TO old";
     check_reverted_change(&mut script, &[replace_sql, "ALTER TABLE old RENAME TO items"]);
     script.check_results();
 }
 
 #[test]
-fn reload_after_a_temporary_inheritance_child() {
+fn copy_without_a_refusal_after_a_primary_key_was_replaced_between_two_checks() {
+    let mut script = start_unpartitioned_script("");
+    let add_key_sql = "ALTER TABLE items ADD PRIMARY KEY (team_id, id); INSERT INTO items VALUES (1, 2, 'done')";
+    check_reverted_change(&mut script, &["ALTER TABLE items DROP CONSTRAINT items_pkey", add_key_sql]);
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_temporary_inheritance_child() {
     let mut script = start_unpartitioned_script("");
     // Only the first child changes the parent's catalog row.
     (0..2).for_each(|_| check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child"]));
@@ -271,7 +324,7 @@ fn reload_after_a_temporary_inheritance_child() {
 }
 
 #[test]
-fn reload_after_a_temporary_inheritance_child_and_an_analyze() {
+fn copy_after_a_temporary_inheritance_child_and_an_analyze() {
     let mut script = start_unpartitioned_script("");
     for sql in [
         "ANALYZE items; SELECT pg_stat_reset_single_table_counters('items'::regclass)",
@@ -285,12 +338,12 @@ fn reload_after_a_temporary_inheritance_child_and_an_analyze() {
 }
 
 #[test]
-fn reload_after_an_inheritance_child_that_an_awaited_transaction_drops() {
+fn copy_after_an_inheritance_child_that_an_awaited_transaction_drops() {
     let mut script = start_unpartitioned_script("");
-    script.check_reloaded_after(|script| {
+    script.check_copied_after(|script| {
         let source = pause_source(script);
         script.commit_transaction(CREATE_CHILD_SQL);
-        script.client.batch_execute("BEGIN; GRANT SELECT ON items TO PUBLIC").unwrap();
+        script.client.batch_execute(&format!("{UNTRACKED_BEGIN_SQL}; GRANT SELECT ON items TO PUBLIC")).unwrap();
         send_signal(&source, Signal::CONT);
         wait_until_transaction_is_awaited(script);
         script.commit_transaction("DROP TABLE child; ANALYZE items")
@@ -299,18 +352,18 @@ fn reload_after_an_inheritance_child_that_an_awaited_transaction_drops() {
 }
 
 #[test]
-fn reload_after_a_temporary_inheritance_child_without_statistics() {
+fn copy_after_a_temporary_inheritance_child_without_statistics() {
     let mut script = start_unpartitioned_script("ALTER DATABASE postgres SET track_counts = off");
     check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child; ANALYZE items"]);
     script.check_results();
 }
 
 #[test]
-fn reload_after_a_temporary_inheritance_child_while_no_source_runs() {
+fn copy_after_a_temporary_inheritance_child_while_no_source_runs() {
     let (database, mut cluster) = start_unpartitioned_script("").check_results();
     // A crash discards the statistics, and with them the count of `ANALYZE` runs.
     for (vacuum_sql, stop_mode) in [("VACUUM pg_inherits", "immediate"), ("VACUUM FULL pg_inherits", "fast")] {
-        let timeline = cluster.get_timeline();
+        let copy_count = cluster.count_copies();
         cluster.restart(QUERY, || {
             for sql in [CREATE_CHILD_SQL, "DROP TABLE child", "ANALYZE items", vacuum_sql] {
                 database.execute(sql);
@@ -318,18 +371,19 @@ fn reload_after_a_temporary_inheritance_child_while_no_source_runs() {
             database.server.stop(stop_mode);
             database.server.resume();
         });
-        assert_eq!(cluster.get_timeline(), timeline + 1, "{vacuum_sql}");
+        sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        assert_eq!(cluster.count_copies(), copy_count + 1, "{vacuum_sql}");
     }
 }
 
 #[test]
-fn do_not_reload_for_maintenance_in_a_database_with_inheritance() {
+fn do_not_copy_for_maintenance_in_a_database_with_inheritance() {
     let mut script = start_unpartitioned_script(UNRELATED_CHILD_SQL);
     for sql in ["GRANT SELECT ON items TO PUBLIC", "GRANT USAGE ON SCHEMA public TO pg_monitor", "TRUNCATE items"] {
         script.check_followed("ANALYZE items; UPDATE items SET id = id + 1");
         script.check_followed(sql);
     }
-    script.client.batch_execute("BEGIN; ALTER TABLE items ADD extra integer").unwrap();
+    script.client.batch_execute(&format!("{UNTRACKED_BEGIN_SQL}; ALTER TABLE items ADD extra integer")).unwrap();
     wait_until_transaction_is_awaited(&mut script);
     script.check_followed("INSERT INTO items VALUES (1, 1, 'open'); ANALYZE items");
 
@@ -337,23 +391,25 @@ fn do_not_reload_for_maintenance_in_a_database_with_inheritance() {
     for statements in [&["VACUUM ANALYZE", "CREATE INDEX ON items (status)"][..], &["GRANT INSERT ON items TO PUBLIC"]]
     {
         cluster.restart(QUERY, || statements.iter().for_each(|sql| database.execute(sql)));
-        assert_eq!(cluster.get_timeline(), 1, "{statements:?}");
+        sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        assert_eq!(cluster.count_copies(), 1, "{statements:?}");
     }
 }
 
 #[test]
-fn do_not_reload_for_a_grant_with_an_analyze_if_a_child_is_ruled_out() {
+fn do_not_copy_for_a_grant_with_an_analyze_if_a_child_is_ruled_out() {
     let trigger_sql = include_str!("../../../postgres/src/event_trigger.sql");
     for setup_sql in ["", &format!("{UNRELATED_CHILD_SQL}; {trigger_sql}")] {
         let (database, mut cluster) = start_unpartitioned_script(setup_sql).check_results();
         let statements = ["GRANT SELECT ON items TO PUBLIC", "VACUUM FULL ANALYZE"];
         cluster.restart(QUERY, || statements.iter().for_each(|sql| database.execute(sql)));
-        assert_eq!(cluster.get_timeline(), 1, "{setup_sql}");
+        sync_to_version(&cluster, Version::new(1, query_flush_lsn(&mut database.server.connect())));
+        assert_eq!(cluster.count_copies(), 1, "{setup_sql}");
     }
 }
 
 #[test]
-fn reload_after_a_reverted_swap_of_schemas() {
+fn copy_after_a_reverted_swap_of_schemas() {
     let mut script = start_unpartitioned_script("");
     for sql in ["", "GRANT USAGE ON SCHEMA public, other TO pg_monitor", "DROP SCHEMA other CASCADE"] {
         check_reverted_change(&mut script, &[SWAP_SCHEMAS_SQL, &format!("{SWAP_SCHEMAS_SQL}; {sql}")]);
@@ -373,7 +429,58 @@ fn match_a_view_while_a_table_is_shadowed_between_two_checks() {
 }
 
 #[test]
-fn reload_after_a_reverted_enum_rename() {
+fn copy_after_a_reverted_change_of_a_column_with_writes_in_between() {
+    let mut script =
+        start_unpartitioned_script("ALTER TABLE items ALTER status SET NOT NULL, ADD note text DEFAULT ''");
+    let swap_sql = "ALTER TABLE items RENAME status TO t; ALTER TABLE items RENAME note TO status;
+        ALTER TABLE items RENAME t TO note";
+    check_reverted_change(&mut script, &[&format!("{swap_sql}; UPDATE items SET status = 'swapped'; {swap_sql}")]);
+    let statements = [
+        "ALTER TABLE items ALTER status DROP NOT NULL; UPDATE items SET status = NULL",
+        "UPDATE items SET status = 'done'; ALTER TABLE items ALTER status SET NOT NULL",
+    ];
+    check_reverted_change(&mut script, &statements);
+    let statements = ["status || 'x'", "left(status, 4)"]
+        .map(|value| format!("ALTER TABLE items ALTER status TYPE text USING {value}"));
+    check_reverted_change(&mut script, &[&statements[0], &statements[1]]);
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_reverted_swap_of_column_names() {
+    let mut script = start_unpartitioned_script("ALTER TABLE items ADD note text DEFAULT '', ADD other text");
+    let build_swap_sql = |left: &str, right: &str| {
+        let renames = [(left, "t"), (right, left), ("t", right)];
+        renames.map(|(old, new)| format!("ALTER TABLE items RENAME {old} TO {new}")).join(";")
+    };
+    let unread_sql = build_swap_sql("note", "other");
+    script.check_followed(&format!("{unread_sql}; {unread_sql}; ALTER TABLE items ALTER status SET DEFAULT 'open'"));
+    let swap_sql = build_swap_sql("status", "note");
+    check_reverted_change(&mut script, &[&swap_sql, &swap_sql]);
+    let statements = [
+        "ALTER TABLE items RENAME status TO t; ALTER TABLE items ADD status text",
+        "ALTER TABLE items DROP status; ALTER TABLE items RENAME t TO status",
+    ];
+    check_reverted_change(&mut script, &statements);
+
+    let (database, mut cluster) = script.check_results();
+    let copy_count = cluster.count_copies();
+    cluster.restart(QUERY, || [&swap_sql, &swap_sql, "VACUUM"].iter().for_each(|sql| database.execute(sql)));
+    cluster.wait_until("the table is copied", || cluster.count_copies() > copy_count);
+}
+
+#[test]
+fn follow_an_invisible_new_partition() {
+    let mut script = start_script("");
+    let sql = "CREATE TABLE rest PARTITION OF items DEFAULT; INSERT INTO items VALUES (301, 1, 'open')";
+    let lsn = commit_with_delayed_visibility(&mut script, sql, "a partition is being attached");
+    script.wait_until_settled(lsn);
+    assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_reverted_enum_rename() {
     let mut script = start_script("");
     let statements =
         ["ALTER TYPE status RENAME VALUE 'open' TO 'new'", "ALTER TYPE status RENAME VALUE 'new' TO 'open'"];
@@ -382,9 +489,9 @@ fn reload_after_a_reverted_enum_rename() {
 }
 
 #[test]
-fn reload_after_a_partition_was_temporarily_unpublished() {
+fn copy_after_a_partition_was_temporarily_unpublished() {
     let mut script = start_script("CREATE PUBLICATION livejoin FOR TABLE low, high");
-    script.check_reloaded(&["ALTER PUBLICATION livejoin DROP TABLE low; UPDATE low SET status = 'done';
+    script.check_copied(&["ALTER PUBLICATION livejoin DROP TABLE low; UPDATE low SET status = 'done';
         ALTER PUBLICATION livejoin ADD TABLE low"]);
     script.check_results();
 }
@@ -424,15 +531,22 @@ fn make_progress_during_consecutive_changes_of_a_table() {
     let sql =
         "DO $$ BEGIN LOOP ALTER TABLE items SET (fillfactor = 90); PERFORM pg_sleep(0.5); COMMIT; END LOOP; END $$";
     let thread = std::thread::spawn(move || session.batch_execute(sql));
-    script.cluster.wait_for_log_message(WAIT_MESSAGE);
-    (0..5).for_each(|_| script.check_followed("UPDATE items SET id = id + 1"));
+    // While the source waits for a transaction, its query has that transaction's id.
+    let waiter_count_sql = "SELECT count(*) FROM pg_stat_activity source, pg_stat_activity change
+        WHERE source.application_name ^@ 'livejoin' AND change.query ^@ 'DO '
+            AND source.query ~ ('[ '']' || change.backend_xid || '[ ''].*pg_xact_status')";
+    for _ in 0..5 {
+        let Script { cluster, client, .. } = &mut script;
+        cluster.wait_until("the source waits for the open change", || query_integer(client, waiter_count_sql) > 0);
+        script.check_followed("UPDATE items SET id = id + 1");
+    }
     script.database.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DO %'");
     thread.join().unwrap().unwrap_err();
     script.check_results();
 }
 
 #[test]
-fn do_not_reload_for_changes_of_other_tables_and_publications() {
+fn do_not_copy_for_changes_of_other_tables_and_publications() {
     let mut script = start_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
     for sql in [
         "CREATE TABLE similar_items (LIKE items) PARTITION BY RANGE (id)",

@@ -7,7 +7,10 @@ use livejoin_test_postgres::postgres::Client;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
-use crate::recorder::{Recorder, Rows, sync_to_version};
+use crate::recorder::{Recorder, Rows, sync_to_version, wait_for_result_position};
+
+/// The short timeout of `sync_to_version` would be a limit on the speed of a transaction with more WAL.
+const SMALL_TRANSACTION_BYTES_MAX: u64 = 64 << 10;
 
 pub struct Script {
     pub recorder: Recorder,
@@ -41,23 +44,58 @@ impl Script {
         lsn
     }
 
-    /// Commits `sql`, which must arrive at its own LSN without a reset.
+    /// Commits `sql`, which must arrive at its own LSN without a copy or a reset.
     #[track_caller]
     pub fn check_followed(&mut self, sql: &str) {
         let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
+        let copy_count = self.cluster.count_copies();
+        let start_lsn = query_flush_lsn(&mut self.client);
         let lsn = self.commit_transaction(sql);
+        if lsn - start_lsn > SMALL_TRANSACTION_BYTES_MAX {
+            wait_for_result_position(&self.cluster, lsn);
+        }
         assert_ne!(sync_to_version(&self.cluster, Version::new(timeline, lsn))["type"], "rewound", "{sql}");
         self.recorder.wait_for_rows(&self.cluster, &self.expected_results[&lsn]);
         assert_eq!((self.cluster.get_timeline(), self.recorder.get_reset_count()), (timeline, reset_count), "{sql}");
+        assert_eq!(self.cluster.count_copies(), copy_count, "{sql}");
     }
 
-    /// Commits `statements` as one transaction each, which must lead to a reset.
+    /// Commits `statements` as one transaction each, which must lead to a copy of a table and a reset, but to no reload.
     #[track_caller]
-    pub fn check_reloaded(&mut self, statements: &[&str]) {
-        self.check_reloaded_after(|script| statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap());
+    pub fn check_copied(&mut self, statements: &[&str]) {
+        self.check_copied_after(|script| statements.iter().map(|sql| script.commit_transaction(sql)).max().unwrap());
     }
 
-    /// Calls `commit_changes`, which returns the end LSN of its last commit and must lead to a reset.
+    /// As `check_copied`. `commit_changes` returns the end LSN of its last commit.
+    #[track_caller]
+    pub fn check_copied_after(&mut self, commit_changes: impl FnOnce(&mut Self) -> u64) {
+        let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
+        let copy_count = self.cluster.count_copies();
+        let lsn = commit_changes(self);
+        self.cluster.wait_until("a table is copied", || self.cluster.count_copies() > copy_count);
+        self.cluster.wait_until("a reset arrives", || self.recorder.get_reset_count() > reset_count);
+        self.wait_until_settled(lsn);
+        assert_eq!(self.cluster.get_timeline(), timeline);
+    }
+
+    /// Waits until no table waits at or above `lsn`, and the subscription has had the resets that this implies.
+    pub fn wait_until_settled(&self, lsn: u64) {
+        wait_for_result_position(&self.cluster, lsn);
+        let log = self.cluster.read_file("up.log");
+        let deploy_count = log.matches("switching to the copy").count();
+        if let Some(line) = log.split("switching to the copy").last().filter(|_| deploy_count > 0) {
+            let line = line.lines().find(|line| line.contains("deploying an application")).unwrap();
+            let version =
+                serde_json::from_str::<serde_json::Value>(line).unwrap()["version"].as_str().unwrap().to_owned();
+            let position: u64 =
+                version.split(|it: char| !it.is_ascii_digit()).rfind(|it| !it.is_empty()).unwrap().parse().unwrap();
+            self.cluster
+                .wait_until("the subscription has the copy", || self.recorder.get_version().position >= position);
+        }
+        self.recorder.wait_for_rows(&self.cluster, self.expected_results.last_key_value().unwrap().1);
+    }
+
+    /// Calls `commit_changes`, which returns the end LSN of its last commit and must lead to a reload of all tables.
     #[track_caller]
     pub fn check_reloaded_after(&mut self, commit_changes: impl FnOnce(&mut Self) -> u64) {
         let (timeline, reset_count) = (self.recorder.get_version().timeline, self.recorder.get_reset_count());

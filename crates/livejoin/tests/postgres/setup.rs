@@ -4,9 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use livejoin_test_postgres::TestPostgres;
+use reqwest::Method;
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, send_signal};
+use crate::cluster::{
+    Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, send_signal,
+};
 use crate::database::{Database, query_flush_lsn, query_integer};
 use crate::recorder::Recorder;
 
@@ -46,7 +49,7 @@ fn name_each_missing_setting_and_privilege() {
             "GRANT SELECT ON public.items",
             "GRANT SELECT ON items TO reader; ALTER TABLE items ENABLE ROW LEVEL SECURITY",
         ),
-        ("BYPASSRLS", "ALTER ROLE reader BYPASSRLS; ALTER TABLE items REPLICA IDENTITY NOTHING"),
+        ("row level security", "ALTER TABLE items DISABLE ROW LEVEL SECURITY, REPLICA IDENTITY NOTHING"),
         ("REPLICA IDENTITY DEFAULT", "ALTER TABLE items REPLICA IDENTITY DEFAULT"),
         (
             "run: CREATE PUBLICATION \"livejoin\" FOR TABLE public.items;",
@@ -148,7 +151,7 @@ fn connect_with_tls_and_scram_and_never_reveal_the_password() {
         assert!(!is_successful && !output.contains(PASSWORD), "{output}");
     }
 
-    let arguments = [SMALL_CLUSTER, &["--log-filter=debug,pg_walstream=trace"]].concat();
+    let arguments = [SMALL_CLUSTER, &["--log-filter=debug"]].concat();
     let cluster = Cluster::spawn(directory, &create_url(PASSWORD, "trusted.crt"), &arguments);
     cluster.wait_for_manifest();
     let recorder = Recorder::start(&cluster);
@@ -194,4 +197,46 @@ fn leave_the_slot_of_another_cluster_alone_even_while_it_is_unused() {
     let third = Cluster::start(&url, query_sql, &[SMALL_CLUSTER, &["--postgres-slot=third"]].concat());
     assert_eq!((first.get_timeline(), third.get_timeline()), (1, 1));
     assert!(second.unwrap().list_snapshots().is_empty());
+}
+
+#[test]
+fn report_every_problem_in_one_run() {
+    let server = TestPostgres::start();
+    let setup_sql = "CREATE TABLE teams (id bigint PRIMARY KEY); CREATE ROLE reader LOGIN; ALTER TABLE teams ENABLE ROW LEVEL SECURITY";
+    server.connect().batch_execute(&format!("{SCHEMA_SQL} {setup_sql}")).unwrap();
+    let queries_sql = "SELECT first FROM items;\n-- name: b\nSELECT second FROM teams;\n-- name: c\nSELECT items.id FROM items, teams";
+    let url = server.get_url().replacen("//postgres@", "//reader@", 1);
+    let (is_successful, output) = run_check(create_application(queries_sql).path(), &url);
+    for expected_message in [
+        "wal_level = logical",
+        "ALTER ROLE ... REPLICATION",
+        "\"first\" does not exist",
+        "\"second\" does not exist",
+        "GRANT SELECT ON public.items",
+        "GRANT SELECT ON public.teams",
+        "BYPASSRLS",
+        "replaced_by_queries",
+        "FOR TABLE public.items, public.teams",
+    ] {
+        assert!(!is_successful && output.contains(expected_message), "{expected_message}: {output}");
+    }
+}
+
+#[test]
+fn accept_the_status_token_only_for_the_status() {
+    const STATUS_TOKEN: &str = "a-status-token-for-tests";
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let token_argument = format!("--primary-arg=--status-token={STATUS_TOKEN}");
+    let arguments = [SMALL_CLUSTER, &[&token_argument]].concat();
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", &arguments);
+    cluster.wait_for_status("");
+    let url = cluster.read_manifest()["primary_urls"][0].as_str().unwrap().to_owned();
+    let send_request = |method: Method, path: &str, token: &str| {
+        let request = create_http_client().request(method, format!("{url}{path}")).bearer_auth(token);
+        block_on(async { request.send().await.unwrap().status().as_u16() })
+    };
+    assert_eq!(send_request(Method::GET, "/v1/status?lsn=0/1", STATUS_TOKEN), 200);
+    assert_eq!(send_request(Method::GET, "/v1/status?lsn=0/1", "another-token-for-tests"), 401);
+    assert_eq!(send_request(Method::POST, "/v1/admin/deploy", STATUS_TOKEN), 401);
+    assert_eq!(send_request(Method::GET, "/v1/cluster", STATUS_TOKEN), 401);
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use livejoin_cluster::{ClientOptions, Environment, LinkId, Node, block_on_local, run_client};
+use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_data::{InputId, TableId};
 use livejoin_protocol::Message;
-use livejoin_reader::{InputSource, LogReader, ReaderConfig, ReaderEvent};
+use livejoin_reader::{InputSource, LogReader, ReaderConfig, ReaderEvent, SnapshotOutcome};
+use livejoin_runtime::{ClientOptions, block_on_local, run_client};
+use livejoin_sql::Application;
 
 use crate::cluster::PARTITION_COUNT;
 
@@ -40,8 +42,8 @@ impl Node for TableScan {
                 ReaderEvent::SnapshotRows { input, rows, .. } if !rows.is_empty() => {
                     self.table_ids.insert(input.get_table());
                 }
-                ReaderEvent::SnapshotEnded { input, is_expired, .. } => {
-                    self.table_ids.extend(is_expired.then_some(input.get_table()));
+                ReaderEvent::SnapshotEnded { input, outcome, .. } => {
+                    self.table_ids.extend((outcome == SnapshotOutcome::Expired).then_some(input.get_table()));
                     self.unfinished_count -= 1;
                 }
                 _ => {}
@@ -59,11 +61,23 @@ impl Node for TableScan {
     }
 }
 
-/// A table whose read has expired counts as having rows.
-pub fn count_tables_with_rows(options: &ClientOptions) -> usize {
+fn create_scan(options: &ClientOptions) -> TableScan {
     let config = ReaderConfig { log_servers: options.log_servers.clone(), seed: 0, pending_bytes_max: 0 };
     let reader = LogReader::new(config, Default::default());
-    let scan = TableScan { reader, unfinished_count: TABLE_ID_MAX, table_ids: BTreeSet::new() };
+    TableScan { reader, unfinished_count: TABLE_ID_MAX, table_ids: BTreeSet::new() }
+}
+
+pub fn read_application(options: &ClientOptions) -> Option<Application> {
+    let read_bytes = async {
+        let handle = run_client(options, create_scan(options), |scan| scan.reader.get_log_state().is_some()).await;
+        Ok(handle.call(|scan, _| scan.reader.get_log_state()?.application.clone()))
+    };
+    block_on_local(read_bytes).unwrap().map(|bytes| Application::decode(&bytes).unwrap())
+}
+
+/// A table whose read has expired counts as having rows.
+pub fn count_tables_with_rows(options: &ClientOptions) -> usize {
+    let scan = create_scan(options);
     let count_tables = async {
         let handle = run_client(options, scan, |scan| scan.unfinished_count == 0).await;
         Ok(handle.call(|scan, _| scan.table_ids.len()))

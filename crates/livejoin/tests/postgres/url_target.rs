@@ -39,7 +39,7 @@ fn follow_the_url_to_a_promoted_standby_while_the_old_primary_runs() {
     let recorder = Recorder::start(&cluster);
 
     let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
-    let port = livejoin_cluster::ReservedPort::reserve(0).unwrap();
+    let port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
     standby.resume_on_port(port.get_address().port());
     standby.run_program("pg_ctl", &["promote"]);
     standby.connect().batch_execute("INSERT INTO items VALUES (2, 1)").unwrap();
@@ -62,7 +62,8 @@ fn reload_after_the_search_path_of_the_role_has_changed() {
 #[test]
 fn never_mix_two_text_forms_of_one_value() {
     let database = Database::start(SCHEMA);
-    let query_sql = "SELECT count(DISTINCT content) AS form_count, min(content) AS form, count(*) FROM items";
+    let query_sql =
+        "SELECT count(DISTINCT content::text) AS form_count, min(content::text) AS form, count(*) FROM items";
     let directory = create_application(query_sql);
     let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, content text);";
     std::fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();

@@ -50,9 +50,15 @@ fn create_command(directory: &Path, source: &ApplicationSource) -> Command {
 
 impl Cluster {
     pub async fn start(directory: TempDir, source: &ApplicationSource, gateway_arguments: &[String]) -> Self {
+        let arguments = gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}"));
+        Self::start_with_arguments(directory, source, &Vec::from_iter(arguments.chain(["--engines=1".to_owned()])))
+            .await
+    }
+
+    /// `arguments` are further options of `up`.
+    pub async fn start_with_arguments(directory: TempDir, source: &ApplicationSource, arguments: &[String]) -> Self {
         let mut command = create_command(directory.path(), source);
-        command.args(["up", "--app=.", "--log-servers=1", "--primaries=1", "--engines=1"]);
-        command.args(gateway_arguments.iter().map(|argument| format!("--gateway-arg={argument}")));
+        command.args(["up", "--app=.", "--log-servers=1", "--primaries=1"]).args(arguments);
         let supervisor = Supervisor::start_cluster(&mut command, directory.path()).await;
         Self { manifest: supervisor.read_manifest(), supervisor, directory, http_client: create_http_client() }
     }
@@ -61,10 +67,23 @@ impl Cluster {
         self.manifest["gateway_urls"][0].as_str().unwrap()
     }
 
+    /// Runs a command of the binary against this cluster, and returns its standard output.
+    pub fn run_command(&self, arguments: &[&str]) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_livejoin"));
+        command.envs([("LIVEJOIN_JWT_SECRET", SECRET), ("LIVEJOIN_ADMIN_TOKEN", SECRET)]);
+        let output = command.args(arguments).current_dir(self.directory.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     /// Runs `livejoin deploy`.
     pub async fn deploy_application(&self, source: &ApplicationSource) -> Output {
+        self.deploy_with_options(source, &[]).await
+    }
+
+    pub async fn deploy_with_options(&self, source: &ApplicationSource, options: &[&str]) -> Output {
         let mut command = tokio::process::Command::from(create_command(self.directory.path(), source));
-        command.args(["deploy", "--app=.", "--data-dir=state"]).output().await.unwrap()
+        command.args(["deploy", "--app=.", "--data-dir=state"]).args(options).output().await.unwrap()
     }
 
     /// Returns the version, or the `error` object.
@@ -119,7 +138,11 @@ pub struct History {
 
 impl History {
     pub fn get_rows(&self) -> &Value {
-        &self.results.last().expect("the subscription has a result").2
+        &self
+            .results
+            .last()
+            .unwrap_or_else(|| panic!("the subscription has no result; its error is {:?}", self.error))
+            .2
     }
 
     pub fn get_error_code(&self) -> Option<&str> {

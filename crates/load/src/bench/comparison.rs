@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::options::BenchOptions;
-use crate::model::{Table, View};
+use crate::model::View;
 use crate::statistics::Statistics;
 use crate::workload::{Plan, TeamPlan, specified};
 
@@ -27,7 +27,8 @@ pub fn compare_workload(options: &BenchOptions, statistics: &Statistics) -> Vec<
     let mut commit_counts = final_counts.partition_commit_counts.0.clone();
     commit_counts.sort_unstable_by_key(|count| std::cmp::Reverse(*count));
     let hot_partition_count = (partition_count as f64 * specified::HOT_PARTITION_SHARE).ceil() as usize;
-    let idle_share = 1.0 - divide_counts(final_counts.active_stream_count, (partition_count * Table::ALL.len()) as u64);
+    let stream_count = partition_count * options.workload.schema.list_written_tables().len();
+    let idle_share = 1.0 - divide_counts(final_counts.active_stream_count, stream_count as u64);
 
     let rows = [
         ("users", scale(1e6), sum_teams(|team| team.user_count as usize)),

@@ -21,13 +21,22 @@ pub struct Workers {
     writers: Vec<OwnedWriteHalf>,
     messages: SelectAll<LocalBoxStream<'static, (usize, anyhow::Result<WorkerMessage>)>>,
     progress: Vec<Progress>,
-    statistics: Statistics,
+    /// The workers from this index on drive the tenant of a variant.
+    first_tenant_index: usize,
+    statistics: MergedStatistics,
+}
+
+#[derive(Default)]
+pub struct MergedStatistics {
+    /// Of the default workload.
+    pub statistics: Statistics,
+    pub tenant_statistics: Statistics,
 }
 
 impl Workers {
     /// Accepts one connection per worker index.
     pub async fn accept(listener: &TcpListener, options: &BenchOptions) -> anyhow::Result<Self> {
-        let (worker_count, expected_options) = (options.get_worker_count(), options.describe_shared_options());
+        let (worker_count, expected_options) = (options.get_total_worker_count(), options.describe_shared_options());
         let (mut writers, mut messages, mut has_joined) = (Vec::new(), SelectAll::new(), vec![false; worker_count]);
         while writers.len() < worker_count {
             let accepted = tokio::time::timeout(JOIN_TIMEOUT, listener.accept()).await;
@@ -59,7 +68,8 @@ impl Workers {
             writers,
             messages,
             progress: vec![Progress::default(); worker_count],
-            statistics: Statistics::default(),
+            first_tenant_index: options.get_worker_count(),
+            statistics: MergedStatistics::default(),
         })
     }
 
@@ -72,7 +82,10 @@ impl Workers {
         Ok(())
     }
 
-    pub async fn collect_statistics(&mut self, show_progress: impl Fn(&[Progress])) -> anyhow::Result<Statistics> {
+    pub async fn collect_statistics(
+        &mut self,
+        show_progress: impl Fn(&[Progress]),
+    ) -> anyhow::Result<MergedStatistics> {
         self.wait_for_all(show_progress).await?;
         Ok(std::mem::take(&mut self.statistics))
     }
@@ -88,8 +101,9 @@ impl Workers {
                     show_progress(&self.progress);
                 }
                 WorkerMessage::BarrierReached => arrived_count += 1,
-                WorkerMessage::Report(statistics) => {
-                    self.statistics.merge(&statistics);
+                WorkerMessage::Report(report) => {
+                    let MergedStatistics { statistics, tenant_statistics } = &mut self.statistics;
+                    if index < self.first_tenant_index { statistics } else { tenant_statistics }.merge(&report);
                     arrived_count += 1;
                 }
                 WorkerMessage::Failed(message) => bail!("worker {index}: {message}"),

@@ -22,7 +22,7 @@ NODE is a node's name, a role (its first node; for `primary` the active one), or
   TIME:stop-reading:PERCENT%:DURATION That share of the tabs stops reading
   TIME:withhold:TABLE:PERCENT%:DURATION
                                       No engine receives TABLE's streams in that share of the partitions
-  TIME:external                       Mark the time of a fault that you inject yourself";
+  TIME:external[:NAME,...]            Mark the time and the nodes of a fault that you inject yourself";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum FaultAction {
@@ -36,12 +36,17 @@ pub enum FaultAction {
     Reconnect,
     StopReading { share: f64, duration: Duration },
     Withhold { table: String, share: f64, duration: Duration },
-    External,
+    External { node_names: Vec<String> },
 }
 
 impl FaultAction {
     pub fn is_process_fault(&self) -> bool {
-        self.get_node_selector().is_some() || matches!(self, Self::RollingRestart { .. })
+        self.is_signal() || matches!(self, Self::RollingRestart { .. })
+    }
+
+    /// Returns whether the action signals one node.
+    pub fn is_signal(&self) -> bool {
+        matches!(self, Self::Kill { .. } | Self::Terminate { .. } | Self::Erase { .. } | Self::Pause { .. })
     }
 
     /// Returns the `NODE` or `ROLE` argument.
@@ -104,7 +109,8 @@ impl FromStr for Fault {
                 share: parse_percent(percent)?,
                 duration: parse_duration(duration)?,
             },
-            ["external"] => FaultAction::External,
+            ["external"] => FaultAction::External { node_names: Vec::new() },
+            ["external", names] => FaultAction::External { node_names: names.split(',').map(Into::into).collect() },
             _ => bail!("expected TIME:ACTION, such as 20s:kill:engine; --help lists the actions"),
         };
         Ok(Self { time: parse_duration(fields[0])?, action, text: text.to_owned() })

@@ -32,6 +32,13 @@ pub struct Injector<'a> {
     pub load_position: u64,
 }
 
+pub struct InjectedFault {
+    pub time: Duration,
+    pub description: String,
+    /// Empty for a fault of the whole cluster.
+    pub node_names: Vec<String>,
+}
+
 /// Sends SIGCONT when dropped, also if the run is interrupted.
 struct PausedNode(Node);
 
@@ -50,20 +57,33 @@ pub fn validate_node_selectors(faults: &[Fault], manifest: &Manifest) -> anyhow:
         let names: Vec<_> = manifest.nodes.iter().map(|node| &node.name).collect();
         ensure!(is_known, "--fault {fault}: {selector:?} is not a role, {LOG_LEADER:?}, or one of {names:?}");
     }
+    for fault in faults {
+        let FaultAction::External { node_names } = &fault.action else { continue };
+        for name in node_names {
+            ensure!(manifest.nodes.iter().any(|node| node.name == *name), "--fault {fault}: no node is named {name:?}");
+        }
+    }
     Ok(())
 }
 
 impl Injector<'_> {
-    /// Injects each fault at its time after `start_time`, and returns a description of what each one did.
-    pub async fn inject_faults(&self, faults: &[Fault], start_time: Instant) -> anyhow::Result<Vec<String>> {
+    /// Injects each fault at its time after `start_time`.
+    pub async fn inject_faults(&self, faults: &[Fault], start_time: Instant) -> anyhow::Result<Vec<InjectedFault>> {
         try_join_all(faults.iter().map(async |fault| {
             sleep_until(start_time + fault.time).await;
             let detail = self.inject_fault(&fault.action).await.with_context(|| format!("--fault {fault} failed"))?;
-            Ok(detail.map_or_else(|| fault.to_string(), |detail| format!("{fault} ({detail})")))
+            let node_names = match &fault.action {
+                FaultAction::External { node_names } => node_names.clone(),
+                action if action.is_signal() => detail.iter().cloned().collect(),
+                _ => Vec::new(),
+            };
+            let description = detail.map_or_else(|| fault.to_string(), |detail| format!("{fault} ({detail})"));
+            Ok(InjectedFault { time: fault.time, description, node_names })
         }))
         .await
     }
 
+    /// Returns what the action did. For a signal, that is the name of its node.
     async fn inject_fault(&self, action: &FaultAction) -> anyhow::Result<Option<String>> {
         let (path, body) = match action {
             FaultAction::Rewind { distance } => {

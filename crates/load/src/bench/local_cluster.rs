@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::fault::FaultAction;
 use super::manifest::ClusterAccess;
 use super::options::BenchOptions;
-use crate::workload::write_boards_application;
+use crate::workload::write_application;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,13 +37,13 @@ impl LocalCluster {
             "{} exists, but the benchmark needs an empty cluster",
             state_directory.display()
         );
-        write_boards_application(&app_directory, options.get_partition_count())
+        write_application(&app_directory, &options.workload, options.get_partition_count())
             .with_context(|| format!("cannot write {}", app_directory.display()))?;
         let [admin_token, jwt_secret] =
             [(); 2].map(|()| format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>()));
         let access = ClusterAccess { manifest_path: state_directory.join("cluster.json"), admin_token, jwt_secret };
         let log_file = std::fs::File::create(directory.join(LOG_FILE_NAME))?;
-        let mut command = access.create_command()?;
+        let mut command = access.create_command(options.binary.as_deref())?;
         command.arg("up").arg("--app").arg(app_directory).arg("--data-dir").arg(state_directory).arg("--port=0");
         command.arg(format!("--log-servers={}", options.log_servers));
         command.arg(format!("--engines={}", options.get_engine_count()));

@@ -56,18 +56,19 @@ impl ClusterAccess {
     }
 
     pub fn read_endpoints(&self) -> anyhow::Result<Endpoints> {
-        let Manifest { primary_urls, gateway_urls, .. } = Manifest::read_file(&self.manifest_path)?;
+        let Manifest { primary_urls, gateway_urls, nodes } = Manifest::read_file(&self.manifest_path)?;
         Ok(Endpoints {
             primary_urls,
             gateway_urls,
+            engine_names: nodes.into_iter().filter(|node| node.role == "engine").map(|node| node.name).collect(),
             admin_token: self.admin_token.clone(),
             jwt_secret: self.jwt_secret.clone(),
         })
     }
 
-    /// Returns a command that runs the current executable with this cluster's secrets.
-    pub fn create_command(&self) -> anyhow::Result<tokio::process::Command> {
-        let mut command = tokio::process::Command::new(std::env::current_exe()?);
+    /// Returns a command that runs `binary`, or else the current executable, with this cluster's secrets.
+    pub fn create_command(&self, binary: Option<&Path>) -> anyhow::Result<tokio::process::Command> {
+        let mut command = tokio::process::Command::new(binary.map_or_else(std::env::current_exe, std::path::absolute)?);
         command.env(ADMIN_TOKEN_VARIABLE, &self.admin_token).env(JWT_SECRET_VARIABLE, &self.jwt_secret);
         command.stdin(std::process::Stdio::null());
         #[cfg(target_os = "linux")]

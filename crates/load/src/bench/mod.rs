@@ -3,6 +3,7 @@
 mod comparison;
 mod coordinator;
 mod fault;
+mod fault_report;
 mod injector;
 mod link;
 mod local_cluster;
@@ -11,6 +12,7 @@ mod options;
 mod report;
 mod resources;
 mod summary;
+mod tenant_report;
 mod worker;
 
 use std::net::SocketAddr;
@@ -24,8 +26,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use crate::session::{PrimaryClient, create_http_client};
-use crate::workload::specified;
-use coordinator::Workers;
+use crate::workload::{specified, write_application};
+use coordinator::{MergedStatistics, Workers};
 pub use fault::{Fault, FaultAction};
 use injector::Injector;
 use link::Progress;
@@ -40,6 +42,11 @@ use resources::ResourceSamples;
 /// Must run inside a `LocalSet`, in an executable that has the `up` and `bench` subcommands.
 pub async fn run_bench(mut options: BenchOptions) -> anyhow::Result<()> {
     options.validate()?;
+    if let Some(directory) = &options.application_directory {
+        let partition_count = options.workload.partition_count.unwrap_or(specified::PARTITION_COUNT);
+        return write_application(directory, &options.workload, partition_count)
+            .with_context(|| format!("cannot write {}", directory.display()));
+    }
     if let Some(manifest_path) = &options.cluster {
         let access = ClusterAccess::from_environment(manifest_path)?;
         return match (&options.coordinator, options.worker_index) {
@@ -111,13 +118,21 @@ async fn measure_cluster(options: &BenchOptions, access: &ClusterAccess) -> anyh
         commit_rate,
         load_position,
     };
-    let (statistics, fault_descriptions, resources) = tokio::try_join!(
+    let (MergedStatistics { statistics, tenant_statistics }, injected_faults, resources) = tokio::try_join!(
         workers.collect_statistics(show_progress),
         injector.inject_faults(&options.faults, start_time),
         async { Ok(ResourceSamples::collect(&http, manifest.nodes, start_time, options.duration).await) },
     )?;
     bar.finish_and_clear();
-    Ok(Measurements { statistics, resources, fault_descriptions, load_time, open_time, start_unix_time })
+    Ok(Measurements {
+        statistics,
+        tenant_statistics,
+        resources,
+        injected_faults,
+        load_time,
+        open_time,
+        start_unix_time,
+    })
 }
 
 /// Starts the workers with this process's own arguments, unless the user starts them.
@@ -127,17 +142,17 @@ fn start_local_workers(
     address: SocketAddr,
 ) -> anyhow::Result<Vec<Child>> {
     let start_worker = |index| {
-        let mut command = access.create_command()?;
+        let mut command = access.create_command(None)?;
         command.args(std::env::args_os().skip(1)).arg("--cluster").arg(&access.manifest_path);
         command.arg(format!("--partition-count={}", options.get_partition_count()));
         command.arg(format!("--coordinator={address}")).arg(format!("--worker-index={index}"));
         command.kill_on_drop(true).spawn().context("cannot start a worker")
     };
     if options.listen.is_some() {
-        eprintln!("Waiting for {} workers on {address}", options.get_worker_count());
+        eprintln!("Waiting for {} workers on {address}", options.get_total_worker_count());
         return Ok(Vec::new());
     }
-    (0..options.get_worker_count()).map(start_worker).collect()
+    (0..options.get_total_worker_count()).map(start_worker).collect()
 }
 
 /// Shows the workers' progress up to the next barrier, and returns the time that they took.

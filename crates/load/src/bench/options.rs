@@ -6,7 +6,7 @@ use anyhow::ensure;
 
 use super::fault::{Fault, FaultAction};
 use crate::session::Timing;
-use crate::workload::{WorkloadOptions, specified};
+use crate::workload::{Schema, WorkloadOptions, specified};
 
 /// Keeps a worker's thread mostly idle, so that its queueing adds little to the measured latencies.
 const DEFAULT_CONNECTIONS_PER_WORKER: usize = 10_000;
@@ -30,9 +30,13 @@ pub struct BenchOptions {
     /// Inject a fault, such as 20s:kill:engine. Repeatable
     #[arg(long = "fault", value_name = "TIME:ACTION", long_help = super::fault::SYNTAX_HELP)]
     pub faults: Vec<Fault>,
-    /// How long the last deliveries may take before they count as missing [default: 10, or 90 with --fault]
+    /// How long the last deliveries may take before they count as missing [default: 10, or 90 with --fault or a variant's tenant]
     #[arg(long, value_name = "SECONDS")]
     pub drain_timeout: Option<u32>,
+
+    /// Write the application that the other options need to this directory, and exit
+    #[arg(long = "write-app", value_name = "DIR")]
+    pub application_directory: Option<PathBuf>,
 
     #[command(flatten)]
     pub workload: WorkloadOptions,
@@ -41,6 +45,9 @@ pub struct BenchOptions {
     /// Needs LIVEJOIN_ADMIN_TOKEN and LIVEJOIN_JWT_SECRET
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub cluster: Option<PathBuf>,
+    /// Start the local cluster with this `livejoin` executable [default: the running one]
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub binary: Option<PathBuf>,
     /// Keep the local cluster's data and log in this new directory [default: a temporary directory]
     #[arg(long = "data-dir", value_name = "DIR", help_heading = "Cluster")]
     pub data_directory: Option<PathBuf>,
@@ -79,10 +86,20 @@ impl BenchOptions {
             "{connection_count} connections need --worker-count {worker_count_min} or more"
         );
         ensure!(
-            self.worker_index.is_none_or(|index| index < worker_count),
-            "--worker-index must be below {worker_count}"
+            self.worker_index.is_none_or(|index| index < self.get_total_worker_count()),
+            "--worker-index must be below {}",
+            self.get_total_worker_count()
+        );
+        let is_normalized = self.workload.schema == Schema::Normalized;
+        ensure!(
+            !is_normalized || self.workload.get_tenant().is_none(),
+            "--schema normalized cannot be used with --giant-team or --antagonist, whose queries need `team_id`"
         );
         for fault in &self.faults {
+            ensure!(
+                !is_normalized || !matches!(fault.action, FaultAction::Withhold { .. }),
+                "--fault {fault} selects partitions by `team_id`, so it cannot be used with --schema normalized"
+            );
             ensure!(
                 fault.get_end_time() < self.get_timing().duration,
                 "--fault {fault} does not end within --duration {}",
@@ -97,6 +114,11 @@ impl BenchOptions {
                     || self.workload.hot_view_tabs == 0,
                 "--fault {fault} cannot be used with --hot-view-tabs, whose workers could disagree on the surviving commits"
             );
+            ensure!(
+                !matches!(fault.action, FaultAction::Rewind { .. } | FaultAction::Failover { .. })
+                    || self.workload.get_tenant().is_none(),
+                "--fault {fault} cannot be used with --giant-team or --antagonist, whose workers share a partition with others"
+            );
         }
         Ok(())
     }
@@ -107,7 +129,8 @@ impl BenchOptions {
     }
 
     pub(super) fn get_drain_timeout(&self) -> Duration {
-        Duration::from_secs(self.drain_timeout.unwrap_or(if self.faults.is_empty() { 10 } else { 90 }).into())
+        let is_undisturbed = self.faults.is_empty() && self.workload.get_tenant().is_none();
+        Duration::from_secs(self.drain_timeout.unwrap_or(if is_undisturbed { 10 } else { 90 }).into())
     }
 
     pub(super) fn get_connection_count(&self) -> usize {
@@ -115,6 +138,12 @@ impl BenchOptions {
             + self.workload.hot_view_tabs as usize
     }
 
+    /// Includes the workers of a variant's tenant, which have the highest indexes.
+    pub(super) fn get_total_worker_count(&self) -> usize {
+        self.get_worker_count() + self.workload.count_tenant_workers()
+    }
+
+    /// Counts the workers of the default workload.
     pub(super) fn get_worker_count(&self) -> usize {
         self.worker_count.unwrap_or(self.get_connection_count().div_ceil(DEFAULT_CONNECTIONS_PER_WORKER))
     }
@@ -124,7 +153,9 @@ impl BenchOptions {
     }
 
     pub(super) fn get_gateway_count(&self) -> usize {
-        self.gateways.unwrap_or(self.get_connection_count().div_ceil(CONNECTIONS_PER_PROCESS_MAX) + 1)
+        let giant_team_tab_count = self.workload.count_giant_team_tabs() as f64 * self.workload.tab_share;
+        let connection_count = self.get_connection_count() + giant_team_tab_count as usize;
+        self.gateways.unwrap_or(connection_count.div_ceil(CONNECTIONS_PER_PROCESS_MAX) + 1)
     }
 
     pub(super) fn get_partition_count(&self) -> u32 {

@@ -6,22 +6,27 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::comparison::{Comparison, compare_workload, divide_counts};
+use super::fault_report::{FaultReport, summarize_faults};
+use super::injector::InjectedFault;
 use super::manifest::Node;
 use super::options::BenchOptions;
 use super::resources::{ResourceSamples, Usage};
+use super::tenant_report::TenantReport;
 use crate::statistics::{CheckCounts, DISRUPTION_THRESHOLD_US, Percentiles, SecondStatistics, Statistics};
+use crate::workload::Schema;
 
 const FORMAT_VERSION: u32 = 1;
 /// The promised bound on a delivery while the cluster is healthy.
-const HEALTHY_LATENCY_MS_MAX: f64 = 2_000.0;
+pub(super) const HEALTHY_LATENCY_MS_MAX: f64 = 2_000.0;
 /// The share of the scheduled commits that must be acknowledged in time.
 const ACKNOWLEDGED_SHARE_MIN: f64 = 0.99;
 
 pub struct Measurements {
     pub statistics: Statistics,
+    pub tenant_statistics: Statistics,
     pub resources: ResourceSamples,
     /// In the order of `BenchOptions::faults`.
-    pub fault_descriptions: Vec<String>,
+    pub injected_faults: Vec<InjectedFault>,
     pub load_time: Duration,
     pub open_time: Duration,
     pub start_unix_time: Duration,
@@ -32,6 +37,7 @@ pub struct Measurements {
 pub struct Report {
     pub format_version: u32,
     pub failures: Vec<String>,
+    pub schema: Schema,
     pub scale: f64,
     pub history_scale: f64,
     pub tab_share: f64,
@@ -73,6 +79,9 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     pub incidents: Vec<Incident>,
     pub error_messages: Vec<String>,
+    pub refusal_counts: BTreeMap<String, u64>,
+    /// No other field covers the tabs and commits of this tenant.
+    pub tenant: Option<TenantReport>,
     pub series: Vec<SecondReport>,
     pub drain_series: Vec<SecondEvents>,
 }
@@ -82,19 +91,6 @@ pub struct RoleReport {
     pub process_count: usize,
     #[serde(flatten)]
     pub usage: Usage,
-}
-
-/// The period from the faults of one time to the next fault or the end of the run.
-#[derive(Serialize)]
-pub struct FaultReport {
-    pub time_s: f64,
-    pub description: String,
-    /// One sample per affected subscription.
-    pub recovery_ms: Percentiles,
-    pub latency_ms: Percentiles,
-    pub ack_latency_ms: Percentiles,
-    pub disconnect_count: u64,
-    pub reset_count: u64,
 }
 
 /// A maximal period with disconnects, resets, or slow deliveries or acknowledgements, whatever its cause.
@@ -134,15 +130,30 @@ fn is_service_node(node: &Node) -> bool {
 
 impl Report {
     pub fn new(options: &BenchOptions, measurements: Measurements) -> Self {
-        let Measurements { statistics, resources, fault_descriptions, load_time, open_time, start_unix_time } =
-            measurements;
+        let Measurements {
+            statistics,
+            tenant_statistics,
+            resources,
+            injected_faults,
+            load_time,
+            open_time,
+            start_unix_time,
+        } = measurements;
         let (counts, service_usage) = (&statistics.workload, resources.summarize_usage(is_service_node));
         let per_second = |count: u64| count as f64 / f64::from(options.duration);
         let summarize_node =
             |node: &Node| (node.name.clone(), resources.summarize_usage(|other| other.name == node.name));
+        let mut failures = list_failures(&statistics);
+        let faults = summarize_faults(options, &statistics, &resources.nodes, &injected_faults);
+        failures.extend(faults.iter().filter_map(FaultReport::find_failure));
+        let roles = summarize_roles(options, [&statistics, &tenant_statistics], &resources);
+        let tenant = options.workload.get_tenant().map(|_| TenantReport::new(options, tenant_statistics));
+        failures.extend(tenant.iter().flat_map(|tenant| tenant.list_failures(options, &statistics)));
         Self {
             format_version: FORMAT_VERSION,
-            failures: list_failures(&statistics),
+            failures,
+            tenant,
+            schema: options.workload.schema,
             scale: options.workload.scale,
             history_scale: options.workload.history_scale,
             tab_share: options.workload.tab_share,
@@ -175,10 +186,10 @@ impl Report {
             reverted_delivery_share: divide_counts(counts.reverted_delivery_count, counts.delivery_count),
             load_s: load_time.as_secs_f64(),
             open_tabs_s: open_time.as_secs_f64(),
-            roles: summarize_roles(options, &statistics, &resources),
+            roles,
             nodes: resources.nodes.iter().map(summarize_node).collect(),
             workload: compare_workload(options, &statistics),
-            faults: summarize_faults(options, &statistics, &fault_descriptions),
+            faults,
             incidents: find_incidents(&statistics.seconds),
             series: create_series(&statistics.seconds, &resources),
             drain_series: (options.duration as usize..statistics.seconds.len())
@@ -186,22 +197,27 @@ impl Report {
                 .collect(),
             failed_scrape_counts: resources.failed_scrape_counts,
             checks: statistics.checks,
+            refusal_counts: statistics.refusal_counts,
             error_messages: statistics.error_messages.0,
         }
     }
 }
 
-fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Vec<String> {
+pub(super) fn list_failed_checks(checks: &CheckCounts) -> Vec<String> {
     let counts = [
         (checks.wrong_result_count, "wrong results"),
         (checks.missing_delivery_count, "missing deliveries"),
         (checks.lost_commit_count, "lost commits"),
         (checks.unnecessary_reset_count, "unnecessary resets"),
         (checks.subscription_error_count, "subscription errors"),
+        (checks.refused_subscription_count, "refused subscriptions"),
         (checks.aborted_worker_count, "aborted workers"),
     ];
-    let mut failures: Vec<_> =
-        counts.iter().filter(|entry| entry.0 > 0).map(|(count, name)| format!("{count} {name}")).collect();
+    counts.iter().filter(|entry| entry.0 > 0).map(|(count, name)| format!("{count} {name}")).collect()
+}
+
+fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Vec<String> {
+    let mut failures = list_failed_checks(checks);
     let (commit_count, scheduled_count) =
         (workload.commit_count, workload.scheduled_commit_count - workload.cancelled_commit_count);
     if (commit_count as f64) < scheduled_count as f64 * ACKNOWLEDGED_SHARE_MIN {
@@ -216,40 +232,25 @@ fn list_failures(Statistics { checks, workload, phases, .. }: &Statistics) -> Ve
 
 fn summarize_roles(
     options: &BenchOptions,
-    statistics: &Statistics,
+    statistics: [&Statistics; 2],
     resources: &ResourceSamples,
 ) -> BTreeMap<String, RoleReport> {
+    let cpu_us: u64 = statistics.iter().map(|it| it.final_counts.generator_cpu_us).sum();
     let usage = Usage {
-        cores: statistics.final_counts.generator_cpu_us as f64 / 1e6 / f64::from(options.duration),
-        memory_bytes: statistics.final_counts.generator_memory_bytes,
+        cores: cpu_us as f64 / 1e6 / f64::from(options.duration),
+        memory_bytes: statistics.iter().map(|it| it.final_counts.generator_memory_bytes).sum(),
         ..Usage::default()
     };
-    let mut roles =
-        BTreeMap::from([("generator".to_owned(), RoleReport { process_count: options.get_worker_count(), usage })]);
+    let mut roles = BTreeMap::from([(
+        "generator".to_owned(),
+        RoleReport { process_count: options.get_total_worker_count(), usage },
+    )]);
     for Node { role, .. } in &resources.nodes {
         let create_report =
             || RoleReport { process_count: 0, usage: resources.summarize_usage(|node| node.role == *role) };
         roles.entry(role.clone()).or_insert_with(create_report).process_count += 1;
     }
     roles
-}
-
-fn summarize_faults(options: &BenchOptions, statistics: &Statistics, descriptions: &[String]) -> Vec<FaultReport> {
-    let faults: Vec<_> = options.faults.iter().map(|fault| fault.time).zip(descriptions).collect();
-    let simultaneous_faults = faults.chunk_by(|left, right| left.0 == right.0).enumerate();
-    let reports = simultaneous_faults.map(|(index, faults)| {
-        let phase = statistics.phases.get(index + 1).cloned().unwrap_or_default();
-        FaultReport {
-            time_s: faults[0].0.as_secs_f64(),
-            description: faults.iter().map(|fault| fault.1.as_str()).collect::<Vec<_>>().join(", "),
-            recovery_ms: phase.recovery_time.compute_percentiles(),
-            latency_ms: phase.latency.compute_percentiles(),
-            ack_latency_ms: phase.ack_latency.compute_percentiles(),
-            disconnect_count: phase.disconnect_count,
-            reset_count: phase.reset_count,
-        }
-    });
-    reports.collect()
 }
 
 fn find_incidents(seconds: &[SecondStatistics]) -> Vec<Incident> {

@@ -23,6 +23,8 @@ pub struct Usage {
     pub buffered_bytes: u64,
     /// The size of a log server's data files.
     pub disk_bytes: u64,
+    /// The size of the files that hold an engine's rows.
+    pub store_bytes: u64,
     /// The messages from the log that carry progress.
     pub progress_messages_per_s: f64,
 }
@@ -34,6 +36,7 @@ impl Usage {
             memory_bytes: self.memory_bytes + other.memory_bytes,
             buffered_bytes: self.buffered_bytes + other.buffered_bytes,
             disk_bytes: self.disk_bytes + other.disk_bytes,
+            store_bytes: self.store_bytes + other.store_bytes,
             progress_messages_per_s: self.progress_messages_per_s + other.progress_messages_per_s,
         }
     }
@@ -110,6 +113,7 @@ impl ResourceSamples {
             memory_bytes: find_peak(|usage| usage.memory_bytes),
             buffered_bytes: find_peak(|usage| usage.buffered_bytes),
             disk_bytes: find_peak(|usage| usage.disk_bytes),
+            store_bytes: find_peak(|usage| usage.store_bytes),
         }
     }
 }
@@ -124,11 +128,12 @@ async fn fetch_sample(http: &reqwest::Client, node: &Node) -> Option<(Counters, 
     let memory_bytes = find_metric(&metrics, "process_resident_memory_bytes")? as u64;
     let buffered_bytes = BUFFER_METRICS.iter().filter_map(|name| find_metric(&metrics, name)).sum::<f64>() as u64;
     let disk_bytes = find_metric(&metrics, "livejoin_log_data_file_bytes").unwrap_or(0.0) as u64;
+    let store_bytes = find_metric(&metrics, "livejoin_store_disk_bytes").unwrap_or(0.0) as u64;
     let counters = Counters {
         cpu_time_s: find_metric(&metrics, "process_cpu_seconds_total")?,
         progress_message_count: find_metric(&metrics, "livejoin_reader_progress_messages_total").unwrap_or(0.0),
     };
-    Some((counters, Usage { memory_bytes, buffered_bytes, disk_bytes, ..Usage::default() }))
+    Some((counters, Usage { memory_bytes, buffered_bytes, disk_bytes, store_bytes, ..Usage::default() }))
 }
 
 /// Returns the first sample of metric `name` in the Prometheus text format.

@@ -1,10 +1,13 @@
 //! The report as text for a terminal.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use indicatif::{BinaryBytes, HumanCount};
 
-use super::report::{FaultReport, Incident, Report};
+use super::fault_report::{FaultReport, SlowestDeliveries};
+use super::report::{Incident, Report};
+use super::tenant_report::TenantReport;
 use crate::statistics::Percentiles;
 
 pub struct Summary<'a>(pub &'a Report);
@@ -19,6 +22,8 @@ impl Display for Summary<'_> {
         writeln!(output, "{subscription_count} subscriptions on {connection_count} connections")?;
         write_workload(output, report)?;
         write_latencies(output, report)?;
+        write_refusals(output, &report.refusal_counts)?;
+        report.tenant.iter().try_for_each(|tenant| write_tenant(output, tenant))?;
         write_resources(output, report)?;
         report.faults.iter().try_for_each(|fault| write_fault(output, fault))?;
         writeln!(output)?;
@@ -89,6 +94,34 @@ fn write_latencies(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     writeln!(output, "  {:.1}% of deliveries preceded their acknowledgement", report.early_delivery_share * 100.0)
 }
 
+fn write_refusals(output: &mut Formatter<'_>, counts: &BTreeMap<String, u64>) -> fmt::Result {
+    counts.iter().try_for_each(|(description, count)| writeln!(output, "  refused {count} x {description}"))
+}
+
+fn write_tenant(output: &mut Formatter<'_>, tenant: &TenantReport) -> fmt::Result {
+    let rows = [
+        ("delivery", &tenant.latency_ms),
+        ("acknowledgement", &tenant.ack_latency_ms),
+        ("first result", &tenant.first_result_ms),
+        ("arrival to delivery", &tenant.end_to_end_latency_ms),
+        ("generator lag", &tenant.generator_lag_ms),
+    ];
+    writeln!(output)?;
+    write_percentile_table(output, &format!("Latency of {} (ms)", tenant.get_name()), &rows)?;
+    let TenantReport { loaded_row_count, subscription_count, commits_per_s, checks, .. } = tenant;
+    writeln!(
+        output,
+        "  {} rows, {subscription_count} subscriptions, {commits_per_s:.0} commits/s; {} results verified, {} wrong, {} \
+         missing deliveries",
+        HumanCount(*loaded_row_count),
+        HumanCount(checks.verified_result_count),
+        checks.wrong_result_count,
+        checks.missing_delivery_count,
+    )?;
+    write_refusals(output, &tenant.refusal_counts)?;
+    tenant.error_messages.iter().take(10).try_for_each(|message| writeln!(output, "  Error: {message}"))
+}
+
 fn write_resources(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
     writeln!(output, "\n{:<30}{:>9}{:>14}", "Resources", "cores", "peak memory")?;
     let mut write_row = |name: &str, cores: f64, memory_bytes| {
@@ -110,7 +143,11 @@ fn write_fault(output: &mut Formatter<'_>, fault: &FaultReport) -> fmt::Result {
         format!("{} affected subscriptions, {disconnect_count} disconnects, {reset_count} resets", recovery_ms.count);
     writeln!(output, "\nFault {description}: {counts}")?;
     let rows = [("recovery", recovery_ms), ("delivery", &fault.latency_ms), ("acknowledgement", &fault.ack_latency_ms)];
-    write_percentile_table(output, "", &rows)
+    write_percentile_table(output, "", &rows)?;
+    if let Some(SlowestDeliveries { own, other }) = fault.latency_max_ms {
+        writeln!(output, "  slowest delivery: {own:.0} ms through the failed nodes, {other:.0} ms through the others")?;
+    }
+    Ok(())
 }
 
 fn write_incident(output: &mut Formatter<'_>, incident: &Incident) -> fmt::Result {

@@ -126,6 +126,9 @@ impl Worker<'_> {
         let plan = Plan::new(&self.options.workload, self.options.get_partition_count());
         let (worker_count, hot_view_tabs) =
             (self.options.get_worker_count(), self.options.workload.hot_view_tabs as usize);
+        if let Some(tenant_index) = self.index.checked_sub(worker_count) {
+            return vec![plan.create_tenant_shard(&self.options.workload, tenant_index)];
+        }
         let mut shards = vec![plan.create_shard(self.index, worker_count)];
         if hot_view_tabs > 0 {
             shards.push(plan.create_hot_view_shard(((hot_view_tabs + self.index) / worker_count) as u32));
@@ -138,14 +141,17 @@ impl Worker<'_> {
         let is_owner = |shard: &Shard| !shard.is_replicated || self.index == 0;
         let mut loaded_shards = Vec::new();
         for shard in &shards {
-            let report_team = || self.loaded_team_count.update(|count| count + u64::from(!shard.is_replicated));
+            let report_team = || {
+                self.loaded_team_count.update(|count| count + u64::from(!shard.is_replicated && shard.tenant.is_none()))
+            };
             loaded_shards.push(load_shard(shard, workload, is_owner(shard).then_some(&*primary), report_team).await?);
         }
         self.pass_barrier().await?;
         let mut sessions = Vec::new();
         for (shard, loaded_shard) in shards.iter().zip(loaded_shards) {
             let session = SessionHandle::new(shard, loaded_shard, workload, primary.clone()).await?;
-            session.open_tabs(tab_tasks, || self.open_tab_count.update(|count| count + 1)).await?;
+            let report_tab = || self.open_tab_count.update(|count| count + u64::from(shard.tenant.is_none()));
+            session.open_tabs(tab_tasks, report_tab).await?;
             sessions.push(session);
         }
         self.sessions.replace(sessions.clone());

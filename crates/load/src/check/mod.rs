@@ -5,6 +5,7 @@
 //! observations of one acknowledgement latency; the writer's timeout bounds it.
 
 mod commits;
+mod guards;
 mod observation;
 mod streams;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use crate::model::{Digest, Model, Sequence, View};
 use crate::statistics::{Recorder, Schedule, Statistics, get_or_extend};
 use crate::workload::Shard;
 use commits::{Commit, CommitLog};
+use guards::UnexplainedDenial;
 pub use observation::Observation;
 use observation::SubscriptionState;
 use streams::StreamActivity;
@@ -35,18 +37,22 @@ pub struct SubscriptionKey(usize);
 
 enum Event {
     Observed(SubscriptionKey, Observation),
+    Denied(SubscriptionKey),
     Closed { key: SubscriptionKey, time_us: u64 },
 }
 
 pub struct Checker {
     pub model: Model,
     pub recorder: Recorder,
+    /// For each team, the index of the engine that serves it while all are healthy.
+    pub engine_indexes: Vec<usize>,
     commits: CommitLog,
     views: ViewHistories,
     streams: StreamActivity,
     subscriptions: Slab<SubscriptionState>,
     /// Each with the last sequence that had been generated when it occurred.
     events: VecDeque<(Sequence, Event)>,
+    unexplained_denials: Vec<UnexplainedDenial>,
     timeline: u32,
     /// Other workers may submit this shard's commits before this one has generated them.
     has_other_writers: bool,
@@ -58,11 +64,13 @@ impl Checker {
         Self {
             model,
             recorder: Recorder { schedule: Schedule::UNMEASURED, statistics: Statistics::default() },
+            engine_indexes: vec![0; shard.teams.len()],
             commits: CommitLog::new(load_version),
             views: ViewHistories::new(shard.teams.len()),
             streams: StreamActivity::new(shard.teams.iter().map(|team| team.partition).collect()),
             subscriptions: Slab::new(),
             events: VecDeque::new(),
+            unexplained_denials: Vec::new(),
             timeline: load_version.timeline,
             has_other_writers: shard.is_replicated,
         }
@@ -148,14 +156,35 @@ impl Checker {
                     self.complete_oldest_commit(Version::new(fork.timeline - 1, u64::MAX), time_us, time_us);
                 self.recorder.statistics.workload.cancelled_commit_count += u64::from(is_measured);
             }
-            self.model.revert_to(surviving_sequence);
-            let write_set = self.model.finish_transaction();
-            self.commits.append_commit(Commit { is_rewind: true, ..Commit::new(time_us, false) });
-            self.commits.acknowledge_commit(fork, time_us);
-            self.views.apply_write_set(&self.model, &write_set, self.commits.get_first_sequence());
+            self.revert_model(surviving_sequence, fork, time_us);
+            self.explain_denials_by_rewind();
         }
         self.process_events();
         Ok(rewound_count == 0)
+    }
+
+    /// Reverts the only unacknowledged transaction, which the primary has refused.
+    pub fn handle_refused_transaction(&mut self, time_us: u64) {
+        let version = self.commits.get_acknowledged_version();
+        let surviving_sequence = self.commits.get_acknowledged_sequence();
+        assert_eq!(
+            self.model.get_sequence(),
+            surviving_sequence + 1,
+            "a later transaction may depend on the refused one"
+        );
+        // Both get the previous commit's version, which then resolves to the state after the reversal.
+        self.commits.acknowledge_commit(version, time_us);
+        self.revert_model(surviving_sequence, version, time_us);
+        self.process_events();
+    }
+
+    /// Restores the state at `sequence` by a transaction of the model's own, which is acknowledged at `version`.
+    fn revert_model(&mut self, sequence: Sequence, version: Version, time_us: u64) {
+        self.model.revert_to(sequence);
+        let write_set = self.model.finish_transaction();
+        self.commits.append_commit(Commit { is_rewind: true, ..Commit::new(time_us, false) });
+        self.commits.acknowledge_commit(version, time_us);
+        self.views.apply_write_set(&self.model, &write_set, self.commits.get_first_sequence());
     }
 
     /// Declares that every commit of the run is acknowledged.
@@ -171,6 +200,12 @@ impl Checker {
 
     pub fn close_subscription(&mut self, key: SubscriptionKey, time_us: u64) {
         self.enqueue_event(Event::Closed { key, time_us });
+    }
+
+    /// Closes a subscription that the service ended with `forbidden`.
+    pub fn deny_subscription(&mut self, key: SubscriptionKey, time_us: u64) {
+        self.enqueue_event(Event::Denied(key));
+        self.close_subscription(key, time_us);
     }
 
     pub fn observe_result(&mut self, key: SubscriptionKey, observation: Observation) {
@@ -191,12 +226,13 @@ impl Checker {
                     Event::Observed(_, Observation { version, .. }) => {
                         version.timeline <= timeline && version_max.is_none_or(|version_max| *version <= version_max)
                     }
-                    Event::Closed { .. } => true,
+                    Event::Denied(_) | Event::Closed { .. } => true,
                 }
         };
         while let Some((_, event)) = self.events.pop_front_if(is_resolvable) {
             match event {
                 Event::Observed(key, observation) => self.check_observation(key, &observation),
+                Event::Denied(key) => self.check_denial(key),
                 Event::Closed { key, time_us } => self.remove_subscription(key, time_us),
             }
         }
@@ -241,6 +277,7 @@ impl Checker {
     }
 
     pub fn take_statistics(&mut self) -> Statistics {
+        self.record_unexplained_denials();
         let mut statistics = std::mem::take(&mut self.recorder.statistics);
         statistics.final_counts.view_count = self.views.get_view_count() as u64;
         self.streams.add_final_counts(self.recorder.schedule.end_us, &mut statistics.final_counts);
@@ -249,11 +286,13 @@ impl Checker {
 
     fn describe_subscription(&self, key: SubscriptionKey) -> String {
         let history = self.views.get_history(self.subscriptions[key.0].view_id);
-        let (team, query) = (self.model.get_team(history.team), View::QUERY_NAMES[history.view.get_query_index()]);
+        let (team, query) = (self.model.get_team(history.team), history.view.get_query_name());
         let user = match history.view {
-            View::MyIssues { user } | View::Inbox { user } => format!(", user {}", team.get_id(user)),
+            View::MyIssues { user } | View::Inbox { user } | View::WatchedIssues { user } => {
+                format!(", user {}", team.get_id(user))
+            }
             _ => String::new(),
         };
-        format!("{query} {} of team {}{user}", history.view.format_params(team), team.id)
+        format!("{query} {:.200} of team {}{user}", history.view.format_params(team).get(), team.id)
     }
 }

@@ -5,7 +5,7 @@ use livejoin_progress::Version;
 use super::{Checker, SubscriptionKey};
 use crate::client::{Outcome, ResetReason};
 use crate::model::{Digest, Sequence};
-use crate::statistics::{DISRUPTION_THRESHOLD_US, get_or_extend};
+use crate::statistics::{DISRUPTION_THRESHOLD_US, Maximum, Merge, get_or_extend};
 
 /// Above the 100 tabs of an ordinary board, and below a worker's share of the tabs of a popular one.
 const POPULAR_VIEW_SUBSCRIPTION_COUNT_MIN: u32 = 200;
@@ -22,6 +22,7 @@ pub struct Observation {
     pub time_us: u64,
     /// The tab had stopped reading until this time. Commits acknowledged earlier are left out of the latencies.
     pub stall_end_us: u64,
+    pub gateway_index: usize,
 }
 
 pub(super) struct SubscriptionState {
@@ -29,11 +30,13 @@ pub(super) struct SubscriptionState {
     pub version: Option<Version>,
     pub digest: Digest,
     /// The last commit that the result contains.
-    sequence: Option<Sequence>,
+    pub sequence: Option<Sequence>,
     is_wrong: bool,
     /// The end of the last disruption whose recovery time is not recorded yet.
     disruption_end_us: Option<u64>,
     stall_end_us: u64,
+    /// The gateway that sent `version`, and that owes the changes after it.
+    gateway_index: usize,
 }
 
 impl SubscriptionState {
@@ -47,6 +50,7 @@ impl SubscriptionState {
             is_wrong: false,
             disruption_end_us: None,
             stall_end_us: 0,
+            gateway_index: 0,
         }
     }
 }
@@ -74,7 +78,9 @@ impl Checker {
             self.recorder.statistics.checks.unverifiable_result_count += 1;
         }
         let subscription = &mut self.subscriptions[key.0];
-        (subscription.version, subscription.digest) = (Some(version), digest);
+        subscription.version = Some(version);
+        subscription.digest = digest;
+        subscription.gateway_index = observation.gateway_index;
     }
 
     pub(super) fn compare_digests(
@@ -98,7 +104,8 @@ impl Checker {
         self.recorder.record_error(|| format!("{name}: {description}"));
     }
 
-    /// The only permitted reset is that of a rewind that touched the subscription's partition.
+    /// The only permitted reset is that of a rewind that touched the subscription's partition. The normalized
+    /// schema declares no partitions, so there any rewind may have.
     fn check_reset(&mut self, key: SubscriptionKey, reason: ResetReason, observation: &Observation) {
         self.record_disruption(key, observation.time_us);
         self.recorder.statistics.checks.reset_count += 1;
@@ -108,8 +115,10 @@ impl Checker {
         }
         let subscription = &self.subscriptions[key.0];
         let team = self.views.get_history(subscription.view_id).team;
-        let is_rewound =
-            subscription.version.is_some_and(|version| self.streams.is_rewound_after(team, version.timeline));
+        let is_rewound = subscription.version.is_some_and(|version| {
+            self.streams.is_rewound_after(team, version.timeline)
+                || self.model.get_team(team).is_normalized() && version.timeline < observation.version.timeline
+        });
         if reason != ResetReason::Rewind || !is_rewound {
             let name = self.describe_subscription(key);
             self.recorder.statistics.checks.unnecessary_reset_count += 1;
@@ -188,6 +197,8 @@ impl Checker {
             if let Some((second, phase)) = self.recorder.get_periods(time_us) {
                 second.latency.record_value(latency_us);
                 phase.latency.record_value(read_latency_us);
+                let latencies = get_or_extend(&mut phase.latency_max_by_path, self.engine_indexes[history.team]);
+                get_or_extend(latencies, subscription.gateway_index).merge(&Maximum(read_latency_us));
             }
         }
         if is_disrupted {

@@ -3,12 +3,15 @@ use livejoin_progress::Version;
 
 use super::{Checker, Observation, SubscriptionKey};
 use crate::client::{Outcome, ResetReason};
-use crate::model::{Change, Digest, Issue, Model, ValueHash, View};
+use crate::model::{Change, Digest, Issue, Model, PAGED_PROJECT, Page, ValueHash, View};
 use crate::session::load_shard;
-use crate::statistics::{Schedule, Statistics};
-use crate::workload::{CommitArrivals, Plan, Shard, TransactionGenerator, WorkloadOptions};
+use crate::statistics::{Schedule, Statistics, WorkloadCounts};
+use crate::workload::{
+    CommitArrivals, Plan, Schema, Shard, Target, TransactionGenerator, WorkloadOptions, draw_tab_views,
+};
 
 const BOARD: View = View::Board { project: 0 };
+const TRANSACTION_COUNT: u64 = 4_000;
 const REWIND_RESET: Outcome = Outcome::Reset(ResetReason::Rewind);
 
 /// A checker with one subscription to `BOARD` of team 0, which has its first result at [1, 10].
@@ -22,7 +25,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let options = WorkloadOptions { history_scale: 0.0, ..WorkloadOptions::new(0.002, 3) };
+        Self::with_schema(Schema::Boards)
+    }
+
+    fn with_schema(schema: Schema) -> Self {
+        let options = WorkloadOptions { schema, history_scale: 0.0, ..WorkloadOptions::new(0.002, 3) };
         let shard = Plan::new(&options, 10_000).create_shard(0, 1);
         let loaded_shard = load_shard(&shard, &options, None, || {}).now_or_never().unwrap().unwrap();
         let mut checker = Checker::new(&shard, Model::new(loaded_shard.teams), Version::new(1, 10));
@@ -46,6 +53,12 @@ impl Fixture {
         self.checker.model.get_team(team).evaluate_view(BOARD)
     }
 
+    fn commit_change(&mut self, change: Change, version: (u32, u64)) {
+        self.checker.model.apply_change(0, change);
+        self.checker.finish_transaction(0);
+        self.checker.handle_acknowledgement(version.into(), 0, 0).unwrap();
+    }
+
     fn commit_title(&mut self, team: usize, title: &str, version: (u32, u64), time_us: u64) -> Digest {
         let digest = self.write_title(team, title);
         self.checker.handle_acknowledgement(version.into(), time_us, time_us).unwrap();
@@ -60,6 +73,7 @@ impl Fixture {
             arrival_time_us: time_us,
             time_us,
             stall_end_us: 0,
+            gateway_index: 0,
         };
         self.checker.observe_result(self.key, observation);
     }
@@ -92,7 +106,8 @@ fn report_the_generator_queue_beside_the_latency_between_arrivals() {
     let digest = Some(fixture.write_title(0, "a"));
     let (version, outcome) = (Version::new(1, 11), Outcome::Changed);
     fixture.checker.handle_acknowledgement(version, 100, 140).unwrap();
-    let observation = Observation { version, digest, outcome, arrival_time_us: 150, time_us: 200, stall_end_us: 0 };
+    let observation =
+        Observation { version, digest, outcome, arrival_time_us: 150, time_us: 200, stall_end_us: 0, gateway_index: 0 };
     fixture.checker.observe_result(fixture.key, observation);
     let Statistics { latency, read_latency, ack_latency, ack_read_latency, phases, .. } = fixture.get_statistics();
     let maxima_ms = [latency, read_latency, &phases[0].latency, ack_latency, ack_read_latency]
@@ -210,35 +225,40 @@ fn reject_an_acknowledgement_below_the_previous_one() {
     assert!(fixture.checker.handle_acknowledgement(Version::new(1, 12), 0, 0).is_err());
 }
 
-/// Covers the list of affected views, the undo log, and the JSON and the proportions of the transaction mix.
-#[test]
-fn track_every_view_through_the_transaction_mix() {
-    const TRANSACTION_COUNT: u64 = 4_000;
-    let Fixture { options, shard, mut checker, .. } = Fixture::new();
+/// Covers the list of affected views, the undo log, and the JSON of the transaction mix. Returns the counts of the mix.
+fn track_views_through_transactions(schema: Schema) -> WorkloadCounts {
+    let Fixture { options, shard, mut checker, .. } = Fixture::with_schema(schema);
     let mut arrivals = CommitArrivals::new(&shard, &options);
-    let mut generator = TransactionGenerator::new(options.create_random("test", 0));
+    let mut generator = TransactionGenerator::new(options.create_random("test", 0), &shard);
     let target = arrivals.draw_target(0);
     let (team, project) = (target.team, target.project);
     let issue_number = checker.model.get_team(team).list_open_issues(project)[0];
-    let views = [
+    let mut views = vec![
         View::Board { project },
         View::StatusCounts { project },
         View::IssueDetail { issue_number },
         View::MyIssues { user: 0 },
         View::Inbox { user: 0 },
     ];
-    let keys = views.map(|view| checker.open_subscription(team, view));
+    if schema == Schema::Normalized {
+        views
+            .extend((0..checker.model.get_team(team).get_user_count().min(3)).map(|user| View::WatchedIssues { user }));
+    }
+    let open_views =
+        |checker: &mut Checker| Vec::from_iter(views.iter().map(|view| checker.open_subscription(team, *view)));
+    let keys = open_views(&mut checker);
     let mut observations = Vec::new();
     for position in 11..11 + TRANSACTION_COUNT {
         generator.write_transaction(&mut checker.model, || arrivals.draw_target(0));
         serde_json::from_str::<serde_json::Value>(&generator.take_transaction(format_args!("key"))).unwrap();
         checker.finish_transaction(0);
         checker.handle_acknowledgement(Version::new(1, position), 0, 0).unwrap();
-        observations.push((position, views.map(|view| checker.model.get_team(team).evaluate_view(view))));
+        let digests = views.iter().map(|view| checker.model.get_team(team).evaluate_view(*view));
+        observations.push((position, Vec::from_iter(digests)));
     }
-    let replay_observations = |checker: &mut Checker, keys: [SubscriptionKey; 5]| {
+    let replay_observations = |checker: &mut Checker, keys: Vec<SubscriptionKey>| {
         for (position, digests) in &observations {
-            for (key, digest) in keys.into_iter().zip(*digests) {
+            for (&key, &digest) in keys.iter().zip(digests) {
                 let (version, outcome) = (Version::new(1, *position), Outcome::Changed);
                 checker.observe_result(
                     key,
@@ -249,6 +269,7 @@ fn track_every_view_through_the_transaction_mix() {
                         arrival_time_us: 0,
                         time_us: 0,
                         stall_end_us: 0,
+                        gateway_index: 0,
                     },
                 );
             }
@@ -257,12 +278,157 @@ fn track_every_view_through_the_transaction_mix() {
     };
     replay_observations(&mut checker, keys);
     // These views are created after the commits, so their history comes from the undo log.
-    let late_keys = views.map(|view| checker.open_subscription(team, view));
+    let late_keys = open_views(&mut checker);
     replay_observations(&mut checker, late_keys);
     let Statistics { checks, workload, error_messages, .. } = checker.take_statistics();
     assert_eq!(error_messages.0, Vec::<String>::new());
-    assert_eq!(checks.verified_result_count, 1 + 2 * 5 * TRANSACTION_COUNT);
+    assert_eq!(checks.verified_result_count, 1 + 2 * views.len() as u64 * TRANSACTION_COUNT);
+    workload
+}
+
+#[test]
+fn track_every_view_through_the_transaction_mix() {
+    let workload = track_views_through_transactions(Schema::Boards);
     let per_transaction = |count| count as f64 / TRANSACTION_COUNT as f64;
     assert!((2.7..3.3).contains(&per_transaction(workload.row_count)), "{} rows", workload.row_count);
     assert!((0.46..0.54).contains(&per_transaction(workload.multi_stream_commit_count)));
+}
+
+#[test]
+fn track_every_view_through_moves_and_changes_of_labels_and_watchers() {
+    let workload = track_views_through_transactions(Schema::Normalized);
+    assert!(
+        (3.2..3.9).contains(&(workload.row_count as f64 / TRANSACTION_COUNT as f64)),
+        "{} rows",
+        workload.row_count
+    );
+}
+
+#[test]
+fn load_the_same_issues_and_comments_with_both_schemas() {
+    let evaluate_inbox =
+        |schema| Fixture::with_schema(schema).checker.model.get_team(0).evaluate_view(View::Inbox { user: 0 });
+    assert_ne!(evaluate_inbox(Schema::Boards).row_count, 0);
+    assert_eq!(evaluate_inbox(Schema::Boards), evaluate_inbox(Schema::Normalized));
+}
+
+/// Returns a normalized fixture whose subscription shows an issue that was inserted at [1, 11], and the issue's number.
+fn create_guarded_fixture() -> (Fixture, u32) {
+    let mut fixture = Fixture::with_schema(Schema::Normalized);
+    let team = fixture.checker.model.get_team_mut(0);
+    let issue = team.get_issue(team.list_open_issues(0)[0]).copied();
+    let number = team.allocate_number();
+    fixture.commit_change(Change::Issue { number, issue }, (1, 11));
+    let view = View::IssueDetail { issue_number: number };
+    fixture.key = fixture.checker.open_subscription(0, view);
+    let digest = fixture.checker.model.get_team(0).evaluate_view(view);
+    fixture.observe_result((1, 11), Some(digest), Outcome::FirstResult, 0);
+    (fixture, number)
+}
+
+#[test]
+fn accept_a_denial_only_if_the_issue_was_deleted_or_rewound() {
+    type Cause = fn(&mut Fixture, u32);
+    let deny_after_delete: Cause = |fixture, number| {
+        fixture.commit_change(Change::Issue { number, issue: None }, (1, 12));
+        fixture.checker.deny_subscription(fixture.key, 0);
+    };
+    let deny_before_fork: Cause = |fixture, _| {
+        fixture.checker.deny_subscription(fixture.key, 0);
+        fixture.checker.handle_fork(Version::new(2, 10), 0).unwrap();
+    };
+    let deny_without_cause: Cause = |fixture, _| fixture.checker.deny_subscription(fixture.key, 0);
+    for (deny, expected_wrong_count) in [(deny_after_delete, 0), (deny_before_fork, 0), (deny_without_cause, 1)] {
+        let (mut fixture, number) = create_guarded_fixture();
+        deny(&mut fixture, number);
+        let checks = fixture.checker.take_statistics().checks;
+        assert_eq!(checks.wrong_result_count, expected_wrong_count);
+        assert_eq!(checks.verified_denial_count, 1 - expected_wrong_count);
+    }
+}
+
+#[test]
+fn reject_an_empty_result_of_a_deleted_issue_under_a_guard() {
+    let (mut fixture, number) = create_guarded_fixture();
+    fixture.commit_change(Change::Issue { number, issue: None }, (1, 12));
+    fixture.observe_result((1, 12), Some(Digest::from_cells(&[], 4, true)), Outcome::Changed, 0);
+    assert!(!fixture.checker.is_current(fixture.key));
+    assert_eq!(fixture.checker.take_statistics().checks.wrong_result_count, 1);
+}
+
+/// Returns a checker of a giant team at [1, 10], with a generator of its transactions.
+fn create_giant_team_checker() -> (Checker, TransactionGenerator) {
+    let mut options = WorkloadOptions::new(0.001, 3);
+    options.tenant.giant_team = true;
+    let shard = Plan::new(&options, 10).create_tenant_shard(&options, 0);
+    let loaded_shard = load_shard(&shard, &options, None, || {}).now_or_never().unwrap().unwrap();
+    let checker = Checker::new(&shard, Model::new(loaded_shard.teams), Version::new(1, 10));
+    (checker, TransactionGenerator::new(options.create_random("test", 0), &shard))
+}
+
+fn observe_change(checker: &mut Checker, key: SubscriptionKey, position: u64, digest: Digest) {
+    let (version, outcome) = (Version::new(1, position), Outcome::Changed);
+    let observation = Observation {
+        version,
+        digest: Some(digest),
+        outcome,
+        arrival_time_us: 0,
+        time_us: 0,
+        stall_end_us: 0,
+        gateway_index: 0,
+    };
+    checker.observe_result(key, observation);
+}
+
+/// Covers the ranges that select the pages to recompute, and the replay of only the issues near a page.
+#[test]
+fn track_pages_through_the_transaction_mix_and_a_large_update() {
+    let (mut checker, mut generator) = create_giant_team_checker();
+    let mut random = WorkloadOptions::new(1.0, 3).create_random("test", 1);
+    let draw_views = |_| draw_tab_views(checker.model.get_team(0), PAGED_PROJECT, 0, &mut random);
+    let pages: Vec<View> = (0..20).flat_map(draw_views).filter(|view| matches!(view, View::Page(_))).collect();
+    let open_pages =
+        |checker: &mut Checker| Vec::from_iter(pages.iter().map(|page| checker.open_subscription(0, *page)));
+    let mut keys = open_pages(&mut checker);
+    let target = Target { team: 0, project: PAGED_PROJECT, is_automated: true };
+    let mut observations = Vec::new();
+    for position in 11..500 {
+        if position == 250 {
+            generator.write_bulk_transaction(&mut checker.model, target, 5_000);
+        } else {
+            generator.write_transaction(&mut checker.model, || target);
+        }
+        checker.finish_transaction(0);
+        checker.handle_acknowledgement(Version::new(1, position), 0, 0).unwrap();
+        let digests = pages.iter().map(|page| checker.model.get_team(0).evaluate_view(*page));
+        observations.push((position, Vec::from_iter(digests)));
+    }
+    assert_ne!(observations[0].1, observations[200].1);
+    // The views of the second pass are created after the commits, so their history comes from the undo log.
+    for _ in 0..2 {
+        for (position, digests) in &observations {
+            keys.iter().zip(digests).for_each(|(key, digest)| observe_change(&mut checker, *key, *position, *digest));
+        }
+        keys.into_iter().for_each(|key| checker.close_subscription(key, 0));
+        keys = open_pages(&mut checker);
+    }
+    let Statistics { checks, error_messages, .. } = checker.take_statistics();
+    assert_eq!(error_messages.0, Vec::<String>::new());
+    assert_eq!(checks.verified_result_count as usize, 2 * pages.len() * observations.len());
+}
+
+#[test]
+fn expect_no_row_of_a_refused_transaction() {
+    let (mut checker, mut generator) = create_giant_team_checker();
+    let page = View::Page(Page::Newest { number: u32::MAX, status_filter: None });
+    let key = checker.open_subscription(0, page);
+    let initial_digest = checker.model.get_team(0).evaluate_view(page);
+    generator.write_import(&mut checker.model, 10);
+    checker.finish_transaction(0);
+    let imported_digest = checker.model.get_team(0).evaluate_view(page);
+    checker.handle_refused_transaction(0);
+    observe_change(&mut checker, key, 10, initial_digest);
+    assert!(checker.is_current(key));
+    observe_change(&mut checker, key, 11, imported_digest);
+    assert_eq!(checker.take_statistics().checks.wrong_result_count, 1);
 }

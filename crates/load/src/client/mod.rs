@@ -1,6 +1,7 @@
 //! A client of the gateway protocol that applies results strictly and resumes after a disconnect.
 
 mod error;
+mod gateway_socket;
 mod message;
 mod receive;
 mod result;
@@ -9,49 +10,53 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::Context;
 use jsonwebtoken::{EncodingKey, Header};
 use rand::Rng;
-use serde_json::{Map, Value, json};
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, Value};
 
 pub use error::ProtocolError;
+pub(crate) use gateway_socket::{GatewaySocket, TabOptions};
 pub use message::ResetReason;
 pub use result::{Cell, Column, ResultSet};
 pub use socket::Socket;
 pub use state::{ClientEvent, ClientState, Outcome, Subscription};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF_INITIAL: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 
 /// Returns an HS256 token with `claims`, which expires after `lifetime` unless `claims` has its own `exp`.
-pub fn sign_token(secret: &str, mut claims: Map<String, Value>, lifetime: Duration) -> anyhow::Result<String> {
-    claims.entry("exp").or_insert((jsonwebtoken::get_current_timestamp() + lifetime.as_secs()).into());
+pub fn sign_token(secret: &str, claims: Map<String, Value>, lifetime: Duration) -> anyhow::Result<String> {
+    sign_unparsed_claims(secret, serde_json::from_value(claims.into())?, lifetime)
+}
+
+/// As [`sign_token`], for claims whose JSON text must stay as it is.
+pub fn sign_unparsed_claims(
+    secret: &str,
+    mut claims: BTreeMap<String, Box<RawValue>>,
+    lifetime: Duration,
+) -> anyhow::Result<String> {
+    let expires_at_s = jsonwebtoken::get_current_timestamp() + lifetime.as_secs();
+    claims.entry("exp".to_owned()).or_insert(to_raw_value(&expires_at_s)?);
     Ok(jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(secret.as_bytes())?)?)
 }
 
-/// Connects to the gateway at `url` and queues `hello`.
-pub(crate) async fn connect_gateway(url: &str, token: &str, reset_differences: bool) -> anyhow::Result<Socket> {
-    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, Socket::connect(url, "/v1/live", None)).await??;
-    socket.queue_text(&json!({"type": "hello", "token": token, "reset_differences": reset_differences}).to_string());
-    Ok(socket)
-}
-
-/// Returns the delay before a reconnect: with full jitter, and doubled after each `gateway_count` failures.
-pub(crate) fn draw_backoff(random: &mut impl Rng, failure_count: u32, gateway_count: usize) -> Duration {
-    let round_count = failure_count as usize / gateway_count;
+/// Returns the delay before a reconnect: with full jitter, and doubled each time that all gateways have failed.
+pub(crate) fn draw_backoff(random: &mut impl Rng, round_count: u32) -> Duration {
     BACKOFF_INITIAL.saturating_mul(1 << round_count.min(8)).min(BACKOFF_MAX).mul_f64(random.random())
 }
 
 /// Keeps subscriptions current across disconnects, rotating through the gateways.
-pub struct LiveClient {
+pub struct LiveClient<C = Value> {
     gateway_urls: Vec<String>,
     token: String,
-    state: ClientState<Value>,
-    socket: Option<Socket>,
+    state: ClientState<C>,
+    socket: Option<GatewaySocket>,
     /// The unapplied messages of the latest read.
     received_messages: VecDeque<String>,
     has_connected: bool,
@@ -61,6 +66,13 @@ pub struct LiveClient {
 
 impl LiveClient {
     pub fn new(gateway_urls: Vec<String>, token: String) -> Self {
+        Self::with_cell_type(gateway_urls, token)
+    }
+}
+
+impl<C: Cell> LiveClient<C> {
+    /// Returns a client that stores values as `C`. Unlike [`Value`], `Box<RawValue>` keeps every digit of a number.
+    pub fn with_cell_type(gateway_urls: Vec<String>, token: String) -> Self {
         Self {
             gateway_urls,
             token,
@@ -74,12 +86,12 @@ impl LiveClient {
     }
 
     /// Adds a subscription and returns its id. The request is sent by `receive_update`.
-    pub fn subscribe(&mut self, query: &str, params: &Value) -> u32 {
-        let params = serde_json::value::to_raw_value(params).expect("a JSON value serializes to JSON");
+    pub fn subscribe(&mut self, query: &str, params: &impl Serialize) -> u32 {
+        let params = to_raw_value(params).expect("params has string keys");
         self.state.add_subscription(query.to_owned().into(), params, ())
     }
 
-    pub fn get_subscription(&self, id: u32) -> Option<&Subscription<Value, ()>> {
+    pub fn get_subscription(&self, id: u32) -> Option<&Subscription<C, ()>> {
         self.state.list_subscriptions().iter().find(|subscription| subscription.id == id)
     }
 
@@ -110,14 +122,16 @@ impl LiveClient {
 
     async fn attempt_connection(&mut self) -> anyhow::Result<()> {
         anyhow::ensure!(!self.gateway_urls.is_empty(), "the list of gateway URLs is empty");
+        let round_count = self.consecutive_failure_count / self.gateway_urls.len() as u32;
         if self.has_connected {
-            let delay = draw_backoff(&mut rand::rng(), self.consecutive_failure_count, self.gateway_urls.len());
+            let delay = draw_backoff(&mut rand::rng(), round_count);
             tokio::time::sleep(delay).await;
         }
         let url = &self.gateway_urls[self.attempt_count % self.gateway_urls.len()];
         self.attempt_count += 1;
         self.consecutive_failure_count += 1;
-        match connect_gateway(url, &self.token, true).await {
+        let options = TabOptions { reset_differences: true, is_hidden: false };
+        match GatewaySocket::connect(url, &self.token, options, round_count).await {
             Ok(socket) => {
                 self.state.handle_disconnect();
                 self.socket = Some(socket);
@@ -134,7 +148,6 @@ impl LiveClient {
     async fn exchange_messages(&mut self) -> std::io::Result<()> {
         let Some(socket) = &mut self.socket else { return Ok(()) };
         self.state.take_requests(|text| socket.queue_text(text));
-        socket.flush_output().await?;
-        socket.receive_messages(|text, _| self.received_messages.push_back(text.to_owned())).await
+        socket.exchange_messages(|text, _| self.received_messages.push_back(text.to_owned())).await
     }
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,7 +25,13 @@ impl Cell for serde_json::Value {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+impl Cell for Box<RawValue> {
+    fn parse_cell(json: &RawValue) -> Result<Self, serde_json::Error> {
+        Ok(json.to_owned())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
     #[serde(rename = "type")]

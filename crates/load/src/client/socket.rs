@@ -56,6 +56,10 @@ impl Socket {
         self.queue_frame(OpCode::Data(Data::Text), text.as_bytes());
     }
 
+    pub fn queue_ping(&mut self) {
+        self.queue_frame(OpCode::Control(Control::Ping), &[]);
+    }
+
     fn queue_frame(&mut self, opcode: OpCode, payload: &[u8]) {
         let header = FrameHeader { opcode, mask: Some(rand::random()), ..FrameHeader::default() };
         let frame = Frame::from_payload(header, payload.to_vec().into());

@@ -45,6 +45,9 @@ pub struct Digest {
 }
 
 impl Digest {
+    /// Is expected of a view whose guard has no row. No result has this digest.
+    pub const FORBIDDEN: Self = Self { row_count: 0, hash: u64::MAX };
+
     /// Hashes the row-major `cells` of a result with `column_count` columns.
     pub fn from_cells(cells: &[ValueHash], column_count: usize, is_ordered: bool) -> Self {
         let hash_cells = |cells| xxh3_64(bytemuck::cast_slice(ValueHash::peel_slice(cells)));

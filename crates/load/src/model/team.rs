@@ -2,24 +2,41 @@
 
 use rustc_hash::FxHashMap;
 
+use super::association::{Association, Associations};
 use super::digest::ValueHash;
+use super::page::{PAGED_PROJECT, SortedIssues};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
     Users,
     Issues,
     Comments,
+    // Only the normalized schema has the following tables.
+    Memberships,
+    Projects,
+    Labels,
+    IssueLabels,
+    Watchers,
 }
 
 impl Table {
-    pub const ALL: [Self; 3] = [Self::Users, Self::Issues, Self::Comments];
+    pub const ALL: [Self; 8] = [
+        Self::Users,
+        Self::Issues,
+        Self::Comments,
+        Self::Memberships,
+        Self::Projects,
+        Self::Labels,
+        Self::IssueLabels,
+        Self::Watchers,
+    ];
 
     pub fn get_name(self) -> &'static str {
-        ["users", "issues", "comments"][self as usize]
+        ["users", "issues", "comments", "memberships", "projects", "labels", "issue_labels", "watchers"][self as usize]
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Status {
     Backlog,
     Todo,
@@ -49,6 +66,8 @@ pub struct Issue {
     pub project: u16,
     pub assignee: Option<u16>,
     pub title: ValueHash,
+    /// The term that the title ends in, in a team with a paged project.
+    pub search_term: u16,
     pub status: Status,
     pub priority: u8,
 }
@@ -60,13 +79,15 @@ pub struct Comment {
     pub body: ValueHash,
 }
 
-/// A change of one row. An issue exists before its comments are inserted, and until they are deleted.
+/// A change of one row. An issue exists before its comments and associations are inserted, and until they are deleted.
 #[derive(Clone, Copy, Debug)]
 pub enum Change {
     User { index: u16, user: User },
     Issue { number: u32, issue: Option<Issue> },
     InsertComment { issue_number: u32, comment: Comment },
     DeleteComment { issue_number: u32, number: u32 },
+    InsertAssociation { issue_number: u32, association: Association },
+    DeleteAssociation { issue_number: u32, association: Association },
 }
 
 impl Change {
@@ -75,6 +96,9 @@ impl Change {
             Self::User { .. } => Table::Users,
             Self::Issue { .. } => Table::Issues,
             Self::InsertComment { .. } | Self::DeleteComment { .. } => Table::Comments,
+            Self::InsertAssociation { association, .. } | Self::DeleteAssociation { association, .. } => {
+                association.get_table()
+            }
         }
     }
 
@@ -82,7 +106,10 @@ impl Change {
         match self {
             Self::User { .. } => None,
             Self::Issue { number, .. } => Some(number),
-            Self::InsertComment { issue_number, .. } | Self::DeleteComment { issue_number, .. } => Some(issue_number),
+            Self::InsertComment { issue_number, .. }
+            | Self::DeleteComment { issue_number, .. }
+            | Self::InsertAssociation { issue_number, .. }
+            | Self::DeleteAssociation { issue_number, .. } => Some(issue_number),
         }
     }
 }
@@ -102,30 +129,56 @@ struct ProjectIssues {
 pub struct Team {
     pub id: u64,
     id_stride: u64,
+    id_offset: u64,
     /// Never decreases, so a row that a rewind discarded does not share its id with a later one.
     next_number: u32,
     pub(super) users: Vec<User>,
     pub(super) issues: FxHashMap<u32, IssueEntry>,
     pub(super) issues_by_assignee: Vec<Vec<u32>>,
     issues_by_project: Vec<ProjectIssues>,
+    /// `None` unless the team has a paged project.
+    pub(super) sorted_issues: Option<Box<SortedIssues>>,
+    /// `None` unless the schema is normalized.
+    pub(super) associations: Option<Box<Associations>>,
 }
 
 impl Team {
-    pub fn new(id: u64, id_stride: u64, user_count: usize, project_count: usize) -> Self {
+    pub fn new(id: u64, id_stride: u64, id_offset: u64, user_count: usize, project_count: usize) -> Self {
         Self {
             id,
             id_stride,
+            id_offset,
             next_number: 0,
             users: vec![User::default(); user_count],
             issues: FxHashMap::default(),
             issues_by_assignee: vec![Vec::new(); user_count],
             issues_by_project: vec![ProjectIssues::default(); project_count],
+            sorted_issues: None,
+            associations: None,
         }
     }
 
-    /// Returns the database id of this team's user, project, issue or comment `number`. Ids increase with numbers.
+    /// Makes `PAGED_PROJECT` a paged project. It must have no issue yet.
+    pub fn enable_pages(&mut self) {
+        self.sorted_issues = Some(Box::default());
+    }
+
+    /// Gives the team the labels, watchers and guards of the normalized schema.
+    pub fn enable_normalized_schema(&mut self) {
+        self.associations = Some(Box::new(Associations::new(self.id, self.users.len())));
+    }
+
+    pub fn is_normalized(&self) -> bool {
+        self.associations.is_some()
+    }
+
+    pub fn is_project_paged(&self, project: u16) -> bool {
+        project == PAGED_PROJECT && self.sorted_issues.is_some()
+    }
+
+    /// Returns the database id of this team's user, project, label, issue or comment `number`. Ids increase with numbers.
     pub fn get_id(&self, number: impl Into<u64>) -> u64 {
-        number.into() * self.id_stride + self.id
+        number.into() * self.id_stride + self.id_offset + self.id
     }
 
     pub fn allocate_number(&mut self) -> u32 {
@@ -135,6 +188,14 @@ impl Team {
 
     pub fn get_user_count(&self) -> u16 {
         self.users.len() as u16
+    }
+
+    pub fn get_project_count(&self) -> u16 {
+        self.issues_by_project.len() as u16
+    }
+
+    pub fn list_associations(&self, issue_number: u32) -> &[Association] {
+        self.associations.as_ref().map_or(&[], |associations| associations.list_for_issue(issue_number))
     }
 
     pub fn get_issue(&self, number: u32) -> Option<&Issue> {
@@ -177,7 +238,19 @@ impl Team {
                 let comment = comments.remove(comments.partition_point(|other| other.number < number));
                 Change::InsertComment { issue_number, comment }
             }
+            Change::InsertAssociation { issue_number, association } => {
+                self.get_associations_mut().insert_association(issue_number, association);
+                Change::DeleteAssociation { issue_number, association }
+            }
+            Change::DeleteAssociation { issue_number, association } => {
+                self.get_associations_mut().delete_association(issue_number, association);
+                Change::InsertAssociation { issue_number, association }
+            }
         }
+    }
+
+    fn get_associations_mut(&mut self) -> &mut Associations {
+        self.associations.as_mut().expect("only the normalized schema has associations")
     }
 
     fn get_comments_mut(&mut self, issue_number: u32) -> &mut Vec<Comment> {
@@ -186,13 +259,20 @@ impl Team {
 
     fn replace_issue(&mut self, number: u32, issue: Option<Issue>) -> Option<Issue> {
         let (previous_issue, comments) = self.issues.remove(&number).map(|entry| (entry.issue, entry.comments)).unzip();
-        if let Some(previous_issue) = previous_issue {
-            self.update_indexes(previous_issue, |numbers| numbers.retain(|other| *other != number));
+        let get_index_keys = |issue: Issue| (issue.project, issue.status == Status::Done, issue.assignee);
+        if previous_issue.map(get_index_keys) != issue.map(get_index_keys) {
+            let find_index = |numbers: &[u32]| numbers.partition_point(|other| *other < number);
+            if let Some(previous_issue) = previous_issue {
+                self.update_indexes(previous_issue, |numbers| _ = numbers.remove(find_index(numbers)));
+            }
+            if let Some(issue) = issue {
+                self.update_indexes(issue, |numbers| numbers.insert(find_index(numbers), number));
+            }
+        }
+        if let Some(sorted_issues) = &mut self.sorted_issues {
+            sorted_issues.replace_issue(number, previous_issue, issue);
         }
         if let Some(issue) = issue {
-            self.update_indexes(issue, |numbers| {
-                numbers.insert(numbers.partition_point(|other| *other < number), number)
-            });
             self.issues.insert(number, IssueEntry { issue, comments: comments.unwrap_or_default() });
         }
         previous_issue

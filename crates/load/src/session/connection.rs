@@ -4,53 +4,98 @@ use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use serde_json::{Map, json};
+use tokio_tungstenite::tungstenite;
 
 use super::tab::Disconnect;
 use super::{Session, SessionHandle};
-use crate::client::{Socket, connect_gateway, draw_backoff, sign_token};
+use crate::client::{GatewaySocket, TabOptions, draw_backoff, sign_token};
+use crate::workload::TabAction;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A fixed expiry gives all connections of an antagonist the same token.
+const ANTAGONIST_TOKEN_EXPIRY_S: u32 = u32::MAX;
 
 impl SessionHandle {
     /// Keeps tab `tab_index` connected until the task is aborted.
     pub(super) async fn run_tab(self, tab_index: usize) {
         let gateway_urls = &self.primary.endpoints.gateway_urls;
         let (mut gateway_index, mut failure_count) = (rand::random_range(..gateway_urls.len()), 0);
+        let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
         loop {
-            let cause = match Box::pin(self.connect_tab(tab_index, &gateway_urls[gateway_index])).await {
+            while self.is_tab_idle(tab_index) {
+                wakeup.notified().await;
+            }
+            if self.get_antagonist().is_some_and(|plan| plan.action == TabAction::Connect) {
+                gateway_index = 0;
+            }
+            self.borrow_session().viewers.tabs[tab_index].gateway_index = gateway_index;
+            let round_count = failure_count / gateway_urls.len() as u32;
+            let cause = match Box::pin(self.connect_tab(tab_index, &gateway_urls[gateway_index], round_count)).await {
                 Ok(socket) => self.serve_connection(tab_index, socket, &mut failure_count).await,
                 Err(error) => {
-                    self.borrow_session().last_connect_error = Some(error.context(gateway_urls[gateway_index].clone()));
+                    self.handle_connect_error(tab_index, error.context(gateway_urls[gateway_index].clone()));
                     Disconnect::Failed
                 }
             };
             gateway_index = (gateway_index + rand::random_range(1..gateway_urls.len().max(2))) % gateway_urls.len();
             if cause == Disconnect::Failed {
-                let delay = draw_backoff(&mut rand::rng(), failure_count, gateway_urls.len());
+                let delay = draw_backoff(&mut rand::rng(), failure_count / gateway_urls.len() as u32);
                 failure_count += 1;
                 tokio::time::sleep(delay).await;
             }
         }
     }
 
-    async fn connect_tab(&self, tab_index: usize, gateway_url: &str) -> anyhow::Result<Socket> {
-        let claims = {
+    /// Only an antagonist's tab waits without a connection while it has no subscription.
+    fn is_tab_idle(&self, tab_index: usize) -> bool {
+        let tab = &self.borrow_session().viewers.tabs[tab_index];
+        tab.is_antagonist && !tab.has_subscriptions()
+    }
+
+    fn handle_connect_error(&self, tab_index: usize, error: anyhow::Error) {
+        let Session { checker, viewers, last_connect_error, .. } = &mut *self.borrow_session();
+        if let Some(tungstenite::Error::Http(response)) = error.downcast_ref() {
+            let cause = format!("status {}", response.status().as_u16());
+            viewers.tabs[tab_index].handle_connection_refusal(&cause, checker, self.clock.get_time_us());
+        }
+        *last_connect_error = Some(error);
+    }
+
+    async fn connect_tab(
+        &self,
+        tab_index: usize,
+        gateway_url: &str,
+        round_count: u32,
+    ) -> anyhow::Result<GatewaySocket> {
+        let mut claims = {
             let session = self.borrow_session();
             let tab = &session.viewers.tabs[tab_index];
             let team = session.checker.model.get_team(tab.team);
-            Map::from_iter([
-                ("team_id".into(), team.id.into()),
-                ("sub".into(), team.get_id(tab.user).to_string().into()),
-            ])
+            let mut claims = Map::new();
+            if !team.is_normalized() {
+                claims.insert("team_id".into(), team.id.into());
+            }
+            claims.insert("sub".into(), team.get_id(tab.user).to_string().into());
+            claims
         };
+        if self.get_antagonist().is_some() {
+            claims.insert("exp".into(), ANTAGONIST_TOKEN_EXPIRY_S.into());
+        }
         let token = sign_token(&self.primary.endpoints.jwt_secret, claims, TOKEN_LIFETIME)?;
-        let socket = connect_gateway(gateway_url, &token, self.requests_reset_differences).await?;
-        let tab = &mut self.borrow_session().viewers.tabs[tab_index];
-        (tab.pending_disconnect, tab.last_activity_time_us) = (None, self.clock.get_time_us());
+        let count_visible_tabs = |tab_count: usize| (tab_count as f64 * self.visible_share) as usize;
+        let is_hidden = count_visible_tabs(tab_index + 1) == count_visible_tabs(tab_index);
+        let options = TabOptions { reset_differences: self.requests_reset_differences, is_hidden };
+        let socket = GatewaySocket::connect(gateway_url, &token, options, round_count).await?;
+        self.borrow_session().viewers.tabs[tab_index].pending_disconnect = None;
         Ok(socket)
     }
 
-    async fn serve_connection(&self, tab_index: usize, mut socket: Socket, failure_count: &mut u32) -> Disconnect {
+    async fn serve_connection(
+        &self,
+        tab_index: usize,
+        mut socket: GatewaySocket,
+        failure_count: &mut u32,
+    ) -> Disconnect {
         let wakeup = self.borrow_session().viewers.tabs[tab_index].wakeup.clone();
         let mut sent_sync_version = None;
         let cause = loop {
@@ -58,13 +103,13 @@ impl SessionHandle {
                 break cause;
             }
             let stall_end_us = self.borrow_session().viewers.tabs[tab_index].stall_end_us;
-            if stall_end_us > self.clock.get_time_us() {
-                Box::pin(tokio::time::sleep_until(self.clock.get_instant(stall_end_us))).await;
-            }
             let exchange_messages = async {
-                socket.flush_output().await?;
+                if stall_end_us > self.clock.get_time_us() {
+                    socket.flush_output().await?;
+                    Box::pin(tokio::time::sleep_until(self.clock.get_instant(stall_end_us))).await;
+                }
                 socket
-                    .receive_messages(|text, arrival_time| self.handle_tab_message(tab_index, text, arrival_time))
+                    .exchange_messages(|text, arrival_time| self.handle_tab_message(tab_index, text, arrival_time))
                     .await
             };
             tokio::select! {
@@ -91,7 +136,7 @@ impl SessionHandle {
     fn queue_requests(
         &self,
         tab_index: usize,
-        socket: &mut Socket,
+        socket: &mut GatewaySocket,
         sent_sync_version: &mut Option<Version>,
     ) -> Option<Disconnect> {
         let tab = &mut self.borrow_session().viewers.tabs[tab_index];

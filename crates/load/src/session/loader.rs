@@ -6,7 +6,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::primary::PrimaryClient;
 use crate::model::Team;
-use crate::workload::{LoadBatches, RowGenerator, Shard, WorkloadOptions};
+use crate::workload::{LoadBatches, RowGenerator, Schema, Shard, WorkloadOptions, populate_normalized_tables};
 
 const BATCH_ROW_COUNT: usize = 5_000;
 const CONCURRENT_REQUEST_COUNT: usize = 4;
@@ -25,7 +25,7 @@ pub async fn load_shard(
     primary: Option<&PrimaryClient>,
     mut report_team: impl FnMut(),
 ) -> anyhow::Result<LoadedShard> {
-    let (mut loaded_shard, mut batches) = (LoadedShard::default(), LoadBatches::default());
+    let (mut loaded_shard, mut batches) = (LoadedShard::default(), LoadBatches::new(shard.schema));
     let mut requests = FuturesUnordered::new();
     let mut send_batches = async |batches: &mut LoadBatches, row_count_min, pending_count_max| {
         while let Some((row_count, body)) = batches.take_batch(row_count_min) {
@@ -40,11 +40,25 @@ pub async fn load_shard(
         anyhow::Ok(())
     };
     for plan in &shard.teams {
-        let mut team = Team::new(plan.id, shard.id_stride, plan.user_count as usize, plan.projects.len());
-        let mut rows = RowGenerator::new(options.create_random("rows", plan.id));
+        let mut team =
+            Team::new(plan.id, shard.id_stride, shard.id_offset, plan.user_count as usize, plan.projects.len());
+        let mut rows = RowGenerator::new(options.create_random("rows", plan.id + shard.id_offset), shard);
+        if plan.has_paged_project() {
+            team.enable_pages();
+        }
+        if shard.schema == Schema::Normalized {
+            team.enable_normalized_schema();
+            populate_normalized_tables(&team, &mut batches);
+        }
         rows.populate_users(&mut team, &mut batches);
         for project in 0..plan.projects.len() as u16 {
-            rows.populate_project(&mut team, plan, project, options.history_scale, &mut batches);
+            for index in 0..plan.projects[usize::from(project)].paged_issue_count {
+                rows.populate_paged_issue(&mut team, index, &mut batches);
+                send_batches(&mut batches, BATCH_ROW_COUNT, CONCURRENT_REQUEST_COUNT - 1).await?;
+            }
+            if !team.is_project_paged(project) {
+                rows.populate_project(&mut team, plan, project, options.history_scale, &mut batches);
+            }
             send_batches(&mut batches, BATCH_ROW_COUNT, CONCURRENT_REQUEST_COUNT - 1).await?;
         }
         loaded_shard.teams.push(team);

@@ -2,6 +2,7 @@
 //!
 //! Acknowledgements and deliveries are therefore timed on one clock.
 
+mod antagonist;
 mod commits;
 mod connection;
 mod loader;
@@ -23,9 +24,9 @@ use tokio::time::Instant;
 
 use crate::bench::{Fault, FaultAction};
 use crate::check::Checker;
-use crate::model::{Digest, Model, View};
+use crate::model::{Digest, Model};
 use crate::statistics::{Schedule, Statistics};
-use crate::workload::{Shard, WorkloadOptions};
+use crate::workload::{AntagonistPlan, Shard, Tenant, WorkloadOptions};
 use commits::CommitSource;
 pub use loader::{LoadedShard, load_shard};
 use primary::UNAVAILABILITY_TIMEOUT;
@@ -35,7 +36,6 @@ use viewers::Viewers;
 /// The resolution of arrival times. The lag that it causes is part of every latency that starts at an arrival.
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SILENCE_CHECK_INTERVAL_US: u64 = 1_000_000;
 /// The number of initial tabs that may await their first results at once.
 const OPENING_TAB_COUNT_MAX: usize = 100;
 /// How long the initial tabs may make no progress. It covers engines that are still applying the bulk load.
@@ -70,7 +70,6 @@ struct Session {
     checker: Checker,
     commits: CommitSource,
     viewers: Viewers,
-    has_commits: bool,
     last_connect_error: Option<anyhow::Error>,
 }
 
@@ -82,6 +81,8 @@ pub struct SessionHandle {
     writer_wakeup: Rc<Notify>,
     clock: Clock,
     requests_reset_differences: bool,
+    visible_share: f64,
+    tenant: Option<Tenant>,
 }
 
 impl SessionHandle {
@@ -93,21 +94,28 @@ impl SessionHandle {
         primary: Rc<PrimaryClient>,
     ) -> anyhow::Result<Self> {
         let mut checker = Checker::new(shard, Model::new(loaded_shard.teams), primary.fetch_status().await?.version);
+        checker.engine_indexes = primary.endpoints.find_first_engines(shard.teams.iter().map(|team| team.partition));
         checker.recorder.statistics.workload.loaded_row_count = loaded_shard.row_count;
         checker.recorder.statistics.workload.loaded_bytes = loaded_shard.request_bytes;
         let (commits, viewers) = (CommitSource::new(shard, options), Viewers::new(shard, options));
-        let session = Session { checker, commits, viewers, has_commits: !options.no_commits, last_connect_error: None };
+        let session = Session { checker, commits, viewers, last_connect_error: None };
         Ok(Self {
             session: Rc::new(session.into()),
             primary,
             writer_wakeup: Rc::default(),
             clock: Clock(Instant::now()),
             requests_reset_differences: !options.whole_resets,
+            visible_share: options.visible_share,
+            tenant: shard.tenant,
         })
     }
 
     fn borrow_session(&self) -> RefMut<'_, Session> {
         self.session.borrow_mut()
+    }
+
+    fn get_antagonist(&self) -> Option<AntagonistPlan> {
+        self.tenant?.get_antagonist()
     }
 
     pub fn read_statistics<T>(&self, read: impl FnOnce(&Statistics) -> T) -> T {
@@ -119,18 +127,29 @@ impl SessionHandle {
         let load_version = self.borrow_session().checker.get_acknowledged_version();
         let mut unopened_indexes = 0..self.borrow_session().viewers.tabs.len();
         let (mut opening_indexes, mut last_progress_time, mut last_sync_time) =
-            (Vec::new(), Instant::now(), Instant::now());
+            (Vec::<usize>::new(), Instant::now(), Instant::now());
         while !(unopened_indexes.is_empty() && opening_indexes.is_empty()) {
             tokio::time::sleep(TICK_INTERVAL).await;
             let Session { checker, viewers, last_connect_error, .. } = &mut *self.borrow_session();
+            for &index in &opening_indexes {
+                let tab = &mut viewers.tabs[index];
+                if tab.has_reached(load_version) {
+                    tab.open_guarded_views(checker, &mut viewers.random);
+                }
+            }
             for _ in opening_indexes.extract_if(.., |index: &mut usize| viewers.tabs[*index].has_reached(load_version))
             {
                 report_tab();
                 last_progress_time = Instant::now();
             }
             for index in unopened_indexes.by_ref().take(OPENING_TAB_COUNT_MAX - opening_indexes.len()) {
-                let tab = &mut viewers.tabs[index];
-                tab.replace_subscriptions(View::QUERY_NAMES.len(), checker, &mut viewers.random, 0);
+                match self.get_antagonist() {
+                    None => viewers.tabs[index].open_unguarded_views(checker, &mut viewers.random),
+                    Some(plan) if plan.has_initial_subscriptions() => {
+                        viewers.subscribe_antagonist(&plan, index, checker, 0)
+                    }
+                    Some(_) => {}
+                }
                 tasks.spawn_local(self.clone().run_tab(index));
                 opening_indexes.push(index);
             }
@@ -163,15 +182,19 @@ impl SessionHandle {
         let mut fault_times_us: Vec<_> = faults.iter().map(|fault| fault.0).collect();
         fault_times_us.dedup();
         self.borrow_session().checker.recorder.schedule = Schedule { start_us, end_us, fault_times_us };
-        let mut next_silence_check_us = origin_us;
+        let mut next_action_us = start_us;
         loop {
             self.wait_for_next_tick(origin_us).await;
-            let Session { checker, commits, viewers, has_commits, .. } = &mut *self.borrow_session();
+            let Session { checker, commits, viewers, .. } = &mut *self.borrow_session();
             let now_us = self.clock.get_time_us();
             let limit_us = now_us.min(end_us) - origin_us;
             let is_caught_up = commits.generate_transactions(checker, origin_us, limit_us, now_us);
             self.writer_wakeup.notify_one();
             viewers.generate_churn(checker, origin_us, limit_us);
+            if let Some(plan) = self.get_antagonist().filter(|_| next_action_us < now_us.min(end_us)) {
+                viewers.apply_antagonist_action(&plan, checker, next_action_us);
+                next_action_us += antagonist::ACTION_INTERVAL_US;
+            }
             while let Some((time_us, action)) = faults.pop_front_if(|fault| fault.0 <= now_us) {
                 match action {
                     FaultAction::Reconnect => viewers.reconnect_all_tabs(),
@@ -181,11 +204,10 @@ impl SessionHandle {
                     _ => {}
                 }
             }
-            if *has_commits && now_us >= next_silence_check_us {
-                next_silence_check_us = now_us + SILENCE_CHECK_INTERVAL_US;
-                viewers.reconnect_silent_tabs(origin_us, now_us);
-            }
             if is_caught_up && now_us >= end_us {
+                if let Some(plan) = self.get_antagonist() {
+                    viewers.finish_antagonist_actions(&plan, checker, now_us);
+                }
                 return;
             }
         }
@@ -274,7 +296,9 @@ impl Session {
             recorder
                 .record_error(|| format!("the log ends at {final_version}, below the commit {acknowledged_version}"));
         }
-        for tab in self.viewers.tabs.iter().filter(|tab| tab.has_reached(acknowledged_version)) {
+        for tab in
+            self.viewers.tabs.iter().filter(|tab| tab.has_subscriptions() && tab.has_reached(acknowledged_version))
+        {
             self.checker.recorder.statistics.final_counts.connection_count += 1;
             for subscription in tab.client.list_subscriptions() {
                 self.checker.check_final_result(subscription.tag.key, Digest::from_result(&subscription.result));

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use livejoin_cluster::{Member, MemberState, Placement};
+use livejoin_data::PartitionId;
 use livejoin_progress::Version;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -19,8 +21,28 @@ const POST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Endpoints {
     pub primary_urls: Vec<String>,
     pub gateway_urls: Vec<String>,
+    pub engine_names: Vec<String>,
     pub admin_token: String,
     pub jwt_secret: String,
+}
+
+impl Endpoints {
+    /// Returns the index of the engine that serves each of `partitions` while all are healthy, or 0 without engines.
+    pub fn find_first_engines(&self, partitions: impl Iterator<Item = u32>) -> Vec<usize> {
+        // The first choice depends only on the names.
+        let create_member = |name: &String| Member {
+            name: name.clone(),
+            machine: String::new(),
+            address: Default::default(),
+            state: MemberState::Ready,
+        };
+        let placement = Placement::new(&self.engine_names.iter().map(create_member).collect::<Vec<_>>());
+        let find_index = |partition| {
+            let engine = placement.get_replicas(PartitionId(partition)).next()?;
+            self.engine_names.iter().position(|name| *name == engine.name)
+        };
+        partitions.map(|partition| find_index(partition).unwrap_or(0)).collect()
+    }
 }
 
 #[derive(Deserialize)]
@@ -29,6 +51,15 @@ pub struct Status {
     /// The first version of each timeline after the initial one. Only `/v1/status` lists them.
     #[serde(default)]
     pub forks: Vec<Version>,
+}
+
+/// An answer that a retry would not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{url} answered {status}: {body}")]
+pub struct Refusal {
+    url: String,
+    pub status: StatusCode,
+    body: String,
 }
 
 pub struct PrimaryClient {
@@ -80,7 +111,7 @@ impl PrimaryClient {
                     return serde_json::from_str(&body).with_context(|| format!("{url}: {body}"));
                 }
                 Ok((StatusCode::SERVICE_UNAVAILABLE, body)) => body,
-                Ok((status, body)) => bail!("{url} answered {status}: {body}"),
+                Ok((status, body)) => bail!(Refusal { url, status, body }),
                 Err(error) => error.to_string(),
             };
             ensure!(Instant::now() < deadline, "no primary served {path} within {UNAVAILABILITY_TIMEOUT:?}: {cause}");

@@ -7,15 +7,13 @@ use rand::rngs::SmallRng;
 
 use super::tab::{Disconnect, Tab};
 use crate::check::Checker;
-use crate::model::View;
-use crate::workload::{PoissonProcess, Shard, WorkloadOptions, specified};
+use crate::workload::{
+    PROJECT_VIEW_COUNT, PoissonProcess, Shard, TAB_VIEW_COUNT, TAB_VIEW_COUNT_MAX, Tenant, WorkloadOptions, specified,
+};
 
 /// The share of navigations in which two tabs of a team exchange projects, which keeps the viewers per project
 /// constant. Each replaces 3 subscriptions. The other navigations open another issue.
 const PROJECT_EXCHANGE_SHARE: f64 = 0.1;
-const PROJECT_QUERY_COUNT: usize = 3;
-/// A quiet connection gets an update about every 20 s while the log moves, so a longer silence is a dead gateway.
-const SILENCE_TIMEOUT_US: u64 = 30_000_000;
 
 pub struct Viewers {
     /// Grouped by team.
@@ -30,24 +28,29 @@ pub struct Viewers {
 impl Viewers {
     pub fn new(shard: &Shard, options: &WorkloadOptions) -> Self {
         let (mut tabs, mut tab_ranges) = (Vec::new(), Vec::new());
+        let is_antagonist = shard.tenant.and_then(Tenant::get_antagonist).is_some();
         // Keeps evenly spaced tabs, so that their number is exact.
         let mut tab_credit = 0.0;
         let mut is_open = |_: &Tab| {
             tab_credit = tab_credit % 1.0 + options.tab_share;
-            tab_credit >= 1.0
+            tab_credit >= 1.0 || is_antagonist
         };
         for (team, plan) in shard.teams.iter().enumerate() {
             let projects = (0..).zip(&plan.projects).flat_map(|(index, plan)| (0..plan.tab_count).map(move |_| index));
             let users = (0..plan.count_online_users() as u16).cycle();
             let first_index = tabs.len();
-            tabs.extend(projects.zip(users).map(|(project, user)| Tab::new(team, user, project)).filter(&mut is_open));
+            tabs.extend(
+                projects
+                    .zip(users)
+                    .map(|(project, user)| Tab::new(team, user, project, is_antagonist))
+                    .filter(&mut is_open),
+            );
             tab_ranges.push(first_index..tabs.len());
         }
         let scale = if options.no_commits { 0.0 } else { options.scale * options.tab_share * shard.activity_share };
         let replacement_rate = specified::NEW_CONNECTIONS_PER_S * scale;
-        let subscription_rate =
-            specified::NEW_SUBSCRIPTIONS_PER_S * scale - replacement_rate * View::QUERY_NAMES.len() as f64;
-        let subscriptions_per_navigation = 1.0 + PROJECT_EXCHANGE_SHARE * (2 * PROJECT_QUERY_COUNT - 1) as f64;
+        let subscription_rate = specified::NEW_SUBSCRIPTIONS_PER_S * scale - replacement_rate * TAB_VIEW_COUNT as f64;
+        let subscriptions_per_navigation = 1.0 + PROJECT_EXCHANGE_SHARE * (2 * PROJECT_VIEW_COUNT - 1) as f64;
         let create_process = |rate, purpose| PoissonProcess::new(rate, options.create_random(purpose, shard.index));
         Self {
             tabs,
@@ -66,7 +69,7 @@ impl Viewers {
         while let Some(offset_us) = self.replacements.take_arrival(limit_us) {
             let time_us = origin_us + offset_us;
             let Some(index) = self.choose_reading_tab(0..self.tabs.len(), time_us) else { continue };
-            self.tabs[index].replace_subscriptions(View::QUERY_NAMES.len(), checker, &mut self.random, time_us);
+            self.tabs[index].replace_subscriptions(TAB_VIEW_COUNT_MAX, checker, &mut self.random, time_us);
             self.tabs[index].request_disconnect(Disconnect::Replaced);
             checker.recorder.statistics.workload.new_connection_count +=
                 u64::from(checker.recorder.schedule.is_measured(time_us));
@@ -82,7 +85,7 @@ impl Viewers {
         let other_index = self.choose_reading_tab(team_tabs, time_us).unwrap_or(index);
         for (index, project) in [(index, self.tabs[other_index].project), (other_index, self.tabs[index].project)] {
             self.tabs[index].project = project;
-            self.tabs[index].replace_subscriptions(PROJECT_QUERY_COUNT, checker, &mut self.random, time_us);
+            self.tabs[index].replace_subscriptions(PROJECT_VIEW_COUNT, checker, &mut self.random, time_us);
         }
     }
 
@@ -100,15 +103,6 @@ impl Viewers {
         for tab in self.tabs.iter_mut().filter(|_| self.random.random_bool(share)) {
             tab.stall_end_us = end_us;
             tab.wakeup.notify_one();
-        }
-    }
-
-    /// Reconnects the tabs that have received nothing for too long, although the log has moved since `origin_us`.
-    pub fn reconnect_silent_tabs(&mut self, origin_us: u64, time_us: u64) {
-        for tab in &mut self.tabs {
-            if origin_us.max(tab.last_activity_time_us).max(tab.stall_end_us) + SILENCE_TIMEOUT_US < time_us {
-                tab.request_disconnect(Disconnect::Failed);
-            }
         }
     }
 }

@@ -11,12 +11,14 @@ use livejoin_progress::Version;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::primary::{RETRY_INTERVAL, UNAVAILABILITY_TIMEOUT};
+use super::primary::{RETRY_INTERVAL, Refusal, UNAVAILABILITY_TIMEOUT};
 use super::{Session, SessionHandle};
 use crate::client::Socket;
 
 /// The writer changes primary after this long without an acknowledgement.
 const ACK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for the tenant of a variant, whose large transactions must not be sent again while they execute.
+const TENANT_ACK_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 /// Later transactions wait in the session until earlier ones are acknowledged.
@@ -53,6 +55,10 @@ fn convert_interruption(error: impl Into<anyhow::Error>) -> StreamError {
 impl SessionHandle {
     /// Runs until the session cannot continue, and returns the cause.
     pub async fn run_writer(&self) -> anyhow::Error {
+        if self.borrow_session().commits.has_imports() {
+            let Err(error) = self.post_transactions().await;
+            return error;
+        }
         let mut last_progress_time = Instant::now();
         loop {
             if let Err(error) = self.follow_forks().await {
@@ -70,6 +76,27 @@ impl SessionHandle {
                 }
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Sends one transaction at a time over HTTP, where the refusal of a large one is an ordinary answer.
+    async fn post_transactions(&self) -> anyhow::Result<std::convert::Infallible> {
+        loop {
+            self.writer_wakeup.notified().await;
+            let Some(line) = self.borrow_session().commits.list_unacknowledged().front().cloned() else { continue };
+            let result = self.primary.post_request("/v1/transactions", line.into_bytes()).await;
+            let Session { checker, commits, .. } = &mut *self.borrow_session();
+            let time_us = self.clock.get_time_us();
+            match result {
+                Ok(version) => checker.handle_acknowledgement(version, time_us, time_us)?,
+                Err(error) => {
+                    let refusal: Refusal = error.downcast()?;
+                    ensure!(matches!(refusal.status.as_u16(), 400 | 413), refusal);
+                    checker.recorder.record_refusal(format!("transaction: status {}", refusal.status.as_u16()));
+                    checker.handle_refused_transaction(time_us);
+                }
+            }
+            commits.remove_oldest();
         }
     }
 
@@ -95,6 +122,7 @@ impl SessionHandle {
         let connect_result = tokio::time::timeout(ACK_TIMEOUT, connect).await.map_err(convert_interruption)?;
         let mut socket = connect_result.map_err(convert_interruption)?;
         let (connect_time, mut in_flight_count) = (Instant::now(), 0);
+        let ack_timeout = if self.tenant.is_some() { TENANT_ACK_TIMEOUT } else { ACK_TIMEOUT };
         let mut timeout_checks = tokio::time::interval(TIMEOUT_CHECK_INTERVAL);
         loop {
             if self.borrow_session().commits.list_unacknowledged().is_empty() {
@@ -104,7 +132,7 @@ impl SessionHandle {
                 }
             }
             self.queue_transactions(&mut socket, &mut in_flight_count);
-            let flush_result = tokio::time::timeout(ACK_TIMEOUT, socket.flush_output()).await;
+            let flush_result = tokio::time::timeout(ack_timeout, socket.flush_output()).await;
             flush_result.map_err(convert_interruption)?.map_err(convert_interruption)?;
             let (previous_count, mut result) = (in_flight_count, Ok(()));
             let handle_text = |text: &str, arrival_time| {
@@ -121,8 +149,8 @@ impl SessionHandle {
             result.and(receive_result.map_err(convert_interruption))?;
             if in_flight_count < previous_count {
                 *last_progress_time = Instant::now();
-            } else if connect_time.max(*last_progress_time).elapsed() > ACK_TIMEOUT {
-                return Err(convert_interruption(anyhow!("no acknowledgement within {ACK_TIMEOUT:?}")));
+            } else if connect_time.max(*last_progress_time).elapsed() > ack_timeout {
+                return Err(convert_interruption(anyhow!("no acknowledgement within {ack_timeout:?}")));
             }
         }
     }

@@ -11,6 +11,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, LogNormal, Pareto};
 
+use super::schema::Schema;
+use super::tenant::{Tenant, TenantOptions};
+use crate::model::PAGED_PROJECT;
+
 /// The peak workload at scale 1.
 pub mod specified {
     pub const TEAM_COUNT: f64 = 40_000.0;
@@ -63,6 +67,9 @@ pub struct WorkloadOptions {
     /// Commit nothing and keep every subscription, to measure the idle cost
     #[arg(long)]
     pub no_commits: bool,
+    /// The share of the tabs that are visible. A hidden tab asks for a heartbeat every 29 s instead of every 5 s
+    #[arg(long, default_value = "1", value_parser = |text: &str| parse_number(text, 0.0, 1.0))]
+    pub visible_share: f64,
     /// Do not request resets as differences, so that a rewind sends whole results
     #[arg(long)]
     pub whole_resets: bool,
@@ -72,9 +79,15 @@ pub struct WorkloadOptions {
     /// Add one board with this many tabs and 1 commit/s
     #[arg(long, default_value_t = 0)]
     pub hot_view_tabs: u32,
+    /// The SQL schema that stores the data
+    #[arg(long, default_value = "boards", help_heading = "Variants")]
+    pub schema: Schema,
+
+    #[command(flatten)]
+    pub tenant: TenantOptions,
 }
 
-fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
+pub(super) fn parse_number(text: &str, minimum: f64, maximum: f64) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number| (minimum..=maximum).contains(number));
     number.ok_or_else(|| format!("expected a number from {minimum} to {maximum}"))
 }
@@ -89,9 +102,12 @@ impl WorkloadOptions {
             seed,
             partition_count: None,
             no_commits: false,
+            visible_share: 1.0,
             whole_resets: false,
             hot_team_share: 0.0,
             hot_view_tabs: 0,
+            schema: Schema::Boards,
+            tenant: TenantOptions::default(),
         }
     }
 
@@ -117,6 +133,8 @@ pub struct ProjectPlan {
     pub tab_count: u32,
     /// Commits per second in addition to those of the rotating set of active projects.
     pub commit_rate: f64,
+    /// The size of a paged project. It is 0 for a board, whose size is random.
+    pub paged_issue_count: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -136,6 +154,10 @@ impl TeamPlan {
         ((f64::from(self.count_tabs()) / TABS_PER_ONLINE_USER).round() as u32).min(self.user_count)
     }
 
+    pub fn has_paged_project(&self) -> bool {
+        self.projects[usize::from(PAGED_PROJECT)].paged_issue_count > 0
+    }
+
     fn sum_commit_rates(&self) -> f64 {
         self.projects.iter().map(|project| project.commit_rate).sum()
     }
@@ -147,12 +169,17 @@ pub struct Shard {
     pub teams: Vec<TeamPlan>,
     /// Exceeds every team id. A row's id is its number within its team times `id_stride`, plus the team's id.
     pub id_stride: u64,
+    /// Is added to the row ids of a team that several shards share.
+    pub id_offset: u64,
     /// This shard's share of the commits by people and of the churn.
     pub activity_share: f64,
     /// Distinguishes the random sequences of different shards.
     pub index: u64,
     /// Every worker models a replicated shard, and submits the same transactions with the same idempotency keys.
     pub is_replicated: bool,
+    /// `None` for a shard of the default workload.
+    pub tenant: Option<Tenant>,
+    pub schema: Schema,
 }
 
 pub struct Plan {
@@ -160,6 +187,7 @@ pub struct Plan {
     partitions: Vec<Vec<TeamPlan>>,
     team_count: u64,
     partition_count: u32,
+    schema: Schema,
 }
 
 impl Plan {
@@ -175,11 +203,20 @@ impl Plan {
         let mut partitions: Vec<_> = teams_by_partition.into_values().collect();
         partitions.shuffle(&mut random);
         assign_automation_rates(&mut partitions, options, &mut random);
-        Self { partitions, team_count, partition_count }
+        Self { partitions, team_count, partition_count, schema: options.schema }
     }
 
     pub fn iterate_teams(&self) -> impl Iterator<Item = &TeamPlan> {
         self.partitions.iter().flatten()
+    }
+
+    /// Exceeds the id of every team, including that of `--hot-view-tabs`.
+    pub(super) fn get_id_stride(&self) -> u64 {
+        self.team_count + 2
+    }
+
+    pub(super) fn get_partition_count(&self) -> u32 {
+        self.partition_count
     }
 
     /// Returns the number of partitions that hold a team.
@@ -209,10 +246,13 @@ impl Plan {
         let activity_share = f64::from(worker_loads[worker_index].1) / f64::from(total_tab_count);
         Shard {
             teams,
-            id_stride: self.team_count + 2,
+            id_stride: self.get_id_stride(),
+            id_offset: 0,
             activity_share,
             index: worker_index as u64,
             is_replicated: false,
+            tenant: None,
+            schema: self.schema,
         }
     }
 
@@ -223,9 +263,18 @@ impl Plan {
             id,
             partition: get_partition(Datum::Integer(id as i64), self.partition_count).0,
             user_count: HOT_VIEW_USER_COUNT,
-            projects: vec![ProjectPlan { tab_count, commit_rate: HOT_BOARD_COMMITS_PER_S }],
+            projects: vec![ProjectPlan { tab_count, commit_rate: HOT_BOARD_COMMITS_PER_S, paged_issue_count: 0 }],
         };
-        Shard { teams: vec![team], id_stride: id + 1, activity_share: 0.0, index: u64::MAX, is_replicated: true }
+        Shard {
+            teams: vec![team],
+            id_stride: self.get_id_stride(),
+            id_offset: 0,
+            activity_share: 0.0,
+            index: u64::MAX,
+            is_replicated: true,
+            tenant: None,
+            schema: self.schema,
+        }
     }
 }
 
@@ -241,7 +290,7 @@ pub(super) fn draw_lognormal(random: &mut SmallRng, median: f64, sigma: f64) -> 
 }
 
 /// Draws the tabs of one viewed project: median 3, mean 3.45, 99th percentile 20, maximum 100.
-fn draw_tab_count(random: &mut SmallRng) -> u32 {
+pub(super) fn draw_tab_count(random: &mut SmallRng) -> u32 {
     if random.random_bool(0.03) {
         return Pareto::new(10.0f64, 1.585).expect("parameters are positive").sample(random).min(100.0) as u32;
     }
@@ -255,7 +304,7 @@ fn assign_viewers(teams: &mut [TeamPlan], options: &WorkloadOptions, random: &mu
     let hot_tab_count = options.scale_count(specified::HOT_BOARD_COUNT * specified::HOT_BOARD_TAB_COUNT);
     let tab_count = (hot_tab_count / hot_board_count) as u32;
     for team in &mut teams[..hot_board_count] {
-        team.projects[0] = ProjectPlan { tab_count, commit_rate: HOT_BOARD_COMMITS_PER_S };
+        team.projects[0] = ProjectPlan { tab_count, commit_rate: HOT_BOARD_COMMITS_PER_S, paged_issue_count: 0 };
     }
     let mut remaining_count =
         options.scale_count(specified::CONNECTION_COUNT) as u32 - tab_count * hot_board_count as u32;

@@ -3,16 +3,22 @@
 //! The mix averages 3 rows, half of it spans streams, and every insert is paired with a delete in the same project, so
 //! result sizes stay constant over a run of any length.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::rows::{RowGenerator, RowWriter};
-use super::text::TextKind;
-use crate::model::{Change, Issue, Model, Status, Table};
+use super::plan::Shard;
+use super::rows::{RowGenerator, RowWriter, write_association};
+use crate::model::{Association, Change, Issue, Model, PAGED_PROJECT, Status, Table};
 
 /// The share of people's commits that edit a profile.
 const PROFILE_EDIT_SHARE: f64 = 0.01;
+/// With the normalized schema, the share of the commits in which two issues exchange their projects.
+const MOVE_SHARE: f64 = 0.02;
+/// With the normalized schema, the share of the other commits that also replace the labels and watchers of an issue.
+const ASSOCIATION_EDIT_SHARE: f64 = 0.05;
 
 /// The project that a transaction writes to. `team` indexes the shard's teams.
 #[derive(Clone, Copy)]
@@ -29,8 +35,8 @@ pub struct TransactionGenerator {
 }
 
 impl TransactionGenerator {
-    pub fn new(random: SmallRng) -> Self {
-        Self { rows: RowGenerator::new(random), operations: Vec::new() }
+    pub fn new(random: SmallRng, shard: &Shard) -> Self {
+        Self { rows: RowGenerator::new(random, shard), operations: Vec::new() }
     }
 
     /// Returns the operations written since the last call, as one line of the primary's transaction stream.
@@ -48,6 +54,14 @@ impl TransactionGenerator {
             return self.edit_profile(model, target.team);
         }
         let issue_number = self.choose_open_issue(model, target);
+        let team = model.get_team(target.team);
+        if team.is_normalized() && team.get_project_count() > 1 && self.rows.random.random_bool(MOVE_SHARE) {
+            return self.exchange_projects(model, target, issue_number);
+        }
+        if team.is_normalized() && self.rows.random.random_bool(ASSOCIATION_EDIT_SHARE) {
+            let associations = self.rows.draw_associations(team);
+            self.set_associations(model, target.team, issue_number, associations);
+        }
         match self.rows.random.random_range(0..100) {
             0..22 => self.edit_issue(model, target.team, issue_number),
             22..36 => {
@@ -90,6 +104,33 @@ impl TransactionGenerator {
         }
     }
 
+    /// Writes a transaction that inserts `row_count` issues into the paged project of the first team.
+    pub fn write_import(&mut self, model: &mut Model, row_count: usize) {
+        for _ in 0..row_count {
+            self.insert_issue(model, 0, PAGED_PROJECT);
+        }
+    }
+
+    /// Writes a transaction that replaces the title of every issue of the first team.
+    pub fn write_title_updates(&mut self, model: &mut Model) {
+        for number in model.get_team(0).iterate_issue_numbers().collect::<Vec<_>>() {
+            self.replace_title(model, 0, number);
+        }
+    }
+
+    fn replace_title(&mut self, model: &mut Model, team: usize, number: u32) {
+        self.update_issue(model, team, number, |rows, row, issue| {
+            (issue.title, issue.search_term) = rows.write_title(row);
+        });
+    }
+
+    fn insert_issue(&mut self, model: &mut Model, team: usize, project: u16) -> Change {
+        let status = self.rows.draw_open_status();
+        self.write_operation(model, team, "insert", Table::Issues, None, |rows, output, model| {
+            rows.write_issue(&mut start_values(output, "row"), model.get_team_mut(team), project, status)
+        })
+    }
+
     fn choose_open_issue(&mut self, model: &Model, target: Target) -> u32 {
         let numbers = model.get_team(target.team).list_open_issues(target.project);
         *numbers.choose(&mut self.rows.random).expect("every project has an open issue")
@@ -115,9 +156,7 @@ impl TransactionGenerator {
                 issue.priority = rows.draw_priority();
                 row.write_value("priority", issue.priority);
             }),
-            _ => self.update_issue(model, team, number, |rows, row, issue| {
-                issue.title = rows.write_text(row, "title", TextKind::Title);
-            }),
+            _ => self.replace_title(model, team, number),
         }
     }
 
@@ -149,18 +188,60 @@ impl TransactionGenerator {
         self.delete_oldest_comment(model, target.team, other_number.unwrap_or(issue_number));
     }
 
-    /// Deletes an issue with its comments, and creates one with as many comments.
+    /// Deletes an issue with its comments and associations, and creates one with as many comments.
     fn replace_issue(&mut self, model: &mut Model, Target { team, project, .. }: Target, number: u32) {
-        let status = self.rows.draw_open_status();
-        let change = self.write_operation(model, team, "insert", Table::Issues, None, |rows, output, model| {
-            rows.write_issue(&mut start_values(output, "row"), model.get_team_mut(team), project, status)
-        });
+        let change = self.insert_issue(model, team, project);
+        let new_number = change.get_issue_number().expect("the change inserts an issue");
         for _ in 0..model.get_team(team).list_comments(number).len() {
-            self.insert_comment(model, team, change.get_issue_number().expect("the change inserts an issue"));
+            self.insert_comment(model, team, new_number);
             self.delete_oldest_comment(model, team, number);
         }
+        let associations = self.rows.draw_associations(model.get_team(team));
+        self.set_associations(model, team, new_number, associations);
+        self.set_associations(model, team, number, BTreeSet::new());
         let change = Change::Issue { number, issue: None };
         self.write_operation(model, team, "delete", Table::Issues, Some(number), |_, _, _| change);
+    }
+
+    /// Moves the open issue `number` to another project of its team, and an open issue of that project to `target`.
+    fn exchange_projects(&mut self, model: &mut Model, target: Target, number: u32) {
+        let project_count = model.get_team(target.team).get_project_count();
+        let other_project = (target.project + self.rows.random.random_range(1..project_count)) % project_count;
+        let other_number = self.choose_open_issue(model, Target { project: other_project, ..target });
+        self.set_project(model, target.team, number, other_project);
+        self.set_project(model, target.team, other_number, target.project);
+    }
+
+    fn set_project(&mut self, model: &mut Model, team: usize, number: u32, project: u16) {
+        let project_id = model.get_team(team).get_id(project);
+        self.update_issue(model, team, number, |_, row, issue| {
+            issue.project = project;
+            row.write_value("project_id", project_id);
+        });
+    }
+
+    /// Deletes and inserts rows until `associations` are the labels and watchers of `issue_number`.
+    fn set_associations(
+        &mut self,
+        model: &mut Model,
+        team: usize,
+        issue_number: u32,
+        associations: BTreeSet<Association>,
+    ) {
+        let previous_associations =
+            BTreeSet::from_iter(model.get_team(team).list_associations(issue_number).iter().copied());
+        for &association in previous_associations.difference(&associations) {
+            self.write_operation(model, team, "delete", association.get_table(), None, |_, output, model| {
+                write_association(&mut start_values(output, "key"), model.get_team(team), issue_number, association);
+                Change::DeleteAssociation { issue_number, association }
+            });
+        }
+        for &association in associations.difference(&previous_associations) {
+            self.write_operation(model, team, "insert", association.get_table(), None, |_, output, model| {
+                write_association(&mut start_values(output, "row"), model.get_team(team), issue_number, association);
+                Change::InsertAssociation { issue_number, association }
+            });
+        }
     }
 
     fn insert_comment(&mut self, model: &mut Model, team: usize, issue_number: u32) {

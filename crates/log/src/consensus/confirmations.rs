@@ -11,6 +11,8 @@ use raft::ReadState;
 use super::{Consensus, RecordLog};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A request's context is the server's incarnation and the round.
+pub(super) const READ_CONTEXT_BYTES: usize = 16;
 const WAITER_COUNT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy)]
@@ -87,8 +89,14 @@ impl Confirmations {
         }
     }
 
-    /// Returns the waiters that are confirmed by the entries that `log` has applied.
-    pub fn take_confirmed(&mut self, read_states: Vec<ReadState>, log: &RecordLog) -> Vec<(LinkId, Waiter)> {
+    /// Returns the waiters that are confirmed by the entries that `log` has applied. `is_epoch_settled` says that no
+    /// unapplied entry grants an epoch. A writer then needs only the quorum's answer, and does not wait for this disk.
+    pub fn take_confirmed(
+        &mut self,
+        read_states: Vec<ReadState>,
+        log: &RecordLog,
+        is_epoch_settled: bool,
+    ) -> Vec<(LinkId, Waiter)> {
         for ReadState { index, request_ctx } in read_states {
             let round = request_ctx.strip_prefix(&self.incarnation.to_le_bytes()).and_then(<[u8]>::first_chunk);
             self.answers.extend(round.map(|round| (u64::from_le_bytes(*round), index)));
@@ -100,6 +108,15 @@ impl Confirmations {
             self.first_confirmed_head_index.get_or_insert(log.get_state().head.index);
         }
         let confirmed_count = self.waiters.partition_point(|(round, ..)| *round <= self.confirmed_round);
-        self.waiters.drain(..confirmed_count).map(|(_, link, waiter)| (link, waiter)).collect()
+        let mut confirmed: Vec<_> =
+            self.waiters.drain(..confirmed_count).map(|(_, link, waiter)| (link, waiter)).collect();
+        if is_epoch_settled && let Some(answered_round) = self.answers.iter().map(|(round, _)| *round).max() {
+            self.waiters.retain(|&(round, link, waiter)| {
+                let is_confirmed = round <= answered_round && matches!(waiter, Waiter::Epoch { .. });
+                confirmed.extend(is_confirmed.then_some((link, waiter)));
+                !is_confirmed
+            });
+        }
+        confirmed
     }
 }

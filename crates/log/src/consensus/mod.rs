@@ -1,9 +1,18 @@
 //! Drives raft-rs with asynchronous persistence.
 //!
-//! A leader sends entries while it writes them. Every other message waits until the journal holds what preceded it.
+//! A leader sends entries while it writes them. A follower answers a heartbeat once its term is durable, so that a
+//! leader whose followers have slow disks keeps its quorum. Every other message waits until the journal holds what
+//! preceded it.
+//!
+//! A learner's entries count toward no quorum, so it neither waits for their write nor causes one. They share the next
+//! write of parts, or that of the next tick.
 
 mod acknowledgements;
 mod confirmations;
+mod durable_head;
+mod election_timer;
+mod follower_commit;
+mod inline_entry;
 mod peers;
 mod raft_storage;
 mod record_log;
@@ -16,8 +25,14 @@ use std::time::{Duration, Instant};
 
 use acknowledgements::AcknowledgementFilter;
 pub use confirmations::{Confirmations, Waiter};
+pub use durable_head::DurableHead;
+use election_timer::ElectionTimer;
+use follower_commit::FollowerCommit;
+pub use inline_entry::decode_inline_parts;
+use inline_entry::{encode_inline_entry, get_command_bytes, has_inline_parts};
 use livejoin_cluster::Environment;
-use livejoin_protocol::replication::{LogEntry, ReplicationMessage};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::replication::{EntryId, LogEntry, ReplicationMessage};
 pub use peers::Peers;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfState, Message, MessageType};
@@ -40,6 +55,8 @@ const MESSAGE_BYTES_MAX: usize = 1 << 20;
 const INFLIGHT_MESSAGE_COUNT_MAX: usize = 64;
 /// At this bound the leader refuses proposals.
 const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
+/// Beyond this, the answers to heartbeats wait for the journal too, since each makes the leader send more entries.
+const UNPERSISTED_READY_COUNT_MAX: usize = 512;
 
 pub struct Consensus {
     node: RawNode<RaftStorage>,
@@ -48,12 +65,16 @@ pub struct Consensus {
     unpersisted: VecDeque<UnpersistedReady>,
     /// The newest journal event that Raft caused.
     sequence: Sequence,
+    /// The journal event of the newest term and vote, until it is durable.
+    unpersisted_vote_sequence: Option<Sequence>,
+    election_timer: ElectionTimer,
     /// The last entry of the newest snapshot that Raft has installed.
     snapshot_index: u64,
     /// When the leader last sent a message; on the leader, when another voter did.
     contacted_at: Option<Instant>,
     voter_count: usize,
     acknowledgement_filter: AcknowledgementFilter,
+    follower_commit: FollowerCommit,
 }
 
 struct UnpersistedReady {
@@ -67,6 +88,8 @@ struct UnpersistedReady {
 pub struct Decisions {
     /// The entries up to this index are committed, and must be applied before the next round.
     pub committed_index: u64,
+    /// Whether this follower has seen a commit that the leader may not know of yet.
+    pub is_commit_early: bool,
     pub is_snapshot_installed: bool,
     pub read_states: Vec<ReadState>,
 }
@@ -116,10 +139,13 @@ impl Consensus {
             is_started: false,
             unpersisted: VecDeque::new(),
             sequence: 0,
+            unpersisted_vote_sequence: None,
+            election_timer: ElectionTimer::default(),
             snapshot_index: 0,
             contacted_at: None,
             voter_count,
             acknowledgement_filter: AcknowledgementFilter::new(config.is_voter()),
+            follower_commit: FollowerCommit::new(config),
         }
     }
 
@@ -171,12 +197,60 @@ impl Consensus {
 
     pub fn handle_tick(&mut self) {
         self.acknowledgement_filter.handle_tick();
-        // raft-rs panics if it campaigns while an installed snapshot is not yet durable.
-        if self.is_started
-            && self.node.raft.raft_log.applied >= self.snapshot_index.max(self.get_log().get_base_id().index)
+        if self.get_leader_index().is_some() {
+            self.election_timer.reset_backoff();
+        }
+        let is_candidate = self.node.raft.state == StateRole::Candidate;
+        // No peer can answer a request or a vote that still waits for the journal.
+        if self.can_campaign()
+            && self.unpersisted_vote_sequence.is_none()
+            && (!is_candidate || self.election_timer.admit_candidate_tick(self.node.raft.term))
         {
             self.node.tick();
         }
+    }
+
+    /// raft-rs panics if it campaigns while an installed snapshot is not yet durable.
+    fn can_campaign(&self) -> bool {
+        self.is_started
+            && self.node.raft.raft_log.applied >= self.snapshot_index.max(self.get_log().get_base_id().index)
+    }
+
+    /// Starts an election that the other voters do not ignore for their contact with the leader, as in a handover. The
+    /// leader takes no part, since it may be slow or unreachable. Returns whether the election has started.
+    pub fn start_takeover(&mut self) -> bool {
+        let raft = &mut self.node.raft;
+        let is_following = raft.state == StateRole::Follower && raft.promotable();
+        let message = Message { msg_type: MessageType::MsgTimeoutNow, to: raft.id, term: raft.term, ..Message::new() };
+        is_following && self.can_campaign() && self.node.raft.step(message).is_ok()
+    }
+
+    /// Returns whether `message` asks this follower for its vote in a takeover whose candidate has an older log. This
+    /// server must then win instead, because the deposed leader's vote may never come.
+    fn is_stale_takeover(&self, message: &Message) -> bool {
+        let raft = &self.node.raft;
+        message.get_msg_type() == MessageType::MsgRequestVote
+            && message.context == raft::CAMPAIGN_TRANSFER
+            && message.term > raft.term
+            && raft.state == StateRole::Follower
+            && self.get_leader_index().is_some()
+            && !raft.raft_log.is_up_to_date(message.index, message.log_term)
+    }
+
+    /// Returns the newest entry that is known to be durable on a quorum, which need not include this server.
+    pub fn get_committed_index(&self) -> u64 {
+        self.node.raft.raft_log.committed
+    }
+
+    /// Returns whether the leader must add no record until a lagging shard has caught up.
+    pub fn is_log_full(&self) -> bool {
+        let proposed_entries = self.node.raft.raft_log.unstable_entries().iter();
+        self.get_log().is_full(proposed_entries.map(|entry| get_command_bytes(&entry.data).len()))
+    }
+
+    /// Returns the newest entry, including those that the next round journals.
+    pub fn get_last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
     }
 
     /// After a rejection, raft-rs continues from the follower's last acknowledgement, with a snapshot if that entry is
@@ -208,17 +282,28 @@ impl Consensus {
         }
     }
 
-    pub fn handle_message(&mut self, sender_index: usize, payload: &bytes::Bytes, now: Instant) {
-        let Ok(message) = Message::parse_from_carllerche_bytes(payload) else { return };
+    /// Unless `accepts_parts`, the entries from the first one with parts on are ignored. The leader repeats them.
+    pub fn handle_message(&mut self, sender_index: usize, payload: &bytes::Bytes, accepts_parts: bool, now: Instant) {
+        let Ok(mut message) = Message::parse_from_carllerche_bytes(payload) else { return };
         let term = message.term;
         if !self.is_started || message.from != get_node_id(sender_index) {
             return;
         }
+        if !accepts_parts && let Some(index) = message.entries.iter().position(|entry| has_inline_parts(&entry.data)) {
+            if index == 0 {
+                return;
+            }
+            message.entries.truncate(index);
+        }
         if message.reject && message.get_msg_type() == MessageType::MsgAppendResponse {
             self.start_probe_at_rejection(&message);
         }
+        let is_stale_takeover = self.is_stale_takeover(&message);
         if self.node.step(message).is_err() {
             return;
+        }
+        if is_stale_takeover {
+            self.start_takeover();
         }
         let is_from_quorum = self.is_leader() && sender_index < self.voter_count;
         if term == self.node.raft.term && (is_from_quorum || self.get_leader_index() == Some(sender_index)) {
@@ -226,9 +311,14 @@ impl Consensus {
         }
     }
 
+    pub fn handle_durability_report(&mut self, sender_index: usize, id: EntryId) {
+        self.follower_commit.handle_report(sender_index, id);
+    }
+
     /// Forgets what a restarted peer had acknowledged: its disk may be old, and raft-rs never lowers a match index.
     pub fn handle_peer_restart(&mut self, server_index: usize) {
         let (node_id, last_index) = (get_node_id(server_index), self.node.raft.raft_log.last_index());
+        self.follower_commit.handle_peer_restart(server_index);
         self.node.raft.msgs.retain(|message| message.to != node_id);
         if let Some(progress) = self.node.raft.mut_prs().get_mut(node_id) {
             progress.become_probe();
@@ -237,8 +327,12 @@ impl Consensus {
     }
 
     /// Returns whether the command was appended. A leader refuses during a handover and at its uncommitted bound.
-    pub fn propose_command(&mut self, command: &Command) -> bool {
-        self.is_leader() && self.node.propose(Vec::new(), encode_value(command)).is_ok()
+    pub fn propose_command(&mut self, command: &Command, parts: Option<&PartBatch>) -> bool {
+        let entry = match parts {
+            None => encode_value(command),
+            Some(parts) => encode_inline_entry(encode_value(command).into(), parts),
+        };
+        self.is_leader() && self.node.propose(Vec::new(), entry).is_ok()
     }
 
     /// Asks the leader for a quorum-confirmed commit index. The request may be lost.
@@ -262,9 +356,11 @@ impl Consensus {
         peers: &Peers,
     ) -> Result<Decisions, LogError> {
         self.release_persisted(environment, storage, peers);
+        let is_commit_early = self.is_started && self.follower_commit.commit_entries(&mut self.node.raft);
         if !self.has_work() {
             return Ok(Decisions::default());
         }
+        self.follower_commit.raise_read_indexes(&mut self.node.raft);
         let mut ready = self.node.ready();
         let mut snapshot_recipients = Vec::new();
         let mut messages = ready.take_messages();
@@ -278,22 +374,51 @@ impl Consensus {
         }
         let decisions = Decisions {
             committed_index: ready.committed_entries().last().map_or(0, |entry| entry.index),
+            is_commit_early,
             is_snapshot_installed: !ready.snapshot().is_empty(),
             read_states: ready.take_read_states(),
         };
         self.snapshot_index = self.snapshot_index.max(ready.snapshot().get_metadata().index);
         for event in self.list_events(&ready)? {
+            if matches!(event, Event::Entries { .. }) && !self.node.raft.promotable() {
+                storage.record_deferred_event(self.get_log_mut(), event);
+                continue;
+            }
+            let is_vote = matches!(event, Event::Vote(_));
             storage.record_event(self.get_log_mut(), event);
             self.sequence = storage.journal.queued_sequence;
+            if is_vote {
+                self.unpersisted_vote_sequence = Some(self.sequence);
+            }
         }
-        let messages = ready.persisted_messages().iter().filter(|it| self.acknowledgement_filter.admit_message(it));
-        let messages = messages.filter_map(|message| address_message(message, peers)).collect();
+        let messages = self.send_heartbeat_responses(environment, ready.persisted_messages(), peers);
         self.unpersisted.push_back(UnpersistedReady { sequence: self.sequence, number: ready.number(), messages });
         self.node.advance_append_async(ready);
         // If a snapshot is lost, the recipient rejects the next entries and gets another.
         snapshot_recipients.into_iter().for_each(|id| self.node.report_snapshot(id, SnapshotStatus::Finish));
         self.release_persisted(environment, storage, peers);
         Ok(decisions)
+    }
+
+    /// Sends those of `messages` that need not wait for the journal, and returns the others.
+    fn send_heartbeat_responses(
+        &mut self,
+        environment: &mut dyn Environment,
+        messages: &[Message],
+        peers: &Peers,
+    ) -> Vec<(usize, ReplicationMessage)> {
+        let can_respond =
+            self.unpersisted_vote_sequence.is_none() && self.unpersisted.len() < UNPERSISTED_READY_COUNT_MAX;
+        let mut waiting_messages = Vec::new();
+        for message in messages.iter().filter(|message| self.acknowledgement_filter.admit_message(message)) {
+            let Some((server_index, addressed_message)) = address_message(message, peers) else { continue };
+            if can_respond && message.get_msg_type() == MessageType::MsgHeartbeatResponse {
+                peers.send_message(environment, server_index, addressed_message);
+            } else {
+                waiting_messages.push((server_index, addressed_message));
+            }
+        }
+        waiting_messages
     }
 
     fn list_events(&self, ready: &raft::Ready) -> Result<Vec<Event>, LogError> {
@@ -313,10 +438,16 @@ impl Consensus {
 
     fn release_persisted(&mut self, environment: &mut dyn Environment, storage: &Storage, peers: &Peers) {
         let durable_sequence = storage.journal.durable_sequence;
+        self.unpersisted_vote_sequence.take_if(|sequence| *sequence <= durable_sequence);
         while let Some(ready) = self.unpersisted.pop_front_if(|ready| ready.sequence <= durable_sequence) {
             self.node.on_persist_ready(ready.number);
             for (server_index, message) in ready.messages {
                 peers.send_message(environment, server_index, message);
+            }
+        }
+        if let Some(id) = self.follower_commit.take_report(&self.node.raft) {
+            for server_index in (0..self.voter_count).filter(|index| get_node_id(*index) != self.node.raft.id) {
+                peers.send_message(environment, server_index, ReplicationMessage::EntryDurable(id));
             }
         }
         let raft_log = &self.node.raft.raft_log;

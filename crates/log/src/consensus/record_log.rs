@@ -1,6 +1,6 @@
 //! The Raft entries in memory and the state that the applied ones define.
 //!
-//! Entries stay encoded. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`, but not
+//! Entries stay encoded, and lose their inline parts when they are applied. Applied entries are trimmed at the horizon and at `LogConfig::record_bytes_max`, but not
 //! before two replicas of every shard have applied them. A server that skips records cannot tell which of its parts they
 //! name, so a shard whose replicas all skipped the same record could never be repaired.
 //!
@@ -9,10 +9,13 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+use livejoin_progress::EpochHistory;
 use livejoin_protocol::record::{Record, RecordPoint};
 use livejoin_protocol::replication::{EntryId, LogEntry};
 use serde::{Deserialize, Serialize};
 
+use super::inline_entry::get_command_bytes;
 use super::state::{Command, ReplicatedState};
 use crate::storage::PartStore;
 use crate::{LogConfig, LogError};
@@ -78,18 +81,24 @@ pub struct RecordLog {
     needed_bytes: usize,
 }
 
+/// Returns the size that `entry` has once it is applied.
 fn count_entry_bytes(entry: &LogEntry) -> usize {
-    entry.command.len() + ENTRY_OVERHEAD_BYTES
+    get_command_bytes(&entry.command).len() + ENTRY_OVERHEAD_BYTES
 }
 
 fn decode_entry(entry: &LogEntry, entry_index: u64) -> Result<Option<Command>, LogError> {
-    let command = (!entry.command.is_empty()).then(|| postcard::from_bytes(&entry.command));
+    let command = (!entry.command.is_empty()).then(|| postcard::from_bytes(get_command_bytes(&entry.command)));
     command.transpose().map_err(|_| LogError::MalformedEntry { entry_index })
 }
 
 impl RecordLog {
     pub fn get_state(&self) -> &ReplicatedState {
         &self.state
+    }
+
+    /// Completes a state that was decoded.
+    pub fn restore_epochs(&mut self, epochs: EpochHistory) {
+        self.state.epochs = epochs;
     }
 
     pub fn get_base_id(&self) -> EntryId {
@@ -117,7 +126,7 @@ impl RecordLog {
         let mut byte_count = 0;
         self.entries.range((after_index - self.base_id.index) as usize..).take_while(move |entry| {
             let is_within_limit = byte_count <= bytes_max;
-            byte_count += count_entry_bytes(entry);
+            byte_count += entry.command.len() + ENTRY_OVERHEAD_BYTES;
             is_within_limit
         })
     }
@@ -175,10 +184,17 @@ impl RecordLog {
             orphan_count = parts.apply_record(record, config);
             self.records.push_back(AppliedRecord { previous: record.previous, entry_index });
         }
+        self.remove_inline_parts(entry_index);
         self.add_applied_bytes(count_entry_bytes(self.get_entry(entry_index)));
         self.applied_index = entry_index;
         self.trim_entries(config);
         Ok(AppliedEntry { command, orphan_count })
+    }
+
+    fn remove_inline_parts(&mut self, entry_index: u64) {
+        let command = &mut self.entries[(entry_index - self.base_id.index - 1) as usize].command;
+        // Any entry may share the buffer of a message that had parts, so it is copied in either case.
+        *command = Bytes::copy_from_slice(get_command_bytes(command));
     }
 
     fn add_applied_bytes(&mut self, byte_count: usize) {
@@ -195,8 +211,10 @@ impl RecordLog {
     }
 
     /// Returns whether so many entries wait for a lagging shard that no record may be added.
-    pub fn is_full(&self) -> bool {
-        self.needed_bytes + self.count_bytes_after(self.applied_index) > NEEDED_BYTES_MAX
+    /// `proposed_sizes` are those of the commands that the next round of Raft adds to this log.
+    pub fn is_full(&self, proposed_sizes: impl IntoIterator<Item = usize>) -> bool {
+        let proposed_bytes: usize = proposed_sizes.into_iter().map(|size| size + ENTRY_OVERHEAD_BYTES).sum();
+        self.needed_bytes + self.count_bytes_after(self.applied_index) + proposed_bytes > NEEDED_BYTES_MAX
     }
 
     fn count_bytes_after(&self, entry_index: u64) -> usize {
@@ -298,6 +316,15 @@ impl RecordLog {
         }
     }
 
+    /// Returns the newest record among the unapplied entries up to `entry_index`.
+    pub fn find_unapplied_record(&self, entry_index: u64) -> Option<Record> {
+        let entry_indexes = self.applied_index + 1..=entry_index.min(self.get_last_id().index);
+        entry_indexes.rev().find_map(|index| match self.decode_command(index) {
+            Ok(Some(Command::Append(record))) => Some(record),
+            _ => None,
+        })
+    }
+
     fn find_record_after(&self, index: u64) -> Option<&AppliedRecord> {
         self.records.get(index.checked_sub(self.get_oldest_point().index)? as usize)
     }
@@ -335,15 +362,15 @@ mod tests {
     fn keep_records_for_a_lagging_shard_within_the_limits() {
         let (mut log, config) = (RecordLog::default(), create_config());
         for _ in 0..NEEDED_BYTES_MAX / RECORD_BYTES {
-            assert!(!log.is_full());
+            assert!(!log.is_full([]));
             apply_large_record(&mut log, &config);
         }
-        assert!(log.is_full());
+        assert!(log.is_full([]));
         assert_eq!(log.copy_needed_entries().base_id.index, 0);
         assert_eq!(log.get_oldest_point(), RecordPoint::ORIGIN);
 
         log.advance_trimmable_index(2, &config);
-        assert!(!log.is_full());
+        assert!(!log.is_full([]));
         assert_eq!(log.get_oldest_point().index, 2);
 
         // A follower cannot refuse records, and may receive no reports.
@@ -356,9 +383,10 @@ mod tests {
     fn count_unapplied_records_toward_the_limit() {
         let (mut log, config) = (RecordLog::default(), create_config());
         (1..NEEDED_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
-        assert!(!log.is_full());
+        assert!(!log.is_full([]));
+        assert!(log.is_full([RECORD_BYTES]));
         append_large_record(&mut log);
-        assert!(log.is_full());
+        assert!(log.is_full([]));
     }
 
     #[test]
@@ -367,6 +395,6 @@ mod tests {
         (0..NEEDED_BYTES_MAX / RECORD_BYTES).for_each(|_| apply_large_record(&mut log, &config));
         log.advance_trimmable_index(2, &config);
         log.advance_trimmable_index(0, &config);
-        assert!(!log.is_full());
+        assert!(!log.is_full([]));
     }
 }

@@ -9,16 +9,12 @@ use super::{RecordLog, StateSnapshot};
 use crate::storage::{Event, encode_value};
 
 pub fn encode_snapshot(log: &RecordLog) -> Vec<u8> {
-    encode_value(&(log.build_snapshot(), log.copy_needed_entries()))
+    encode_value(&(log.build_snapshot(), &log.get_state().epochs, log.copy_needed_entries()))
 }
 
 /// Returns the snapshot's last entry and the events that install it, or `None` if `bytes` are malformed.
 pub fn decode_snapshot(bytes: &[u8]) -> Option<(EntryId, Vec<Event>)> {
-    let (snapshot, remainder) = postcard::take_from_bytes::<Box<StateSnapshot>>(bytes).ok()?;
-    let (applied_id, mut events) = (snapshot.applied_id, vec![Event::Snapshot(snapshot)]);
-    // An older release sends only the state, and ignores what follows it.
-    if !remainder.is_empty() {
-        events.push(Event::SkippedEntries(postcard::from_bytes(remainder).ok()?));
-    }
-    Some((applied_id, events))
+    let (snapshot, epochs, needed_entries): (Box<StateSnapshot>, _, _) = postcard::from_bytes(bytes).ok()?;
+    let applied_id = snapshot.applied_id;
+    Some((applied_id, vec![Event::Snapshot(snapshot), Event::Epochs(epochs), Event::SkippedEntries(needed_entries)]))
 }

@@ -3,7 +3,7 @@
 //! The leader validates a command against the state at the end of its log before proposing it, so applying never refuses.
 
 use bytes::Bytes;
-use livejoin_progress::{TimelineHistory, Version};
+use livejoin_progress::{EpochHistory, EpochStart, TimelineHistory, Version};
 use livejoin_protocol::record::{LogId, LogState, LogTopology, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::RefusalCause;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct ReplicatedState {
     pub application: Option<Bytes>,
     /// Invariant: no fork discards it, so every later version's history contains it.
     pub horizon: RecordPoint,
+    /// Checkpoints and snapshots store it beside the state, whose encoding is thereby that of format version 2.
+    #[serde(skip)]
+    pub epochs: EpochHistory,
 }
 
 impl Default for ReplicatedState {
@@ -44,6 +47,7 @@ impl Default for ReplicatedState {
             timelines: TimelineHistory::default(),
             application: None,
             horizon: RecordPoint::ORIGIN,
+            epochs: EpochHistory::default(),
         }
     }
 }
@@ -80,15 +84,16 @@ impl ReplicatedState {
             }
             Command::Append(record) => {
                 self.head = record.compute_point();
-                match &record.body {
-                    RecordBody::Commits(_) => {}
-                    RecordBody::Fork => self.timelines.add_fork(record.version),
-                    RecordBody::Deploy(application) => {
-                        // A first deploy after commits completes a restore. Earlier versions lack some of its rows.
-                        if self.application.replace(application.clone()).is_none() && record.previous.index > 0 {
-                            self.horizon = self.head;
-                        }
-                    }
+                self.epochs.add_record(EpochStart {
+                    writer_epoch: record.writer_epoch,
+                    previous_version: record.previous.version,
+                    epoch_id: self.head.hash,
+                });
+                let had_application = self.application.is_some();
+                record.body.apply_to_state(record.version, &mut self.timelines, &mut self.application);
+                // A first deploy after commits completes a restore. Earlier versions lack some of its rows.
+                if !had_application && self.application.is_some() && record.previous.index > 0 {
+                    self.horizon = self.head;
                 }
             }
             Command::AdvanceHorizon(horizon) => self.horizon = *horizon,

@@ -1,24 +1,31 @@
 //! Sends applied records and their parts to readers.
 //!
 //! A live feed is filled through the subscription index, so a record costs one lookup per stream that it names and one
-//! message per reader. A feed that resumes from an older point, or whose link is congested, holds only its position and
+//! message per reader of those streams. The other readers take turns at the rate of a `ProgressPacer`, unless they await
+//! a version. A feed that resumes from an older point, or whose link is congested, holds only its position and
 //! reads the retained records at the link's pace. Its link is closed if they are trimmed first.
 
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::StreamId;
+use livejoin_progress::Version;
 use livejoin_protocol::reader::{Batch, FeedStart, FilteredRecord, HEARTBEAT_INTERVAL, ReaderResponse, RecordRange};
 use livejoin_protocol::record::{LogId, Part, PartEntry, PartId, Record, RecordBody, RecordPoint};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::progress_pacer::ProgressPacer;
 use super::subscriptions::{ReaderKey, ReaderStreams, SubscriptionIndex};
 use crate::consensus::{TICK_INTERVAL, Waiter};
 use crate::replica::Replica;
 
 /// Parts are skipped while a link's queue and batch together exceed this.
 const PUSH_QUEUE_BYTES_MAX: usize = 16 << 20;
+/// Beyond this many bytes of one record, a reader is pushed only small parts. It fetches the others at its link's pace, so
+/// that neither the event loop nor the following records wait for all of them.
+const RECORD_PUSH_BYTES_MAX: usize = 3 << 20;
+const SMALL_PART_BYTES_MAX: usize = 32 << 10;
 /// A feed stops being live while its link's queue exceeds this.
 const FEED_QUEUE_BYTES_MAX: usize = 48 << 20;
 /// The records that all feeds together read from the log in one poll.
@@ -40,7 +47,7 @@ enum Feed {
     },
     Open {
         sent: RecordPoint,
-        /// Whether `sent` was the head before the current round, whose records are then in `Reader::records`.
+        /// Whether `Reader::records` has every record after `sent` that names a followed stream.
         is_live: bool,
     },
 }
@@ -53,7 +60,23 @@ struct Reader {
     parts: Vec<Part>,
     /// The link's queue at the first part of the round plus the bytes of `parts`, or `None` if no part was due.
     push_bytes: Option<usize>,
+    /// The newest record of which a part was pushed, and the size of its pushed parts.
+    pushed_record_index: u64,
+    pushed_record_bytes: usize,
     sent_at: Option<Instant>,
+    /// The newest epoch in the last `ReaderResponse::Epochs`.
+    sent_epoch_id: Option<u64>,
+    /// The highest version of `ReaderRequest::AwaitVersion`.
+    awaited_version: Option<Version>,
+    /// Whether the feed has been sent `ReaderResponse::ProgressPaced`.
+    is_pacing_announced: bool,
+}
+
+enum BatchNeed {
+    Absent,
+    /// The batch has only progress or a heartbeat.
+    Paced,
+    Immediate,
 }
 
 #[derive(Default)]
@@ -63,6 +86,11 @@ pub struct Feeds {
     index: SubscriptionIndex,
     /// Whether `send_batches` has work besides heartbeats.
     is_dirty: bool,
+    pacer: ProgressPacer,
+    /// The reader whose turn for a paced batch is next.
+    next_paced_key: ReaderKey,
+    /// When to continue with the batches that the pacer has refused.
+    resume_at: Option<Instant>,
     /// The highest timeline of a version that the log has lost without a fork.
     pub lost_timeline: Option<u32>,
 }
@@ -82,7 +110,20 @@ impl Feeds {
         *self.keys.entry(link).or_insert_with(|| {
             self.is_dirty = true;
             let (feed, streams, records, parts) = Default::default();
-            self.readers.insert(Reader { link, feed, streams, records, parts, push_bytes: None, sent_at: None })
+            self.readers.insert(Reader {
+                link,
+                feed,
+                streams,
+                records,
+                parts,
+                push_bytes: None,
+                pushed_record_index: 0,
+                pushed_record_bytes: 0,
+                sent_at: None,
+                sent_epoch_id: None,
+                awaited_version: None,
+                is_pacing_announced: false,
+            })
         })
     }
 
@@ -97,6 +138,7 @@ impl Feeds {
     pub fn open_feed(&mut self, replica: &mut Replica, key: ReaderKey, resume: Option<(LogId, RecordPoint)>) {
         let reader = &mut self.readers[key];
         reader.feed = Feed::Opening { resume, is_confirmed: false, follow_request_ids: Vec::new() };
+        reader.is_pacing_announced = false;
         replica.request_confirmation(reader.link, Waiter::Feed);
         self.is_dirty = true;
     }
@@ -111,7 +153,21 @@ impl Feeds {
         self.index.follow_streams(key, &mut self.readers[key].streams, streams);
     }
 
-    /// Batches are built and sent within one poll, so between messages no record is filtered but unsent.
+    /// Sends the progress that waits for the pacer. It must precede a change of the filter, which it does not satisfy.
+    pub fn flush_progress(&mut self, environment: &mut dyn Environment, replica: &mut Replica, key: ReaderKey) {
+        let reader = &mut self.readers[key];
+        if reader.has_unsent_progress(replica.get_state().head) {
+            reader.send_batch(environment, replica, &mut 0);
+        }
+    }
+
+    pub fn await_version(&mut self, key: ReaderKey, version: Version) {
+        let awaited_version = &mut self.readers[key].awaited_version;
+        *awaited_version = (*awaited_version).max(Some(version));
+        self.is_dirty = true;
+    }
+
+    /// Must follow `flush_progress`, so that no record is filtered but unsent.
     pub fn acknowledge_follow(&mut self, environment: &mut dyn Environment, key: ReaderKey, request_id: u64) {
         match &mut self.readers[key] {
             Reader { feed: Feed::Opening { follow_request_ids, .. }, .. } => follow_request_ids.push(request_id),
@@ -165,10 +221,10 @@ impl Feeds {
             for (key, _) in subscribers.part_receivers.iter().filter(|(_, after_index)| *after_index < record_index) {
                 let reader = &mut self.readers[*key];
                 let push_bytes = reader.push_bytes.get_or_insert_with(|| environment.get_queued_bytes(reader.link));
-                if let Some(changes) = changes.filter(|_| *push_bytes < PUSH_QUEUE_BYTES_MAX) {
-                    *push_bytes += changes.len();
-                    reader.parts.push(Part { record_index, stream, changes: changes.clone() });
-                } else {
+                let is_congested = *push_bytes >= PUSH_QUEUE_BYTES_MAX;
+                let part =
+                    changes.filter(|_| !is_congested).map(|it| Part { record_index, stream, changes: it.clone() });
+                if !part.is_some_and(|part| reader.add_part(part)) {
                     replica.metrics.skipped_parts.inc();
                 }
             }
@@ -177,26 +233,104 @@ impl Feeds {
 
     /// Ends the round. Returns whether a feed can make more progress at once.
     pub fn send_batches(&mut self, environment: &mut dyn Environment, replica: &mut Replica, is_tick: bool) -> bool {
-        if !std::mem::take(&mut self.is_dirty) && !is_tick {
+        let (now, head) = (environment.get_time(), replica.get_state().head);
+        let is_resuming = self.resume_at.is_some_and(|time| time <= now);
+        if !std::mem::take(&mut self.is_dirty) && !is_tick && !is_resuming {
             return false;
         }
         let mut record_budget = CATCH_UP_RECORD_COUNT_MAX;
-        for (_, reader) in &mut self.readers {
+        let mut paced_keys = Vec::new();
+        for (key, reader) in &mut self.readers {
             let lost_timeline = reader.try_open_feed(environment, replica).filter(|_| is_tick);
             if lost_timeline.is_some() {
                 self.lost_timeline = self.lost_timeline.max(lost_timeline);
                 environment.send_message(reader.link, ReaderResponse::ForkAwaited.into());
             }
-            reader.send_batch(environment, replica, &mut record_budget);
+            match reader.get_batch_need(head, now) {
+                BatchNeed::Absent => {}
+                BatchNeed::Paced => paced_keys.push(key),
+                BatchNeed::Immediate => reader.send_batch(environment, replica, &mut record_budget),
+            }
             self.is_dirty |= matches!(reader.feed, Feed::Open { is_live: false, .. });
         }
+        self.send_paced_batches(environment, replica, paced_keys);
         record_budget == 0
+    }
+
+    /// `keys` are in ascending order.
+    fn send_paced_batches(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &mut Replica,
+        mut keys: Vec<ReaderKey>,
+    ) {
+        let now = environment.get_time();
+        let first_index = keys.partition_point(|key| *key < self.next_paced_key);
+        keys.rotate_left(first_index);
+        self.pacer.start_poll(self.readers.len(), keys.len(), now);
+        let mut keys = keys.into_iter().peekable();
+        while let Some(key) = keys.next_if(|_| self.pacer.admit_batch(now)) {
+            let reader = &mut self.readers[key];
+            if self.pacer.is_delaying(now) {
+                reader.announce_pacing(environment);
+            }
+            reader.send_batch(environment, replica, &mut 0);
+            self.next_paced_key = key + 1;
+        }
+        self.resume_at = keys.peek().map(|_| self.pacer.get_resume_time(now));
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.resume_at
     }
 }
 
 impl Reader {
     fn is_live(&self) -> bool {
         matches!(self.feed, Feed::Open { is_live: true, .. })
+    }
+
+    fn has_unsent_progress(&self, head: RecordPoint) -> bool {
+        matches!(self.feed, Feed::Open { sent, is_live: true } if sent != head)
+    }
+
+    fn is_heartbeat_due(&self, now: Instant) -> bool {
+        self.sent_at.is_none_or(|time| time + IDLE_INTERVAL <= now)
+    }
+
+    fn get_batch_need(&self, head: RecordPoint, now: Instant) -> BatchNeed {
+        let is_feed_waiting = match self.feed {
+            Feed::Open { sent, is_live } => !is_live || (sent != head && Some(sent.version) < self.awaited_version),
+            Feed::Absent | Feed::Opening { .. } => false,
+        };
+        if is_feed_waiting || !self.records.is_empty() || self.push_bytes.is_some() || self.sent_at.is_none() {
+            BatchNeed::Immediate
+        } else if self.has_unsent_progress(head) || self.is_heartbeat_due(now) {
+            BatchNeed::Paced
+        } else {
+            BatchNeed::Absent
+        }
+    }
+
+    fn announce_pacing(&mut self, environment: &mut dyn Environment) {
+        if self.is_live() && !std::mem::replace(&mut self.is_pacing_announced, true) {
+            environment.send_message(self.link, ReaderResponse::ProgressPaced.into());
+        }
+    }
+
+    /// Returns false if the reader must fetch `part` instead.
+    fn add_part(&mut self, part: Part) -> bool {
+        if std::mem::replace(&mut self.pushed_record_index, part.record_index) != part.record_index {
+            self.pushed_record_bytes = 0;
+        }
+        let byte_count = part.changes.len();
+        if byte_count > SMALL_PART_BYTES_MAX && self.pushed_record_bytes >= RECORD_PUSH_BYTES_MAX {
+            return false;
+        }
+        self.pushed_record_bytes += byte_count;
+        *self.push_bytes.get_or_insert(0) += byte_count;
+        self.parts.push(part);
+        true
     }
 
     fn add_entry(&mut self, record: &Record, entry: PartEntry) {
@@ -229,6 +363,8 @@ impl Reader {
             }
         };
         environment.send_message(self.link, ReaderResponse::FeedOpened(start).into());
+        self.sent_epoch_id = applied.epochs.get_newest_id();
+        environment.send_message(self.link, ReaderResponse::Epochs(applied.epochs.clone()).into());
         for request_id in follow_request_ids.drain(..) {
             environment.send_message(self.link, ReaderResponse::Followed { request_id }.into());
         }
@@ -238,15 +374,20 @@ impl Reader {
 
     fn send_batch(&mut self, environment: &mut dyn Environment, replica: &mut Replica, record_budget: &mut usize) {
         let records = self.take_record_range(environment, replica, record_budget);
-        let now = environment.get_time();
+        let (now, epochs) = (environment.get_time(), &replica.get_state().epochs);
+        if records.is_some() && self.sent_epoch_id != epochs.get_newest_id() {
+            self.sent_epoch_id = epochs.get_newest_id();
+            environment.send_message(self.link, ReaderResponse::Epochs(epochs.clone()).into());
+        }
         let has_progress = records.as_ref().is_some_and(|range| range.previous != range.through);
-        let is_heartbeat_due = self.sent_at.is_none_or(|time| time + IDLE_INTERVAL <= now);
-        if self.push_bytes.take().is_some() || has_progress || is_heartbeat_due {
+        if self.push_bytes.take().is_some() || has_progress || self.is_heartbeat_due(now) {
             replica.metrics.sent_batches.inc();
             replica.metrics.pushed_parts.inc_by(self.parts.len() as u64);
             let (parts, applied_index) = (std::mem::take(&mut self.parts), replica.get_state().head.index);
             let is_in_contact = replica.consensus.is_in_contact(now) && replica.confirmations.is_caught_up();
-            let batch = Batch { records, parts, applied_index, is_in_contact };
+            let attestation = replica.attestations.get_attestation(now).filter(|_| is_in_contact);
+            let is_leader = replica.consensus.is_leader();
+            let batch = Batch { records, parts, applied_index, is_in_contact, is_leader, attestation };
             environment.send_message(self.link, ReaderResponse::Batch(batch).into());
             self.sent_at = Some(now);
         }

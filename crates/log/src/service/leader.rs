@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogId, Record, RecordPoint};
 use livejoin_protocol::writer::{RefusalCause, WriterResponse};
 
@@ -16,22 +17,36 @@ pub const RETRY_RESPONSE: WriterResponse = WriterResponse::NotLeader { leader_in
 pub struct Leader {
     pub term: u64,
     pub tail: ReplicatedState,
-    /// The points of the proposed records that are not yet applied.
-    proposed_points: VecDeque<RecordPoint>,
+    /// The proposed records that are not yet applied.
+    proposals: VecDeque<Proposal>,
+    /// The newest committed record. It is above the applied head while this server's disk is slower than the quorum.
+    committed_head: RecordPoint,
     pub early_records: EarlyRecords,
+}
+
+#[derive(Clone, Copy)]
+pub struct Proposal {
+    entry_index: u64,
+    pub writer_epoch: u64,
+    pub point: RecordPoint,
 }
 
 impl Leader {
     /// Creates the log with `new_log_id` if no earlier leader has.
     pub fn new(replica: &mut Replica, new_log_id: LogId) -> Option<Self> {
         let (term, tail) = (replica.consensus.get_term(), replica.get_state().clone());
-        let mut leader = Self { term, tail, proposed_points: VecDeque::new(), early_records: EarlyRecords::default() };
+        let (committed_head, early_records) = (tail.head, EarlyRecords::default());
+        let mut leader = Self { term, tail, proposals: VecDeque::new(), committed_head, early_records };
         (leader.tail.log_id.is_some() || leader.propose_command(replica, &Command::CreateLog(new_log_id)))
             .then_some(leader)
     }
 
     pub fn propose_command(&mut self, replica: &mut Replica, command: &Command) -> bool {
-        let is_proposed = replica.consensus.propose_command(command);
+        self.propose_entry(replica, command, None)
+    }
+
+    fn propose_entry(&mut self, replica: &mut Replica, command: &Command, parts: Option<&PartBatch>) -> bool {
+        let is_proposed = replica.consensus.propose_command(command, parts);
         if is_proposed {
             self.tail.apply_command(command).expect("a validated record follows the tail");
         }
@@ -48,33 +63,54 @@ impl Leader {
     pub fn append_stored_records(&mut self, replica: &mut Replica) {
         while let Some(record) = self.early_records.take_stored_record(&replica.config.topology, self.tail.head) {
             if record.writer_epoch == self.tail.writer_epoch {
-                self.append_record(replica, record);
+                self.append_record(replica, record, None);
             }
         }
     }
 
-    /// Handles a record of the tail's epoch. Returns `None` if the answer follows once the record is applied.
-    pub fn append_record(&mut self, replica: &mut Replica, record: Record) -> Option<WriterResponse> {
-        let head = replica.get_state().head;
-        while self.proposed_points.pop_front_if(|point| point.index <= head.index).is_some() {}
+    /// Returns the newest record that has been committed since the previous call.
+    pub fn take_committed_proposal(&mut self, replica: &Replica) -> Option<Proposal> {
+        let committed_index = replica.consensus.get_committed_index();
+        let committed_count = self.proposals.partition_point(|proposal| proposal.entry_index <= committed_index);
+        let proposal = self.proposals[committed_count.checked_sub(1)?];
+        let is_new = std::mem::replace(&mut self.committed_head, proposal.point) != proposal.point;
+        let applied_index = replica.get_state().head.index;
+        while self.proposals.pop_front_if(|proposal| proposal.point.index <= applied_index).is_some() {}
+        is_new.then_some(proposal)
+    }
+
+    /// Handles a record of the tail's epoch. Returns `None` if the answer follows once the record is committed.
+    /// `parts` are the record's, unless a write quorum has stored them.
+    pub fn append_record(
+        &mut self,
+        replica: &mut Replica,
+        record: Record,
+        parts: Option<&PartBatch>,
+    ) -> Option<WriterResponse> {
+        let head = self.committed_head;
         let Some(record_index) = record.previous.index.checked_add(1) else {
             return Some(WriterResponse::Refused { record_index: u64::MAX, cause: RefusalCause::ChainMismatch });
         };
-        if record_index <= head.index {
+        if record_index <= replica.get_state().head.index {
             // A record that is no longer retained is a repeat, since only its own writer has appended since.
             if replica.get_log().get_point(record_index).is_none_or(|point| point == record.compute_point()) {
                 return Some(WriterResponse::Committed { head });
             }
-        } else if record_index <= self.tail.head.index && self.proposed_points.contains(&record.compute_point()) {
-            return None;
+        } else if record_index <= self.tail.head.index
+            && let point = record.compute_point()
+            && self.proposals.iter().any(|proposal| proposal.point == point)
+        {
+            return (record_index <= head.index).then_some(WriterResponse::Committed { head });
         }
         if let Err(cause) = self.tail.validate_record(&record) {
             return Some(WriterResponse::Refused { record_index, cause });
         }
-        if replica.is_replication_behind() || !self.propose_command(replica, &Command::Append(record)) {
+        let is_full = replica.is_replication_behind() || (parts.is_some() && !replica.storage.can_lead_inline_parts());
+        if is_full || !self.propose_entry(replica, &Command::Append(record), parts) {
             return Some(RETRY_RESPONSE);
         }
-        self.proposed_points.push_back(self.tail.head);
+        let entry_index = replica.consensus.get_last_index();
+        self.proposals.push_back(Proposal { entry_index, writer_epoch: self.tail.writer_epoch, point: self.tail.head });
         None
     }
 }

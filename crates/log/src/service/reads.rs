@@ -4,14 +4,15 @@
 //! after the previous result is sent, and rotates among its tasks, so a large load does not block a small one.
 //! The load queues of all links take turns within the budget of one `Pacer`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Message;
+use livejoin_protocol::reader::ReaderResponse;
 
 use super::pacing::Pacer;
-use super::read_tasks::{ReadTask, Step};
+use super::read_tasks::{JobOutput, ReadJob, ReadTask, Step};
 use crate::disk::JobHandle;
 use crate::replica::Replica;
 use crate::storage::JobError;
@@ -26,11 +27,45 @@ const STEP_COUNT_MAX: usize = 64;
 /// A load queue sends messages until they reach this size, and then yields to the other links.
 const TURN_BYTES_TARGET: usize = 256 << 10;
 
+/// A request between two of its jobs.
+struct QueuedRead {
+    /// The rest of the current step, with its failure message.
+    continuation: Option<(ReadJob, Message)>,
+    /// `None` during the last step.
+    task: Option<ReadTask>,
+}
+
+impl QueuedRead {
+    fn get_item_count(&self) -> usize {
+        self.task.as_ref().map_or(1, ReadTask::get_item_count)
+    }
+
+    fn is_load(&self, request_id: u64) -> bool {
+        match (&self.task, &self.continuation) {
+            (Some(ReadTask::Load(load)), _) => load.get_request_id() == request_id,
+            (_, Some((_, Message::ReaderResponse(ReaderResponse::LoadEnded { request_id: id, .. })))) => {
+                *id == request_id
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the next step, and the task unless that step is the last.
+    fn plan_step(self, replica: &mut Replica, now: Instant) -> (Step, Option<ReadTask>) {
+        if let Some((job, failure)) = self.continuation {
+            return (Step::Run { job, failure }, self.task);
+        }
+        let mut task = self.task.expect("a queued read has work left");
+        let (step, is_last) = task.plan_step(replica, now);
+        (step, (!is_last).then_some(task))
+    }
+}
+
 #[derive(Default)]
 struct ReadQueue {
-    tasks: VecDeque<ReadTask>,
+    tasks: VecDeque<QueuedRead>,
     item_count: usize,
-    job: Option<JobHandle<Result<Vec<Message>, JobError>>>,
+    job: Option<JobHandle<Result<JobOutput, JobError>>>,
     /// The running job's failure message, and its task unless this is the last step.
     running: Option<(Message, Option<ReadTask>)>,
     results: VecDeque<Message>,
@@ -43,6 +78,8 @@ struct ReadQueue {
 #[derive(Default)]
 pub struct Reads {
     queues: BTreeMap<(LinkId, Lane), ReadQueue>,
+    /// The links whose readers cannot take more rows.
+    paused_links: BTreeSet<LinkId>,
     pacer: Option<Pacer>,
     /// When the results that wait for the pacer can be sent.
     resume_at: Option<Instant>,
@@ -51,13 +88,37 @@ pub struct Reads {
 impl Reads {
     pub fn add_task(&mut self, replica: &mut Replica, link: LinkId, task: ReadTask) {
         let queue = self.queues.entry((link, task.get_lane())).or_default();
-        queue.push_task(task);
+        queue.push_read(QueuedRead { continuation: None, task: Some(task) });
         if queue.item_count > QUEUED_ITEM_COUNT_MAX {
             replica.reject_link(link, "too many of its reads are queued");
         }
     }
 
+    /// Returns false if the copy has timed out.
+    pub fn resume_copy(&mut self, link: LinkId, request_id: u64) -> bool {
+        let mut reads = self.queues.get_mut(&(link, Lane::Load)).into_iter().flat_map(|queue| &mut queue.tasks);
+        let copy = reads.find_map(|read| match &mut read.task {
+            Some(ReadTask::Copy(copy)) if copy.request_id == request_id => Some(copy),
+            _ => None,
+        });
+        copy.map(|copy| copy.resume_copy()).is_some()
+    }
+
+    /// Discards the rest of a load, unless one of its jobs is running. Each queue runs only one at a time.
+    pub fn cancel_load(&mut self, link: LinkId, request_id: u64) {
+        let Some(queue) = self.queues.get_mut(&(link, Lane::Load)) else { return };
+        if let Some(index) = queue.tasks.iter().position(|read| read.is_load(request_id)) {
+            queue.item_count -= queue.tasks.remove(index).map_or(0, |read| read.get_item_count());
+        }
+    }
+
+    pub fn set_loads_paused(&mut self, link: LinkId, is_paused: bool) {
+        self.paused_links.remove(&link);
+        self.paused_links.extend(is_paused.then_some(link));
+    }
+
     pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.paused_links.remove(&link);
         self.queues.retain(|(other, _), _| *other != link);
     }
 
@@ -75,6 +136,9 @@ impl Reads {
         let (mut has_work, mut is_paced) = (false, false);
         for (&(link, lane), queue) in queues {
             queue.finish_job(replica)?;
+            if lane == Lane::Load && self.paused_links.contains(&link) {
+                continue;
+            }
             queue.turn_bytes = match lane {
                 Lane::Load if pacer.has_budget() => TURN_BYTES_TARGET,
                 Lane::Load => 0,
@@ -92,18 +156,21 @@ impl Reads {
 }
 
 impl ReadQueue {
-    fn push_task(&mut self, task: ReadTask) {
-        self.item_count += task.get_item_count();
-        self.tasks.push_back(task);
+    /// Drops `read` if it has no work left.
+    fn push_read(&mut self, read: QueuedRead) {
+        if read.continuation.is_some() || read.task.is_some() {
+            self.item_count += read.get_item_count();
+            self.tasks.push_back(read);
+        }
     }
 
     fn finish_job(&mut self, replica: &mut Replica) -> Result<(), LogError> {
         let Some(result) = JobHandle::take_result(&mut self.job) else { return Ok(()) };
         let (failure_message, task) = self.running.take().expect("a job has a task");
         match result {
-            Ok(messages) => {
+            Ok(JobOutput { messages, continuation }) => {
                 self.results.extend(messages);
-                task.into_iter().for_each(|task| self.push_task(task));
+                self.push_read(QueuedRead { continuation: continuation.map(|job| (job, failure_message)), task });
             }
             Err(failure) => {
                 self.results.push_back(failure_message);
@@ -125,7 +192,13 @@ impl ReadQueue {
     }
 
     /// Returns whether it stopped at `STEP_COUNT_MAX` while making progress.
-    fn run_steps(&mut self, environment: &mut dyn Environment, replica: &Replica, link: LinkId, lane: Lane) -> bool {
+    fn run_steps(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &mut Replica,
+        link: LinkId,
+        lane: Lane,
+    ) -> bool {
         let (mut step_count, mut waiting_count) = (0, 0);
         loop {
             self.send_results(environment, link);
@@ -136,10 +209,9 @@ impl ReadQueue {
                 return waiting_count < step_count;
             }
             step_count += 1;
-            let mut task = self.tasks.pop_front().expect("a task has not been examined");
-            self.item_count -= task.get_item_count();
-            let (step, is_last) = task.plan_step(replica, environment.get_time());
-            let mut task = (!is_last).then_some(task);
+            let read = self.tasks.pop_front().expect("a task has not been examined");
+            self.item_count -= read.get_item_count();
+            let (step, mut task) = read.plan_step(replica, environment.get_time());
             match step {
                 Step::Wait => waiting_count += 1,
                 Step::Send(message) => self.results.push_back(message),
@@ -148,7 +220,7 @@ impl ReadQueue {
                     self.running = Some((failure, task.take()));
                 }
             }
-            task.into_iter().for_each(|task| self.push_task(task));
+            self.push_read(QueuedRead { continuation: None, task });
         }
     }
 }

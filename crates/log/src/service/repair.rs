@@ -29,8 +29,8 @@ pub struct Repair {
     /// Selects the peer to ask, so that passes and retries alternate between replicas.
     pass_count: usize,
     fetch_links: Vec<LinkId>,
-    /// By shard.
-    copies: BTreeMap<u32, ShardCopy>,
+    /// By the shard and the stream of their gap.
+    copies: BTreeMap<(u32, Option<StreamId>), ShardCopy>,
     request_count: u64,
     /// The journal's end when nothing was first found lacking after the start.
     repaired_sequence: Option<Sequence>,
@@ -50,15 +50,21 @@ enum CopyPhase {
     /// Waits for the next tick, and leaves its turn to other shards.
     Refused,
     Receiving {
-        link: LinkId,
-        request_id: u64,
+        request: CopyRequest,
         image: Vec<u8>,
     },
     /// The job yields `None` if the image is not intact.
     Writing {
         job: Option<JobHandle<Result<Option<DataFile>, LogError>>>,
+        request: CopyRequest,
         outcome: CopyOutcome,
     },
+}
+
+#[derive(Clone, Copy)]
+struct CopyRequest {
+    link: LinkId,
+    id: u64,
 }
 
 fn choose_peer_link(replica: &Replica, shard: u32, rotation: usize) -> Option<LinkId> {
@@ -75,6 +81,10 @@ impl Repair {
             && replica.storage.parts.is_complete_through(overdue_index)
     }
 
+    pub fn is_copying(&self) -> bool {
+        self.copies.values().any(ShardCopy::is_active)
+    }
+
     pub fn handle_tick(&mut self, replica: &Replica) {
         self.recent_head_indexes.push_front(replica.get_state().head.index);
         self.recent_head_indexes.truncate(OVERDUE_TICK_COUNT);
@@ -88,7 +98,7 @@ impl Repair {
 
     pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<(), LogError> {
         self.fetch_missing_parts(environment, replica);
-        self.finish_copies(replica)?;
+        self.finish_copies(environment, replica)?;
         self.start_copies(environment, replica);
         if self.repaired_sequence.is_none()
             && let Some(head_index) = replica.confirmations.get_first_confirmed_head_index()
@@ -142,22 +152,20 @@ impl Repair {
         for id in expired {
             replica.storage.remove_merged_missing_part(id);
             let (parts, shard) = (&replica.storage.parts, replica.config.topology.get_shard(id.stream));
-            if parts.is_part_missing(id) && parts.get_gaps().iter().all(|gap| gap.shard != shard) {
+            if parts.is_part_missing(id) && parts.list_shard_gaps().all(|gap| gap.shard != shard) {
                 let after_index = parts.get_first_missing_index().map_or(0, |index| index - 1);
-                let gap = Gap { shard, after_index, through_index: after_index };
-                self.copies.entry(shard).or_insert(ShardCopy::new(gap, Some(link)));
+                let gap = Gap::for_shard(shard, after_index, after_index);
+                self.copies.entry((shard, None)).or_insert(ShardCopy::new(gap, Some(link)));
             }
         }
     }
 
     fn start_copies(&mut self, environment: &mut dyn Environment, replica: &Replica) {
-        let is_active =
-            |copy: &&ShardCopy| matches!(copy.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. });
-        let mut active_count = self.copies.values().filter(is_active).count();
+        let mut active_count = self.copies.values().filter(|copy| copy.is_active()).count();
         for &gap in replica.storage.parts.get_gaps() {
-            self.copies.entry(gap.shard).or_insert(ShardCopy::new(gap, None));
+            self.copies.entry((gap.shard, gap.stream)).or_insert(ShardCopy::new(gap, None));
         }
-        for (&shard, copy) in &mut self.copies {
+        for (&(shard, _), copy) in &mut self.copies {
             if active_count < CONCURRENT_COPY_COUNT_MAX
                 && matches!(copy.phase, CopyPhase::Ready)
                 && let Some(link) = copy.snapshot_link.or_else(|| choose_peer_link(replica, shard, copy.refusal_count))
@@ -165,7 +173,7 @@ impl Repair {
                 (self.request_count, active_count) = (self.request_count + 1, active_count + 1);
                 let (request_id, gap, after_stream) = (self.request_count, copy.gap, copy.after_stream);
                 environment.send_message(link, ReplicationMessage::CopyShard { request_id, gap, after_stream }.into());
-                copy.phase = CopyPhase::Receiving { link, request_id, image: Vec::new() };
+                copy.phase = CopyPhase::Receiving { request: CopyRequest { link, id: request_id }, image: Vec::new() };
             }
         }
     }
@@ -173,7 +181,7 @@ impl Repair {
     fn find_receiving_copy(&mut self, id: u64) -> Option<&mut ShardCopy> {
         self.copies
             .values_mut()
-            .find(|copy| matches!(copy.phase, CopyPhase::Receiving { request_id, .. } if request_id == id))
+            .find(|copy| matches!(copy.phase, CopyPhase::Receiving { request, .. } if request.id == id))
     }
 
     pub fn handle_fragment(&mut self, request_id: u64, bytes: &[u8]) {
@@ -185,7 +193,9 @@ impl Repair {
 
     pub fn handle_copy_ended(&mut self, replica: &mut Replica, request_id: u64, outcome: CopyOutcome) {
         let Some(copy) = self.find_receiving_copy(request_id) else { return };
-        let CopyPhase::Receiving { image, .. } = std::mem::replace(&mut copy.phase, CopyPhase::Ready) else { return };
+        let CopyPhase::Receiving { request, image } = std::mem::replace(&mut copy.phase, CopyPhase::Ready) else {
+            return;
+        };
         if image.is_empty() {
             return copy.advance_cursor(replica, outcome);
         }
@@ -194,22 +204,28 @@ impl Repair {
         let job = replica.storage.submit_job(Lane::Maintenance, move |file_system| {
             is_image_intact(&image).then(|| DataFile::write_image(file_system, number, &image)).transpose()
         });
-        copy.phase = CopyPhase::Writing { job: Some(job), outcome };
+        copy.phase = CopyPhase::Writing { job: Some(job), request, outcome };
     }
 
-    fn finish_copies(&mut self, replica: &mut Replica) -> Result<(), LogError> {
-        // The lost block may belong to a stream that the copy has passed, so the copy starts again.
-        replica.storage.damaged_shards.drain(..).for_each(|shard| _ = self.copies.remove(&shard));
+    fn finish_copies(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<(), LogError> {
+        // The lost block may be one that the copy has already written, so the copy starts again.
+        replica.storage.new_damage.drain(..).for_each(|gap| _ = self.copies.remove(&(gap.shard, gap.stream)));
         for copy in self.copies.values_mut() {
             match &mut copy.phase {
-                CopyPhase::Receiving { link, .. } if !replica.peers.is_link_open(*link) => {
+                CopyPhase::Receiving { request, .. } if !replica.peers.is_link_open(request.link) => {
                     copy.phase = CopyPhase::Ready
                 }
-                CopyPhase::Writing { job, outcome } => {
+                CopyPhase::Writing { job, request, outcome } => {
                     let Some(file) = JobHandle::take_result(job).transpose()? else { continue };
                     let outcome = file.as_ref().map_or(CopyOutcome::Unavailable, |_| *outcome);
                     file.iter().for_each(|file| replica.storage.add_data_file(file));
-                    copy.advance_cursor(replica, outcome);
+                    if outcome == CopyOutcome::Paused {
+                        let message = ReplicationMessage::ContinueCopy { request_id: request.id };
+                        environment.send_message(request.link, message.into());
+                        copy.phase = CopyPhase::Receiving { request: *request, image: Vec::new() };
+                    } else {
+                        copy.advance_cursor(replica, outcome);
+                    }
                 }
                 _ => {}
             }
@@ -227,13 +243,19 @@ impl ShardCopy {
         Self { gap, snapshot_link, after_stream: None, refusal_count: 0, phase: CopyPhase::Ready }
     }
 
+    fn is_active(&self) -> bool {
+        matches!(self.phase, CopyPhase::Receiving { .. } | CopyPhase::Writing { .. })
+    }
+
     fn advance_cursor(&mut self, replica: &mut Replica, outcome: CopyOutcome) {
         self.phase = CopyPhase::Ready;
         match outcome {
             CopyOutcome::Partial { last_stream } => self.after_stream = Some(last_stream),
             _ if self.snapshot_link.is_some() => self.snapshot_link = None,
             CopyOutcome::Complete => _ = replica.record_event(Event::GapClosed(self.gap)),
-            CopyOutcome::Unavailable => (self.phase, self.refusal_count) = (CopyPhase::Refused, self.refusal_count + 1),
+            CopyOutcome::Unavailable | CopyOutcome::Paused => {
+                (self.phase, self.refusal_count) = (CopyPhase::Refused, self.refusal_count + 1)
+            }
         }
     }
 }

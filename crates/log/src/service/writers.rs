@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::ChangeReader;
-use livejoin_protocol::record::{LogId, Part, Record, RecordPoint};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::record::{LogId, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::replication::ReplicationMessage;
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, NO_EPOCH, WRITER_LEASE, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
 
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, RETRY_RESPONSE};
@@ -45,10 +46,24 @@ pub struct Writers {
     deferred_requests: Vec<(LinkId, WriterRequest)>,
     /// Each batch with the sequence at which its parts are durable.
     unsent_acknowledgements: VecDeque<(Sequence, LinkId, StoredBatch)>,
-    /// The newest applied record that its writer has not been told of, with its epoch.
-    unannounced_record: Option<(u64, RecordPoint)>,
+    /// The leader that the active writer was last told of.
+    announced_leader_index: Option<usize>,
     /// Renewed when the active writer is heard, and when this server starts.
     lease_expires_at: Option<Instant>,
+}
+
+fn is_well_formed(part: &Part) -> bool {
+    ChangeReader::new(&part.changes).validate().is_ok()
+}
+
+/// Returns whether `batch` consists of well-formed parts, and `record` names exactly those.
+fn has_parts_of_record(batch: &PartBatch, record: &Record) -> bool {
+    let RecordBody::Commits(entries) = &record.body else { return false };
+    let create_entry = |part: Part| {
+        is_well_formed(&part).then(|| PartEntry { stream: part.stream, checksum: part.compute_id().checksum })
+    };
+    batch.get_record_index().checked_sub(1) == Some(record.previous.index)
+        && batch.iterate_parts().map(create_entry).eq(entries.iter().copied().map(Some))
 }
 
 impl Writers {
@@ -59,7 +74,7 @@ impl Writers {
             leader: None,
             deferred_requests: Vec::new(),
             unsent_acknowledgements: VecDeque::new(),
-            unannounced_record: None,
+            announced_leader_index: None,
             lease_expires_at: None,
         }
     }
@@ -85,17 +100,16 @@ impl Writers {
         let (now, current_epoch) = (environment.get_time(), replica.get_state().writer_epoch);
         let epoch = match &request {
             WriterRequest::AcquireEpoch { .. } => None,
-            WriterRequest::Append(record) | WriterRequest::AppendWhenStored(record) => Some(record.writer_epoch),
-            WriterRequest::Heartbeat { epoch }
+            WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
+            WriterRequest::Append(record)
+            | WriterRequest::AppendWhenStored(record)
+            | WriterRequest::AppendWithParts { record, .. } => Some(record.writer_epoch),
+            WriterRequest::Heartbeat(attestation) => Some(attestation.epoch),
+            WriterRequest::ReleaseEpoch { epoch }
             | WriterRequest::StoreParts { epoch, .. }
             | WriterRequest::ConfirmEpoch { epoch, .. } => Some(*epoch),
         };
         if epoch.is_some_and(|epoch| epoch < current_epoch) {
-            if epoch == Some(NO_EPOCH)
-                && self.links.get(&link).is_some_and(|writer| writer.epoch == Some(current_epoch))
-            {
-                self.lease_expires_at = Some(now);
-            }
             return environment.send_message(link, WriterResponse::Fenced { epoch: current_epoch }.into());
         }
         self.links.entry(link).or_default().epoch = epoch;
@@ -104,12 +118,29 @@ impl Writers {
         }
         let leader_index = replica.consensus.get_leader_index();
         let response = match request {
-            WriterRequest::Heartbeat { epoch } => {
-                self.check_unknown_epoch(replica, link, epoch);
-                Some(WriterResponse::Status { leader_index })
+            WriterRequest::Heartbeat(attestation) => {
+                if attestation.epoch == current_epoch {
+                    replica.attestations.record_attestation(attestation, now);
+                }
+                self.check_unknown_epoch(replica, link, attestation.epoch);
+                Some(WriterResponse::Status { leader_index, disk_delay: replica.storage.get_disk_delay(now) })
             }
-            WriterRequest::StoreParts { batch_id, parts, .. } => {
-                return self.store_parts(replica, link, batch_id, parts);
+            WriterRequest::ReplaceLeader { epoch, leader_index: slow_leader_index } => {
+                let is_authorized = epoch.is_some() || self.lease_expires_at.is_some_and(|time| time <= now);
+                if is_authorized && leader_index == Some(slow_leader_index) && replica.consensus.start_takeover() {
+                    tracing::warn!(slow_leader_index, "replacing a leader that is slow or unreachable for the writer");
+                    replica.metrics.takeovers.inc();
+                }
+                Some(WriterResponse::NotLeader { leader_index: replica.consensus.get_leader_index() })
+            }
+            WriterRequest::ReleaseEpoch { epoch } => {
+                if epoch == current_epoch {
+                    self.lease_expires_at = Some(now);
+                }
+                Some(WriterResponse::Fenced { epoch: current_epoch })
+            }
+            WriterRequest::StoreParts { batch_id, batches, .. } => {
+                return self.store_parts(replica, link, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
             request if self.leader.is_none() => {
@@ -119,7 +150,14 @@ impl Writers {
                 Some(WriterResponse::NotLeader { leader_index })
             }
             WriterRequest::AcquireEpoch { writer_name } => self.acquire_epoch(replica, link, writer_name, now),
-            WriterRequest::Append(record) => self.append_record(replica, link, record),
+            WriterRequest::Append(record) => self.append_record(replica, link, record, None),
+            WriterRequest::AppendWithParts { record, parts } => {
+                if !replica.config.topology.is_fully_replicated() || !has_parts_of_record(&parts, &record) {
+                    return replica.reject_link(link, "its inline parts are malformed, or not all servers store them");
+                }
+                replica.metrics.received_part_bytes.inc_by(parts.get_byte_count() as u64);
+                self.append_record(replica, link, record, Some(&parts))
+            }
             WriterRequest::ConfirmEpoch { epoch, request_id } => {
                 return replica.request_confirmation(link, Waiter::Epoch { epoch, request_id: Some(request_id) });
             }
@@ -134,23 +172,25 @@ impl Writers {
         }
     }
 
-    fn store_parts(&mut self, replica: &mut Replica, link: LinkId, batch_id: u64, parts: Vec<Part>) {
-        let is_valid = |part: &Part| {
-            replica.config.stores_stream(part.stream) && ChangeReader::new(&part.changes).validate().is_ok()
-        };
-        if !parts.iter().all(is_valid) {
-            return replica.reject_link(link, "a part is malformed or belongs to a shard of other servers");
+    fn store_parts(&mut self, replica: &mut Replica, link: LinkId, batch_id: u64, batches: Vec<PartBatch>) {
+        let mut digest = 0;
+        for part in batches.iter().flat_map(PartBatch::iterate_parts) {
+            if !replica.config.stores_stream(part.stream) || !is_well_formed(&part) {
+                return replica.reject_link(link, "a part is malformed or belongs to a shard of other servers");
+            }
+            digest = add_to_digest(digest, part.stream, part.compute_id().checksum);
         }
         if replica.storage.is_full() || self.unsent_acknowledgements.len() >= UNSENT_ACKNOWLEDGEMENT_COUNT_MAX {
             return replica.reject_link(link, "the buffer for parts is full");
         }
-        replica.metrics.received_part_bytes.inc_by(parts.iter().map(|part| part.changes.len() as u64).sum());
-        let parts: Vec<_> = parts.into_iter().map(|part| (part.compute_id(), part.changes)).collect();
-        let record_index = parts.first().map(|(id, _)| id.record_index);
-        let record_index = record_index.filter(|index| parts.iter().all(|(id, _)| id.record_index == *index));
-        let digest = parts.iter().fold(0, |digest, (id, _)| add_to_digest(digest, id.stream, id.checksum));
+        let record_index = batches.first().map(PartBatch::get_record_index);
+        let record_index = record_index.filter(|index| batches.iter().all(|batch| batch.get_record_index() == *index));
+        for batch in batches {
+            replica.metrics.received_part_bytes.inc_by(batch.get_byte_count() as u64);
+            replica.record_event(Event::PartBatch(batch));
+        }
         let batch = StoredBatch { id: batch_id, content: record_index.map(|index| (index, digest)) };
-        self.unsent_acknowledgements.push_back((replica.record_event(Event::Parts(parts)), link, batch));
+        self.unsent_acknowledgements.push_back((replica.storage.journal.queued_sequence, link, batch));
     }
 
     fn add_early_record(&mut self, replica: &Replica, link: LinkId, record: Record) {
@@ -158,6 +198,11 @@ impl Writers {
             self.links.entry(link).or_default().is_appending = true;
             leader.early_records.add_record(record, &replica.config.topology, leader.tail.head.index);
         }
+    }
+
+    /// Returns the epoch at the end of the log, if this server leads. Must follow `update_leadership`.
+    pub fn get_tail_epoch(&self) -> Option<u64> {
+        self.leader.as_ref().map(|leader| leader.tail.writer_epoch)
     }
 
     pub fn handle_part_report(&mut self, report: PartReport) {
@@ -192,12 +237,18 @@ impl Writers {
         None
     }
 
-    fn append_record(&mut self, replica: &mut Replica, link: LinkId, record: Record) -> Option<WriterResponse> {
+    fn append_record(
+        &mut self,
+        replica: &mut Replica,
+        link: LinkId,
+        record: Record,
+        parts: Option<&PartBatch>,
+    ) -> Option<WriterResponse> {
         self.links.get_mut(&link)?.is_appending = true;
         self.check_unknown_epoch(replica, link, record.writer_epoch);
         // The writer of an older epoch is answered by `Fenced` once the newer one is applied.
         let leader = self.leader.as_mut().filter(|leader| leader.tail.writer_epoch == record.writer_epoch)?;
-        leader.append_record(replica, record)
+        leader.append_record(replica, record, parts)
     }
 
     /// Follows Raft's view of who leads. Must be called before a command is proposed.
@@ -216,6 +267,12 @@ impl Writers {
             tracing::info!(term = consensus.get_term(), "elected leader");
             self.leader = Leader::new(replica, self.new_log_id);
         }
+        let leader_index = replica.consensus.get_leader_index();
+        if std::mem::replace(&mut self.announced_leader_index, leader_index) != leader_index
+            && let Some(leader_index) = leader_index
+        {
+            self.notify_active_writer(environment, replica, &WriterResponse::LeaderChanged { leader_index });
+        }
         if self.leader.is_some() || !replica.consensus.is_leader() {
             for (link, request) in std::mem::take(&mut self.deferred_requests) {
                 self.handle_request(environment, replica, link, request);
@@ -223,16 +280,8 @@ impl Writers {
         }
     }
 
-    pub fn handle_applied_command(&mut self, environment: &mut dyn Environment, replica: &Replica, command: &Command) {
-        match command {
-            Command::Append(record) => self.unannounced_record = Some((record.writer_epoch, replica.get_state().head)),
-            Command::GrantEpoch { .. } => self.announce_epoch(environment, replica),
-            Command::CreateLog(_) | Command::AdvanceHorizon(_) => {}
-        }
-    }
-
-    fn announce_epoch(&mut self, environment: &mut dyn Environment, replica: &Replica) {
-        self.announce_records(environment);
+    /// Must be called when a `Command::GrantEpoch` has been applied.
+    pub fn announce_epoch(&mut self, environment: &mut dyn Environment, replica: &Replica) {
         let (applied, epoch) = (replica.get_state(), replica.get_state().writer_epoch);
         tracing::info!(epoch, writer_name = applied.writer_name, "new writer epoch");
         self.lease_expires_at = Some(environment.get_time() + WRITER_LEASE);
@@ -247,9 +296,24 @@ impl Writers {
         }
     }
 
-    pub fn announce_records(&mut self, environment: &mut dyn Environment) {
-        let Some((epoch, head)) = self.unannounced_record.take() else { return };
+    /// Tells the writer of its committed records without waiting for this server's disk. Must follow `update_leadership`.
+    pub fn announce_records(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        let Some(proposal) = self.leader.as_mut().and_then(|leader| leader.take_committed_proposal(replica)) else {
+            return;
+        };
+        let (epoch, head) = (proposal.writer_epoch, proposal.point);
         for (link, _) in self.links.iter().filter(|(_, writer)| writer.is_appending && writer.epoch == Some(epoch)) {
+            environment.send_message(*link, WriterResponse::Committed { head }.into());
+        }
+    }
+
+    /// Tells the writer of the records that this follower has seen committed before the leader, and not yet applied.
+    pub fn announce_early_commit(&self, environment: &mut dyn Environment, replica: &Replica) {
+        let Some(record) = replica.get_log().find_unapplied_record(replica.consensus.get_committed_index()) else {
+            return;
+        };
+        let head = record.compute_point();
+        for (link, _) in self.links.iter().filter(|(_, writer)| writer.epoch == Some(record.writer_epoch)) {
             environment.send_message(*link, WriterResponse::Committed { head }.into());
         }
     }

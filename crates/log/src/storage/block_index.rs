@@ -1,9 +1,11 @@
 //! The in-memory index from streams to their live blocks, and the liveness of data files.
 //!
 //! Liveness is not stored: a stream's newest snapshot supersedes its older snapshots and the blocks of parts that end
-//! at or before it, in whatever order the files are added.
+//! at or before it, in whatever order the files are added. A snapshot counts only once all of its segments are present.
+//! Until then they are staged: a merge or a copy is adding the others, or they remain from one that was interrupted.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use livejoin_data::StreamId;
@@ -13,7 +15,8 @@ use super::data_file::{Block, BlockContent, DataFile};
 
 #[derive(Default)]
 pub struct StreamBlocks {
-    pub snapshot: Option<Block>,
+    /// All segments in order, or none.
+    pub snapshot: Vec<Block>,
     pub part_blocks: Vec<Block>,
     /// The stored size of the expired `part_blocks` in which a merge has found too little garbage. Lost at a restart.
     pub dense_bytes: u64,
@@ -22,19 +25,19 @@ pub struct StreamBlocks {
 impl StreamBlocks {
     /// Returns the last record that the snapshot covers, or 0.
     pub fn get_snapshot_index(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, |block| block.header.get_record_range().1)
+        self.snapshot.first().map_or(0, |block| block.header.get_record_range().1)
     }
 }
 
 pub struct FileUsage {
-    number: Arc<u64>,
+    pub number: Arc<u64>,
     pub block_bytes: u64,
     pub live_bytes: u64,
     size_bytes: u64,
     pub streams: Vec<StreamId>,
     /// The last record of its parts, until compaction has seen the horizon pass it.
     pub unexamined_index: Option<u64>,
-    /// A corrupt block was discarded. It would be live again after a restart, so the file must be replaced.
+    /// Some of its bytes are corrupt. A discarded block would be live again after a restart, so the file must be replaced.
     pub is_damaged: bool,
 }
 
@@ -42,6 +45,19 @@ pub struct FileUsage {
 pub struct BlockIndex {
     pub streams: FxHashMap<StreamId, StreamBlocks>,
     pub files: BTreeMap<u64, FileUsage>,
+    /// The segments of incomplete snapshots, by their index.
+    staged_snapshots: BTreeMap<SnapshotKey, BTreeMap<u32, Block>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SnapshotKey {
+    stream: StreamId,
+    record_index: u64,
+    id: u64,
+}
+
+fn list_snapshot_keys(stream: StreamId) -> RangeInclusive<SnapshotKey> {
+    SnapshotKey { stream, record_index: 0, id: 0 }..=SnapshotKey { stream, record_index: u64::MAX, id: u64::MAX }
 }
 
 impl BlockIndex {
@@ -64,11 +80,7 @@ impl BlockIndex {
             is_damaged: false,
         };
         self.files.insert(file.number, usage);
-        let mut offset = file.first_block_offset;
-        for &header in &file.headers {
-            self.add_block(Block { file_number: number.clone(), offset, header });
-            offset += header.stored_bytes;
-        }
+        file.list_blocks(&number).for_each(|block| self.add_block(block));
     }
 
     fn add_block(&mut self, block: Block) {
@@ -78,25 +90,56 @@ impl BlockIndex {
             release_block(&mut self.files, &block);
         } else if matches!(block.header.content, BlockContent::Parts { .. }) {
             blocks.part_blocks.push(block);
-        } else {
+        } else if let Some(segments) = self.stage_segment(block) {
             self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
             let blocks = self.streams.entry(stream).or_default();
-            (blocks.snapshot, blocks.dense_bytes) = (Some(block), 0);
+            blocks.snapshot = segments;
+            blocks.dense_bytes = 0;
         }
     }
 
-    /// Removes the blocks of `stream` that match `predicate`, and returns whether there were any.
+    /// Returns all segments of the snapshot if `block` completes it.
+    fn stage_segment(&mut self, block: Block) -> Option<Vec<Block>> {
+        let header = block.header.get_snapshot_header().expect("the block belongs to a snapshot");
+        if header.segment_index == 0 && header.is_last_segment {
+            return Some(vec![block]);
+        }
+        let key = SnapshotKey { stream: block.header.stream, record_index: header.record_index, id: header.id };
+        let segments = self.staged_snapshots.entry(key).or_default();
+        if let Some(duplicate) = segments.insert(header.segment_index, block) {
+            release_block(&mut self.files, &duplicate);
+        }
+        let last_header = segments.last_key_value()?.1.header.get_snapshot_header()?;
+        let is_complete = last_header.is_last_segment && segments.len() == last_header.segment_index as usize + 1;
+        if is_complete { Some(self.staged_snapshots.remove(&key)?.into_values().collect()) } else { None }
+    }
+
+    /// Removes the blocks of `stream` that match `predicate`, and returns whether there were any. If some segments of
+    /// the snapshot remain, they are staged.
     pub fn remove_blocks(&mut self, stream: StreamId, predicate: impl Fn(&Block) -> bool) -> bool {
         let Some(StreamBlocks { snapshot, part_blocks, .. }) = self.streams.get_mut(&stream) else { return false };
-        let snapshot = snapshot.take_if(|block| predicate(block));
-        let removed = snapshot.into_iter().chain(part_blocks.extract_if(.., |block| predicate(block)));
-        removed.inspect(|block| release_block(&mut self.files, block)).count() > 0
+        let mut removed: Vec<Block> = snapshot.extract_if(.., |block| predicate(block)).collect();
+        let remaining_segments = if removed.is_empty() { Vec::new() } else { std::mem::take(snapshot) };
+        removed.extend(part_blocks.extract_if(.., |block| predicate(block)));
+        for (_, segments) in self.staged_snapshots.range_mut(list_snapshot_keys(stream)) {
+            removed.extend(segments.extract_if(.., |_, block| predicate(block)).map(|(_, block)| block));
+        }
+        removed.iter().for_each(|block| release_block(&mut self.files, block));
+        remaining_segments.into_iter().for_each(|block| self.add_block(block));
+        !removed.is_empty()
+    }
+
+    /// Returns whether there were any. Requires that no merge or copy is in progress.
+    pub fn remove_staged_segments(&mut self) -> bool {
+        let blocks = std::mem::take(&mut self.staged_snapshots).into_values().flat_map(BTreeMap::into_values);
+        blocks.inspect(|block| release_block(&mut self.files, block)).count() > 0
     }
 
     pub fn list_live_blocks(&self, file_number: u64) -> impl Iterator<Item = &Block> {
         let streams = self.files[&file_number].streams.iter().map(|stream| &self.streams[stream]);
         let blocks = streams.flat_map(|blocks| blocks.snapshot.iter().chain(&blocks.part_blocks));
-        blocks.filter(move |block| *block.file_number == file_number)
+        let staged_blocks = self.staged_snapshots.values().flat_map(BTreeMap::values);
+        blocks.chain(staged_blocks).filter(move |block| *block.file_number == file_number)
     }
 
     pub fn remove_blocks_of_file(&mut self, file_number: u64) {

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use livejoin_protocol::replication::ServerLayout;
+use livejoin_progress::EpochHistory;
+use livejoin_protocol::replication::{Gap, ServerLayout};
 use serde::{Deserialize, Serialize};
 
-use super::data_file::{DataFile, DataFileBuilder};
-use super::frame::{FILE_SEED, decode_frame, encode_frame};
+use super::data_file::{DataFile, DataFileBuilder, split_parts};
+use super::format_2::{self, ShardGap};
+use super::frame::{FILE_SEED, decode_frame, encode_frame, parse_header};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
 use super::record_file::{RECORD_FILE_PREFIX, write_record_file};
@@ -17,31 +19,34 @@ pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
 /// The durable state at the start of journal file `journal_number`.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint {
+pub struct Checkpoint<StoredGap = Gap, Epochs = EpochHistory> {
     pub layout: ServerLayout,
     pub journal_number: u64,
     /// Random, so that the contents of a row cannot pass for a frame in a recycled journal file.
     pub journal_salt: u64,
     pub log: RecordLog,
-    pub inventory: Inventory,
+    pub inventory: Inventory<StoredGap>,
     pub data_file_numbers: Vec<u64>,
+    pub epochs: Epochs,
 }
 
 impl Checkpoint {
     pub fn create_empty(layout: ServerLayout, journal_salt: u64) -> Self {
-        let (log, inventory, data_file_numbers) = Default::default();
-        Self { layout, journal_number: 1, journal_salt, log, inventory, data_file_numbers }
+        let (log, inventory, data_file_numbers, epochs) = Default::default();
+        Self { layout, journal_number: 1, journal_salt, log, inventory, data_file_numbers, epochs }
     }
 
     pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
         let bytes = file_system.read_file(CHECKPOINT_FILE_NAME, 0, u64::MAX);
-        Ok(decode_frame(
-            CHECKPOINT_FILE_NAME,
-            &bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?,
-            0,
-            FILE_SEED,
-        )?
-        .0)
+        let bytes = bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?;
+        if parse_header(&bytes, FILE_SEED).is_none_or(|header| header.format_version != format_2::FORMAT_VERSION) {
+            return Ok(decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0);
+        }
+        let Checkpoint::<ShardGap, ()> {
+            layout, journal_number, journal_salt, log, inventory, data_file_numbers, ..
+        } = decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0;
+        let (inventory, epochs) = (inventory.convert_gaps(), EpochHistory::default());
+        Ok(Self { layout, journal_number, journal_salt, log, inventory, data_file_numbers, epochs })
     }
 
     pub fn write(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
@@ -54,6 +59,7 @@ pub struct Flush {
     /// Lists `data_file_number`.
     pub checkpoint: Checkpoint,
     pub data_file_number: u64,
+    pub block_bytes: usize,
     pub memtable: Arc<Memtable>,
     /// Freed by the job, since it holds many allocations.
     pub evicted_memtable: Arc<Memtable>,
@@ -70,7 +76,9 @@ impl Flush {
         let mut streams: Vec<_> = self.memtable.iter().collect();
         streams.sort_unstable_by_key(|(stream, _)| **stream);
         let mut builder = DataFileBuilder::default();
-        streams.into_iter().for_each(|(stream, parts)| builder.add_parts(*stream, parts));
+        for (stream, parts) in streams {
+            split_parts(parts, self.block_bytes).for_each(|parts| builder.add_parts(*stream, parts));
+        }
         let file = builder.write_file(file_system, self.data_file_number)?;
         write_record_file(file_system, &self.applied_entries, self.checkpoint.journal_salt)?;
         self.checkpoint.write(file_system)?;

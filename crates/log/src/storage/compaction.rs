@@ -8,14 +8,12 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{StreamId, append_change};
-use livejoin_progress::TimelineHistory;
-use livejoin_protocol::record::RecordPoint;
+use livejoin_data::StreamId;
 
 use super::Storage;
 use super::block_index::{FileUsage, StreamBlocks};
-use super::data_file::{Block, BlockContent, ChangeCounts, DataFile, DataFileBuilder, JobError};
-use super::history::{ScanSummary, StreamHistory};
+use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
+use super::merge::{Merge, MergeOutput, MergeTarget};
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
 
@@ -26,46 +24,37 @@ const EXAMINED_STREAM_COUNT_MAX: usize = 512;
 const RELOCATED_FILE_COUNT_MAX: usize = 4;
 
 pub enum Compaction {
-    Merge { histories: Vec<StreamHistory>, horizon: RecordPoint, timelines: TimelineHistory },
+    Merge(Box<Merge>),
     Relocate { blocks: Vec<Block>, file_numbers: Vec<u64> },
 }
 
-pub struct CompactedFile {
-    pub file: DataFile,
-    /// The files whose live blocks it holds.
+#[derive(Default)]
+pub struct CompactionOutput {
+    pub file: Option<DataFile>,
+    /// The files whose live blocks `file` holds.
     pub replaced_numbers: Vec<u64>,
     /// The streams that were not worth merging, with their new `StreamBlocks::dense_bytes`.
     pub dense_streams: Vec<(StreamId, u64)>,
+    /// The rest of a merge that needs another job.
+    pub continuation: Option<Compaction>,
 }
 
 impl Compaction {
-    pub fn run(self, file_system: &dyn FileSystem, file_number: u64) -> Result<CompactedFile, JobError> {
-        let mut builder = DataFileBuilder::default();
-        let (mut replaced_numbers, mut dense_streams) = (Vec::new(), Vec::new());
-        match self {
-            Self::Merge { histories, horizon: RecordPoint { index: record_index, version, .. }, timelines } => {
-                for history in histories {
-                    let (mut rows, mut counts) = (Vec::new(), ChangeCounts::default());
-                    let ScanSummary { last_change_position, input_bytes } =
-                        history.visit_rows(file_system, &timelines, version, |row| {
-                            append_change(&mut rows, row);
-                            counts.add_change(row);
-                        })?;
-                    let usage = StreamUsage::measure(history.snapshot.as_ref(), &history.part_blocks, record_index);
-                    if rows.len() > input_bytes / 8 * 7 && usage.is_compact() {
-                        dense_streams.push((history.stream, usage.expired_bytes));
-                        continue;
-                    }
-                    let content = BlockContent::Snapshot { record_index, version, last_change_position };
-                    builder.add_block(history.stream, content, counts, &rows);
-                }
+    pub fn run(self, file_system: &dyn FileSystem, file_number: u64) -> Result<CompactionOutput, JobError> {
+        let (builder, output) = match self {
+            Self::Merge(mut merge) => {
+                let MergeOutput { builder, dense_streams } = merge.run_job(file_system)?;
+                let continuation = (!merge.is_complete()).then_some(Self::Merge(merge));
+                (builder, CompactionOutput { dense_streams, continuation, ..CompactionOutput::default() })
             }
             Self::Relocate { blocks, file_numbers } => {
+                let mut builder = DataFileBuilder::default();
                 blocks.iter().try_for_each(|block| builder.copy_block(file_system, block))?;
-                replaced_numbers = file_numbers;
+                (builder, CompactionOutput { replaced_numbers: file_numbers, ..CompactionOutput::default() })
             }
-        }
-        Ok(CompactedFile { file: builder.write_file(file_system, file_number)?, replaced_numbers, dense_streams })
+        };
+        let file = (!builder.is_empty()).then(|| builder.write_file(file_system, file_number)).transpose()?;
+        Ok(CompactionOutput { file, ..output })
     }
 }
 
@@ -86,7 +75,7 @@ impl Storage {
 
     /// Returns whether a stream remains to be examined.
     pub(super) fn can_merge(&self, state: &ReplicatedState) -> bool {
-        !self.merge_candidates.is_empty() && self.parts.is_complete_through(state.horizon.index)
+        !self.merge_candidates.is_empty() && self.parts.are_shards_complete_through(state.horizon.index)
     }
 
     fn plan_merge(&mut self, state: &ReplicatedState) -> Option<Compaction> {
@@ -102,7 +91,9 @@ impl Storage {
         let (mut histories, mut input_bytes) = (Vec::new(), 0);
         for _ in 0..EXAMINED_STREAM_COUNT_MAX {
             let Some(stream) = self.merge_candidates.pop_first() else { break };
-            if is_merge_due(&self.blocks.streams[&stream], horizon.index) {
+            // A merge would drop the rows of a lost block for good.
+            let is_intact = self.parts.get_gaps().iter().all(|gap| gap.stream != Some(stream));
+            if is_intact && is_merge_due(&self.blocks.streams[&stream], horizon.index) {
                 let history = self.get_history(stream, 0, horizon.index);
                 input_bytes += history.get_stored_bytes();
                 histories.push(history);
@@ -111,7 +102,12 @@ impl Storage {
                 break;
             }
         }
-        (!histories.is_empty()).then(|| Compaction::Merge { histories, horizon, timelines: state.timelines.clone() })
+        if histories.is_empty() {
+            return None;
+        }
+        let snapshot_id = self.incarnation.wrapping_add(self.next_file_number);
+        let target = MergeTarget { horizon, snapshot_id, segment_bytes: self.config.get_block_bytes() };
+        Some(Compaction::Merge(Merge::new(histories, self.create_scan_context(state), target).into()))
     }
 
     /// Plans the relocation of damaged files, and also of the emptiest ones if `should_reclaim_space` holds.
@@ -135,18 +131,18 @@ impl Storage {
 
 /// Sums over the blocks of one stream. A block of parts is expired if it ends at or below the horizon.
 #[derive(Default)]
-struct StreamUsage {
+pub(super) struct StreamUsage {
     total_bytes: u64,
     put_count: u64,
-    expired_bytes: u64,
+    pub expired_bytes: u64,
     expired_block_count: u64,
     expired_delete_count: u64,
 }
 
 impl StreamUsage {
-    fn measure(snapshot: Option<&Block>, part_blocks: &[Block], horizon_index: u64) -> Self {
+    pub fn measure(snapshot: &[Block], part_blocks: &[Block], horizon_index: u64) -> Self {
         let mut usage = Self::default();
-        for Block { header, .. } in snapshot.into_iter().chain(part_blocks) {
+        for Block { header, .. } in snapshot.iter().chain(part_blocks) {
             usage.total_bytes += header.stored_bytes;
             usage.put_count += u64::from(header.counts.put_count);
             if matches!(header.content, BlockContent::Parts { last_index, .. } if last_index <= horizon_index) {
@@ -163,13 +159,13 @@ impl StreamUsage {
         self.expired_delete_count > self.put_count / 3
     }
 
-    fn is_compact(&self) -> bool {
+    pub fn is_compact(&self) -> bool {
         self.expired_block_count * BLOCK_COST_BYTES < self.total_bytes / 8 && !self.has_many_deletes()
     }
 }
 
 fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
-    let usage = StreamUsage::measure(blocks.snapshot.as_ref(), &blocks.part_blocks, horizon_index);
+    let usage = StreamUsage::measure(&blocks.snapshot, &blocks.part_blocks, horizon_index);
     let unexamined_bytes = usage.expired_bytes.saturating_sub(blocks.dense_bytes);
     let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
     absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2 || usage.has_many_deletes()

@@ -34,9 +34,43 @@ impl StoredPart {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum BlockContent {
     /// A sorted list of `StoredPart`. Blocks of one stream may overlap and repeat parts.
-    Parts { first_index: u64, last_index: u64 },
-    /// The stream's rows as puts, at the end of record `record_index`. It supersedes all parts up to that record.
-    Snapshot { record_index: u64, version: Version, last_change_position: u64 },
+    Parts {
+        first_index: u64,
+        last_index: u64,
+    },
+    /// A snapshot in one block, however large. Only format version 2 has it.
+    Snapshot {
+        record_index: u64,
+        version: Version,
+        last_change_position: u64,
+    },
+    SnapshotSegment(SnapshotHeader),
+}
+
+/// Describes some of a stream's rows, as puts, at the end of record `record_index`. Together, the segments of one
+/// snapshot supersede all parts up to that record. They may be in different files.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SnapshotHeader {
+    /// Tells apart snapshots of the same stream and record, which may divide the rows differently.
+    pub id: u64,
+    pub record_index: u64,
+    pub version: Version,
+    pub last_change_position: u64,
+    pub segment_index: u32,
+    pub is_last_segment: bool,
+}
+
+/// Splits `parts` into groups of about `block_bytes`.
+pub fn split_parts(mut parts: &[StoredPart], block_bytes: usize) -> impl Iterator<Item = &[StoredPart]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = 0;
+        let is_last = |part: &StoredPart| {
+            byte_count += part.changes.len();
+            byte_count >= block_bytes
+        };
+        let part_count = parts.iter().position(is_last).map_or(parts.len(), |index| index + 1);
+        parts.split_off(..part_count).filter(|group| !group.is_empty())
+    })
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -62,11 +96,34 @@ pub struct BlockHeader {
 }
 
 impl BlockHeader {
+    /// Removes the block from the start of `bytes`, and returns whether it was whole and matched its checksum.
+    pub fn take_intact_bytes(&self, bytes: &mut &[u8]) -> bool {
+        let (block, remainder) = bytes.split_at(bytes.len().min(self.stored_bytes as usize));
+        *bytes = remainder;
+        xxh3_64(block) == self.checksum
+    }
+
     /// Returns `(after, through]`: the records whose changes the block may contain.
     pub fn get_record_range(&self) -> (u64, u64) {
         match self.content {
             BlockContent::Parts { first_index, last_index } => (first_index - 1, last_index),
             BlockContent::Snapshot { record_index, .. } => (0, record_index),
+            BlockContent::SnapshotSegment(header) => (0, header.record_index),
+        }
+    }
+
+    pub fn get_snapshot_header(&self) -> Option<SnapshotHeader> {
+        match self.content {
+            BlockContent::Parts { .. } => None,
+            BlockContent::Snapshot { record_index, version, last_change_position } => Some(SnapshotHeader {
+                id: 0,
+                record_index,
+                version,
+                last_change_position,
+                segment_index: 0,
+                is_last_segment: true,
+            }),
+            BlockContent::SnapshotSegment(header) => Some(header),
         }
     }
 }
@@ -153,6 +210,14 @@ impl DataFile {
         Ok(file)
     }
 
+    /// `file_number` is the shared copy of `self.number`.
+    pub fn list_blocks(&self, file_number: &Arc<u64>) -> impl Iterator<Item = Block> {
+        self.headers.iter().scan(self.first_block_offset, |end_offset, &header| {
+            let offset = std::mem::replace(end_offset, *end_offset + header.stored_bytes);
+            Some(Block { file_number: file_number.clone(), offset, header })
+        })
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
         self.first_block_offset + self.headers.iter().map(|header| header.stored_bytes).sum::<u64>()
     }
@@ -167,10 +232,7 @@ impl DataFile {
 pub fn is_image_intact(image: &[u8]) -> bool {
     let Ok(file) = DataFile::parse(0, image) else { return false };
     let mut blocks = &image[file.first_block_offset as usize..];
-    let is_intact = |header: &BlockHeader| {
-        blocks.split_off(..header.stored_bytes as usize).is_some_and(|bytes| xxh3_64(bytes) == header.checksum)
-    };
-    file.headers.iter().all(is_intact)
+    file.headers.iter().all(|header| header.take_intact_bytes(&mut blocks))
 }
 
 #[derive(Default)]
@@ -181,8 +243,13 @@ pub struct DataFileBuilder {
 }
 
 impl DataFileBuilder {
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty()
+    }
+
     pub fn add_block(&mut self, stream: StreamId, content: BlockContent, counts: ChangeCounts, bytes: &[u8]) {
-        let stored = lz4_flex::block::compress_prepend_size(bytes);
+        let mut stored = lz4_flex::block::compress_prepend_size(bytes);
+        stored.shrink_to_fit();
         self.headers.push(BlockHeader {
             stream,
             content,

@@ -12,10 +12,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::format_2;
 use crate::LogError;
 
-/// Covers every type that is stored, and the encoding of changes.
-pub const FORMAT_VERSION: u32 = 2;
+/// Covers every type that is stored, and the encoding of changes. Only the checkpoint of version 2 needs a conversion:
+/// the other types have gained enum variants at their ends.
+pub const FORMAT_VERSION: u32 = 3;
 pub const FILE_SEED: u64 = 0;
 pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = *b"LJLG";
@@ -47,7 +49,7 @@ pub fn encode_frame_into(value: &impl Serialize, seed: u64, frame: &mut Vec<u8>)
 }
 
 pub struct FrameHeader {
-    format_version: u32,
+    pub format_version: u32,
     /// Includes the header.
     pub frame_bytes: usize,
     payload_checksum: u64,
@@ -74,7 +76,7 @@ pub fn decode_frame<T: DeserializeOwned>(
 ) -> Result<(T, usize), LogError> {
     let build_error = || LogError::Corrupt { file_name: file_name.to_owned(), offset: offset as u64 };
     let header = parse_header(&bytes[offset..], seed).ok_or_else(build_error)?;
-    if header.format_version != FORMAT_VERSION {
+    if !(format_2::FORMAT_VERSION..=FORMAT_VERSION).contains(&header.format_version) {
         let file_name = file_name.to_owned();
         return Err(LogError::UnsupportedFormat { file_name, actual: header.format_version, expected: FORMAT_VERSION });
     }
@@ -123,6 +125,6 @@ mod tests {
         let header_checksum = xxh3_64(&frame[..24]);
         frame[24..32].copy_from_slice(&header_checksum.to_le_bytes());
         let message = decode_frame::<String>("checkpoint", &frame, 0, FILE_SEED).unwrap_err().to_string();
-        assert_eq!(message, "checkpoint has format version 9, but this program reads version 2");
+        assert_eq!(message, "checkpoint has format version 9, but this program reads versions up to 3");
     }
 }

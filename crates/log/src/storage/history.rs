@@ -1,31 +1,28 @@
-//! Computes a stream's rows at a version from its snapshot and parts. Runs inside disk jobs.
+//! The snapshot and the parts of one stream, as a disk job captures them.
 
-use hashbrown::HashSet;
+use bytes::Bytes;
 use livejoin_data::{Change, ChangeReader, StreamId};
 use livejoin_progress::{TimelineHistory, Version};
+use livejoin_protocol::record::PartId;
 
-use super::data_file::{Block, BlockContent, DataFileBuilder, JobError, StoredPart};
+use super::data_file::{Block, JobError, SnapshotHeader, StoredPart};
+use super::parts::find_part;
 use crate::FileSystem;
 
 /// The stored history of one stream over some range of records. It keeps its files from being deleted.
+#[derive(Clone)]
 pub struct StreamHistory {
     pub stream: StreamId,
-    pub snapshot: Option<Block>,
+    /// All segments, or none.
+    pub snapshot: Vec<Block>,
     pub part_blocks: Vec<Block>,
     /// Sorted.
     pub memory_parts: Vec<StoredPart>,
 }
 
-pub struct ScanSummary {
-    /// The position of the newest visible change.
-    pub last_change_position: u64,
-    /// The uncompressed size of the snapshot and of the parts up to the version, visible or not.
-    pub input_bytes: usize,
-}
-
 impl StreamHistory {
     pub fn is_empty(&self) -> bool {
-        self.snapshot.is_none() && self.part_blocks.is_empty() && self.memory_parts.is_empty()
+        self.snapshot.is_empty() && self.part_blocks.is_empty() && self.memory_parts.is_empty()
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
@@ -34,79 +31,63 @@ impl StreamHistory {
         block_bytes + self.memory_parts.iter().map(|part| part.changes.len() as u64).sum::<u64>()
     }
 
-    /// Returns the parts in commit order, each once.
-    pub fn read_parts(&self, file_system: &dyn FileSystem) -> Result<Vec<StoredPart>, JobError> {
-        let mut parts = Vec::new();
+    pub fn get_snapshot_header(&self) -> Option<SnapshotHeader> {
+        self.snapshot.first()?.header.get_snapshot_header()
+    }
+
+    /// Returns the last record that the snapshot covers, or 0.
+    pub fn get_snapshot_index(&self) -> u64 {
+        self.snapshot.first().map_or(0, |block| block.header.get_record_range().1)
+    }
+
+    /// A source is a block, or one part in memory. Sources may overlap and repeat parts.
+    pub fn get_part_source_count(&self) -> usize {
+        self.part_blocks.len() + self.memory_parts.len()
+    }
+
+    pub fn read_part_source(&self, file_system: &dyn FileSystem, index: usize) -> Result<Vec<StoredPart>, JobError> {
+        match index.checked_sub(self.part_blocks.len()) {
+            None => self.part_blocks[index].read_parts(file_system),
+            Some(part_index) => Ok(vec![self.memory_parts[part_index].clone()]),
+        }
+    }
+
+    pub fn move_parts_to_memory(&mut self, file_system: &dyn FileSystem) -> Result<(), JobError> {
+        for block in std::mem::take(&mut self.part_blocks) {
+            self.memory_parts.append(&mut block.read_parts(file_system)?);
+        }
+        self.memory_parts.sort_by_key(StoredPart::get_sort_key);
+        Ok(())
+    }
+
+    /// Returns the changes of each of `ids`. Reads one block at a time, and only those that may hold one of them.
+    pub fn find_parts(&self, file_system: &dyn FileSystem, ids: &[PartId]) -> Result<Vec<Option<Bytes>>, JobError> {
+        let mut results: Vec<_> = ids.iter().map(|id| find_part(&self.memory_parts, *id).cloned()).collect();
         for block in &self.part_blocks {
-            parts.append(&mut block.read_parts(file_system)?);
+            let (after_index, through_index) = block.header.get_record_range();
+            let is_candidate = |(id, result): &(&PartId, &mut Option<Bytes>)| {
+                result.is_none() && after_index < id.record_index && id.record_index <= through_index
+            };
+            let mut candidates = ids.iter().zip(&mut results).filter(is_candidate).peekable();
+            if candidates.peek().is_some() {
+                let parts = block.read_parts(file_system)?;
+                candidates.for_each(|(id, result)| *result = find_part(&parts, *id).cloned());
+            }
         }
-        parts.extend_from_slice(&self.memory_parts);
-        parts.sort_by_key(StoredPart::get_sort_key);
-        parts.dedup_by_key(|part| part.get_sort_key());
-        Ok(parts)
+        Ok(results)
     }
 
-    /// Calls `visit_row` with a put for each row at `as_of`. The snapshot's version must be visible at `as_of`.
-    pub fn visit_rows(
-        &self,
-        file_system: &dyn FileSystem,
-        timelines: &TimelineHistory,
-        as_of: Version,
-        mut visit_row: impl FnMut(Change<'_>),
-    ) -> Result<ScanSummary, JobError> {
-        let (_, mut last_position) = self.get_snapshot_end();
-        let parts = self.read_parts(file_system)?;
-        let is_due = |part: &&StoredPart| {
-            ChangeReader::new(&part.changes).next().is_some_and(|it| Version::new(part.timeline, it.position) <= as_of)
-        };
-        let mut input_bytes = parts.iter().filter(is_due).map(|part| part.changes.len()).sum();
-        let mut changes: Vec<_> = self.list_visible_changes(&parts, timelines, as_of).collect();
-        last_position = changes.iter().map(|change| change.position).fold(last_position, u64::max);
-
-        let mut changed_keys = HashSet::with_capacity(changes.len());
-        changes.reverse();
-        changes.retain(|change| changed_keys.insert(change.key) && change.row.is_some());
-        if let Some(block) = &self.snapshot {
-            let rows = block.read_content(file_system)?;
-            input_bytes += rows.len();
-            ChangeReader::new(&rows).filter(|row| !changed_keys.contains(row.key)).for_each(&mut visit_row);
-        }
-        changes.into_iter().rev().for_each(|change| visit_row(Change { position: 0, ..change }));
-        Ok(ScanSummary { last_change_position: last_position, input_bytes })
-    }
-
-    /// Returns the changes among `parts` that follow the snapshot and that `as_of` contains, in commit order.
+    /// Returns the changes of `part` that follow the snapshot and that `as_of` contains.
     pub fn list_visible_changes<'a>(
         &self,
-        parts: &'a [StoredPart],
+        part: &'a StoredPart,
         timelines: &TimelineHistory,
         as_of: Version,
-    ) -> impl Iterator<Item = Change<'a>> {
-        let (snapshot_index, _) = self.get_snapshot_end();
-        let parts =
-            parts.iter().filter(move |part| part.record_index > snapshot_index && part.timeline <= as_of.timeline);
-        parts.flat_map(move |part| {
-            // A fork or `as_of` may fall inside the part.
-            let bound = timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline);
-            ChangeReader::new(&part.changes).take_while(move |change| change.position <= bound)
-        })
-    }
-
-    /// Returns the record index of the snapshot, and the position of its newest change.
-    fn get_snapshot_end(&self) -> (u64, u64) {
-        match self.snapshot.as_ref().map(|block| block.header.content) {
-            Some(BlockContent::Snapshot { record_index, last_change_position, .. }) => {
-                (record_index, last_change_position)
-            }
-            _ => (0, 0),
-        }
-    }
-
-    pub fn copy_blocks(&self, file_system: &dyn FileSystem, builder: &mut DataFileBuilder) -> Result<(), JobError> {
-        for block in self.snapshot.iter().chain(&self.part_blocks) {
-            builder.copy_block(file_system, block)?;
-        }
-        builder.add_parts(self.stream, &self.memory_parts);
-        Ok(())
+    ) -> impl Iterator<Item = Change<'a>> + use<'a> {
+        let is_candidate = part.record_index > self.get_snapshot_index() && part.timeline <= as_of.timeline;
+        // A fork or `as_of` may fall inside the part.
+        let bound = is_candidate
+            .then(|| timelines.get_surviving_position(Version::new(part.timeline, as_of.position), as_of.timeline));
+        ChangeReader::new(&part.changes).take_while(move |change| Some(change.position) <= bound)
     }
 }

@@ -6,14 +6,17 @@
 //! of an fsync. The end of a file is therefore not the end of its frames: `Event::FileEnded` marks that.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use livejoin_progress::EpochHistory;
+use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::PartId;
 use livejoin_protocol::replication::{Gap, LogEntry};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::{format_file_name, list_numbered_files};
+use super::format_2::ShardGap;
 use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
 use crate::consensus::{EntryRange, StateSnapshot, Vote};
@@ -29,7 +32,7 @@ const RETAINED_FRAME_BYTES_MAX: usize = 32 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Event {
     Vote(Vote),
-    /// Replaces the entries from `first_index` on.
+    /// Replaces the entries from `first_index` on, and stores their inline parts.
     Entries {
         first_index: u64,
         entries: Vec<LogEntry>,
@@ -38,8 +41,9 @@ pub enum Event {
     /// The entries up to this index are committed and were applied before the next event.
     Applied(u64),
     Parts(Vec<(PartId, Bytes)>),
-    GapOpened(Gap),
-    GapClosed(Gap),
+    /// This and the next occur only in format version 2.
+    ShardGapOpened(ShardGap),
+    ShardGapClosed(ShardGap),
     FilesChanged {
         added: Option<u64>,
         removed: Vec<u64>,
@@ -48,6 +52,12 @@ pub enum Event {
     FileEnded,
     /// The last entries that the preceding `Snapshot` covers, for the replicas that have yet to apply them.
     SkippedEntries(EntryRange),
+    GapOpened(Gap),
+    GapClosed(Gap),
+    /// Completes the state of the preceding `Snapshot`.
+    Epochs(EpochHistory),
+    /// Parts as a writer has sent them.
+    PartBatch(PartBatch),
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
@@ -90,20 +100,23 @@ pub struct Journal {
     frame: Vec<u8>,
     /// The bytes written since the last checkpoint.
     pub written_bytes: usize,
-    /// The bytes of the parts in `queued_events`.
+    /// The bytes of the parts and entries in `queued_events`.
     pub queued_bytes: usize,
     queued_events: Vec<Event>,
-    /// The last event that needs a write of its own.
     pub queued_sequence: Sequence,
+    /// The last event that needs a write of its own.
+    urgent_sequence: Sequence,
     pub durable_sequence: Sequence,
     write: Option<JobHandle<Result<CompletedWrite, LogError>>>,
+    /// Present while a write is in flight.
+    write_started_at: Option<Instant>,
+    last_write_duration: Duration,
 }
 
 struct CompletedWrite {
     sequence: Sequence,
     file_number: u64,
     frame: Vec<u8>,
-    started_at: Instant,
 }
 
 impl Journal {
@@ -118,15 +131,32 @@ impl Journal {
             queued_bytes: 0,
             queued_events,
             queued_sequence: 0,
+            urgent_sequence: 0,
             durable_sequence: 0,
             write: None,
+            write_started_at: None,
+            last_write_duration: Duration::ZERO,
         }
     }
 
     pub fn append_event(&mut self, event: Event) {
-        if let Event::Parts(parts) = &event {
-            self.queued_bytes += count_part_bytes(parts.iter().map(|(_, changes)| changes));
-        }
+        self.append_deferred_event(event);
+        self.request_write();
+    }
+
+    /// Makes all queued events durable soon.
+    pub fn request_write(&mut self) {
+        self.urgent_sequence = self.queued_sequence;
+    }
+
+    /// Queues `event` for the next write, and causes none.
+    pub fn append_deferred_event(&mut self, event: Event) {
+        self.queued_bytes += match &event {
+            Event::Parts(parts) => count_part_bytes(parts.iter().map(|(_, changes)| changes)),
+            Event::PartBatch(batch) => batch.get_byte_count(),
+            Event::Entries { entries, .. } => entries.iter().map(|entry| entry.command.len()).sum(),
+            _ => 0,
+        };
         self.queued_events.push(event);
         self.queued_sequence += 1;
     }
@@ -134,10 +164,6 @@ impl Journal {
     /// Queues `Event::Applied` for the next write. It causes none, since Raft can learn the commit index again.
     pub fn note_applied_index(&mut self, entry_index: u64) {
         self.queued_events.push(Event::Applied(entry_index));
-    }
-
-    fn is_durable(&self) -> bool {
-        self.durable_sequence == self.queued_sequence
     }
 
     pub fn finish_write(&mut self, now: Instant, metrics: &LogMetrics) -> Result<(), LogError> {
@@ -149,14 +175,20 @@ impl Journal {
             }
             metrics.journal_written_bytes.inc_by(write.frame.len() as u64);
             self.frame = Some(write.frame).filter(|it| it.capacity() <= RETAINED_FRAME_BYTES_MAX).unwrap_or_default();
-            metrics.journal_write_seconds.observe((now - write.started_at).as_secs_f64());
+            self.last_write_duration = now - self.write_started_at.take().expect("the write was in flight");
+            metrics.journal_write_seconds.observe(self.last_write_duration.as_secs_f64());
         }
         Ok(())
     }
 
+    /// Returns the duration of the last write, or that of the write in flight once it is longer.
+    pub fn get_write_delay(&self, now: Instant) -> Duration {
+        self.write_started_at.map_or(Duration::ZERO, |time| now - time).max(self.last_write_duration)
+    }
+
     /// Returns whether a write is needed and none is in flight.
     pub fn is_write_due(&self) -> bool {
-        self.write.is_none() && !self.is_durable()
+        self.write.is_none() && self.durable_sequence < self.urgent_sequence
     }
 
     /// Requires `is_write_due`.
@@ -165,11 +197,12 @@ impl Journal {
         let (sequence, file_number, offset) = (self.queued_sequence, self.file_number, self.file_offset);
         let seed = compute_journal_seed(self.salt, file_number);
         self.queued_bytes = 0;
+        self.write_started_at = Some(now);
         self.write = Some(JobHandle::submit(disk, Lane::Journal, move |file_system| {
             let name = format_journal_file_name(file_number);
             encode_frame_into(&events, seed, &mut frame);
             write_frame(file_system, &name, offset, &frame).map_err(LogError::wrap_io("append to", &name))?;
-            Ok(CompletedWrite { sequence, file_number, frame, started_at: now })
+            Ok(CompletedWrite { sequence, file_number, frame })
         }));
     }
 

@@ -7,39 +7,50 @@ mod block_index;
 mod checkpoint;
 mod compaction;
 mod data_file;
+mod format_2;
 mod frame;
 mod history;
 mod journal;
+mod key_index;
+mod merge;
 mod parts;
 mod quarantine;
 mod record_file;
 mod replay;
+mod scans;
+mod scratch;
+mod scrubber;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use block_index::BlockIndex;
 use checkpoint::{Checkpoint, Flush};
-use compaction::{CompactedFile, MergeCandidates};
+use compaction::{Compaction, CompactionOutput, MergeCandidates};
 use data_file::format_data_file_name;
-pub use data_file::{BlockContent, DataFile, DataFileBuilder, JobError, is_image_intact};
+pub use data_file::{Block, DataFile, DataFileBuilder, JobError, StoredPart, is_image_intact, split_parts};
 pub use frame::encode_value;
-pub use history::{ScanSummary, StreamHistory};
+pub use history::StreamHistory;
 use journal::Journal;
 pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
 use livejoin_protocol::record::PartId;
 use livejoin_protocol::replication::Gap;
-pub use parts::{PartStore, find_part, get_first_id_after};
+pub use parts::{PartStore, get_first_id_after};
 use quarantine::Quarantine;
 pub use replay::open_storage;
+pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
+use scratch::ScratchSpaces;
+use scrubber::{Damage, Scrubber};
 
-use crate::consensus::RecordLog;
+use crate::consensus::{RecordLog, ReplicatedState, decode_inline_parts};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
 /// Bounds the parts in memory that are not yet in a data file. At the bound, writers' links are closed and repair waits.
 const BUFFERED_BYTES_MAX: usize = 1 << 30;
+/// With this many gaps, as after the loss of a whole file, a lost block opens one over its shard instead of its stream.
+const GAP_COUNT_MAX: usize = 1024;
 
 pub struct Storage {
     disk: Box<dyn Disk>,
@@ -50,17 +61,25 @@ pub struct Storage {
     pub quarantine: Quarantine,
     blocks: BlockIndex,
     next_file_number: u64,
+    /// Random for each start, so that no two snapshots of a stream get the same id.
+    incarnation: u64,
+    scratch_spaces: ScratchSpaces,
     /// The last entry in a record file, including that of a flush in progress.
     flushed_entry_index: u64,
+    /// The journal size at which the next flush is due.
+    next_flush_bytes: usize,
     /// A flush that waits for the last write to the journal files that it recycles.
     prepared_flush: Option<(Sequence, Flush)>,
     flush: Option<JobHandle<Result<DataFile, LogError>>>,
-    compaction: Option<JobHandle<Result<CompactedFile, JobError>>>,
+    /// Present while `is_flush_behind` holds.
+    flush_behind_since: Option<Instant>,
+    compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
     merge_candidates: MergeCandidates,
     /// Files to delete once their removal is durable and no job reads them.
     dead_files: Vec<(Sequence, Arc<u64>)>,
-    /// The shards that have lost a block since repair last asked.
-    pub damaged_shards: Vec<u32>,
+    scrubber: Scrubber,
+    /// The gaps that lost blocks have opened since repair last asked.
+    pub new_damage: Vec<Gap>,
 }
 
 /// Applies the events that are the same for a running server and for a replay.
@@ -68,11 +87,18 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
     let head_index = log.get_state().head.index;
     match event {
         Event::Vote(vote) => log.vote = vote,
-        Event::Entries { first_index, entries } => log.replace_entries(first_index, entries),
+        Event::Entries { first_index, entries } => {
+            for batch in entries.iter().filter_map(|entry| decode_inline_parts(&entry.command)) {
+                parts.add_batch(&batch, head_index);
+            }
+            log.replace_entries(first_index, entries);
+        }
+        Event::PartBatch(batch) => parts.add_batch(&batch, head_index),
         Event::Snapshot(snapshot) => {
             parts.skip_records(head_index, snapshot.state.head.index, config);
             log.install_snapshot(*snapshot);
         }
+        Event::Epochs(epochs) => log.restore_epochs(epochs),
         Event::SkippedEntries(range) => _ = log.prepend_entries(range, usize::MAX),
         Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
         Event::GapOpened(gap) => {
@@ -80,6 +106,8 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
             parts.remove_missing_parts_in_gaps(config);
         }
         Event::GapClosed(gap) => parts.close_gap(gap, config),
+        Event::ShardGapOpened(gap) => apply_event(log, parts, config, Event::GapOpened(gap.into())),
+        Event::ShardGapClosed(gap) => apply_event(log, parts, config, Event::GapClosed(gap.into())),
         Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded => {}
     }
 }
@@ -113,19 +141,30 @@ impl Storage {
             quarantine: Quarantine::Absent,
             blocks,
             next_file_number,
+            incarnation: 0,
+            scratch_spaces: ScratchSpaces::default(),
             flushed_entry_index: 0,
+            next_flush_bytes: config.get_first_flush_bytes(),
             prepared_flush: None,
             flush: None,
+            flush_behind_since: None,
             compaction: None,
             merge_candidates: MergeCandidates::new(),
             dead_files: Vec::new(),
-            damaged_shards: Vec::new(),
+            scrubber: Scrubber::default(),
+            new_damage: Vec::new(),
         }
     }
 
     /// Applies `event` and queues it for the journal.
     pub fn record_event(&mut self, log: &mut RecordLog, event: Event) {
         self.journal.append_event(event.clone());
+        apply_event(log, &mut self.parts, &self.config, event);
+    }
+
+    /// As `record_event`, but the event waits for the write of a later one, or for `Journal::request_write`.
+    pub fn record_deferred_event(&mut self, log: &mut RecordLog, event: Event) {
+        self.journal.append_deferred_event(event.clone());
         apply_event(log, &mut self.parts, &self.config, event);
     }
 
@@ -150,11 +189,25 @@ impl Storage {
         self.flush.is_some() && self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes
     }
 
+    /// Returns whether a leader can take further inline parts. It cannot skip any, as a follower does, so its bound is
+    /// twice that of `is_flush_behind`, and the writer usually replaces it before.
+    pub fn can_lead_inline_parts(&self) -> bool {
+        !self.is_full() && (self.flush.is_none() || self.parts.get_memtable_bytes() < 8 * self.config.flush_bytes)
+    }
+
+    /// Returns the longer of the journal's write delay and the time for which the flush has been behind.
+    pub fn get_disk_delay(&self, now: Instant) -> Duration {
+        self.flush_behind_since.map_or(Duration::ZERO, |time| now - time).max(self.journal.get_write_delay(now))
+    }
+
     /// Returns what is stored of the records `(after_index, through_index]` of `stream`, and possibly of others.
     pub fn get_history(&self, stream: StreamId, after_index: u64, through_index: u64) -> StreamHistory {
-        let mut history = StreamHistory { stream, snapshot: None, part_blocks: Vec::new(), memory_parts: Vec::new() };
+        let mut history =
+            StreamHistory { stream, snapshot: Vec::new(), part_blocks: Vec::new(), memory_parts: Vec::new() };
         if let Some(blocks) = self.blocks.streams.get(&stream) {
-            history.snapshot = blocks.snapshot.clone().filter(|_| blocks.get_snapshot_index() > after_index);
+            if blocks.get_snapshot_index() > after_index {
+                history.snapshot.clone_from(&blocks.snapshot);
+            }
             let overlapping_blocks = blocks.part_blocks.iter().filter(|block| {
                 let (block_after_index, block_through_index) = block.header.get_record_range();
                 block_after_index < through_index && after_index < block_through_index
@@ -168,6 +221,11 @@ impl Storage {
         history
     }
 
+    pub fn create_scan_context(&mut self, state: &ReplicatedState) -> ScanContext {
+        let (timelines, step_bytes) = (state.timelines.clone(), self.config.get_job_bytes() as usize);
+        ScanContext { timelines, scratch: self.scratch_spaces.create_space(), step_bytes }
+    }
+
     /// Stops listing `id` as missing if its stream's snapshot covers it. No event is needed: repair repeats this after
     /// a restart.
     pub fn remove_merged_missing_part(&mut self, id: PartId) {
@@ -176,12 +234,12 @@ impl Storage {
         }
     }
 
-    /// Returns the streams of `shard` that have data, in ascending order.
-    pub fn list_streams(&self, shard: u32) -> Vec<StreamId> {
+    /// Returns the streams of `gap` that have data, in ascending order.
+    pub fn list_streams(&self, gap: Gap) -> Vec<StreamId> {
         let streams =
             self.blocks.streams.keys().chain(self.parts.list_unflushed_tables().flat_map(|table| table.keys()));
         let mut streams: Vec<_> =
-            streams.copied().filter(|stream| self.config.topology.get_shard(*stream) == shard).collect();
+            streams.copied().filter(|stream| gap.contains_stream(*stream, &self.config.topology)).collect();
         streams.sort_unstable();
         streams.dedup();
         streams
@@ -213,16 +271,48 @@ impl Storage {
     pub fn handle_job_error(&mut self, log: &mut RecordLog, failure: JobError) -> Result<(), LogError> {
         let Some(block) = failure.block else { return Err(failure.error) };
         tolerate_data_loss(failure.error, &self.config, &self.metrics)?;
+        self.discard_block(log, &block);
+        Ok(())
+    }
+
+    fn discard_block(&mut self, log: &mut RecordLog, block: &Block) {
         let (stream, location) = (block.header.stream, (*block.file_number, block.offset));
+        self.blocks.files.entry(location.0).and_modify(|usage| usage.is_damaged = true);
         if self.blocks.remove_blocks(stream, |other| (*other.file_number, other.offset) == location) {
             let (after_index, through_index) = block.header.get_record_range();
             let shard = self.config.topology.get_shard(stream);
-            self.record_event(log, Event::GapOpened(Gap { shard, after_index, through_index }));
-            self.damaged_shards.push(shard);
-            self.blocks.files.entry(location.0).and_modify(|usage| usage.is_damaged = true);
+            let stream = Some(stream).filter(|_| self.parts.get_gaps().len() < GAP_COUNT_MAX);
+            let gap = Gap { shard, stream, after_index, through_index };
+            self.record_event(log, Event::GapOpened(gap));
+            self.new_damage.push(gap);
             self.update_file_list(None);
         }
+    }
+
+    /// Continues the background verification, and starts the repair of what it finds. A single server cannot repair
+    /// a block, so it only reports the damage, and keeps serving the other streams.
+    pub fn scrub_files(&mut self, log: &mut RecordLog, now: Instant) -> Result<(), LogError> {
+        let damage = self.scrubber.poll(&*self.disk, &self.blocks, &self.config, &self.metrics, now);
+        let Some(Damage { file_number, error, blocks }) = damage else { return Ok(()) };
+        if !error.is_data_loss() {
+            return Err(error);
+        }
+        tracing::error!(%error, "the scrubber has found a damaged file");
+        self.metrics.corruptions.inc();
+        if blocks.is_empty() {
+            // The index in memory still lists the blocks, so a relocation saves those that are intact.
+            self.blocks.files.entry(file_number).and_modify(|usage| usage.is_damaged = true);
+        } else if self.config.has_peers() {
+            blocks.iter().for_each(|block| self.discard_block(log, block));
+        }
         Ok(())
+    }
+
+    /// Returns the file name and the offset of each live block of `stream`, the snapshot's first.
+    pub fn list_block_locations(&self, stream: StreamId) -> Vec<(String, u64)> {
+        let StreamHistory { snapshot, part_blocks, .. } = self.get_history(stream, 0, u64::MAX);
+        let blocks = snapshot.iter().chain(&part_blocks);
+        blocks.map(|block| (format_data_file_name(*block.file_number), block.offset)).collect()
     }
 
     /// Quarantines the files of a directory that has lost its checkpoint. Requires that the other voters are intact.
@@ -245,19 +335,29 @@ impl Storage {
             self.blocks.add_file(&file);
             self.update_file_list(None);
         }
+        self.flush_behind_since = self.is_flush_behind().then(|| self.flush_behind_since.unwrap_or(now));
         match JobHandle::take_result(&mut self.compaction) {
-            Some(Ok(CompactedFile { file, replaced_numbers, dense_streams })) => {
-                for (stream, dense_bytes) in dense_streams {
-                    self.blocks.streams.entry(stream).and_modify(|blocks| blocks.dense_bytes = dense_bytes);
-                }
-                self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
-                replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
-                self.add_data_file(&file);
-            }
+            Some(Ok(output)) => self.apply_compaction(output),
             Some(Err(failure)) => self.handle_job_error(log, failure)?,
             None => return Ok(false),
         }
         Ok(true)
+    }
+
+    fn apply_compaction(&mut self, output: CompactionOutput) {
+        let CompactionOutput { file, replaced_numbers, dense_streams, continuation } = output;
+        self.metrics.compaction_jobs.inc();
+        for (stream, dense_bytes) in dense_streams {
+            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.dense_bytes = dense_bytes);
+        }
+        replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
+        if let Some(file) = file {
+            self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
+            self.add_data_file(&file);
+        }
+        if let Some(compaction) = continuation {
+            self.start_compaction(compaction);
+        }
     }
 
     /// Starts the journal write and the flush that are due.
@@ -270,9 +370,10 @@ impl Storage {
             self.flush = Some(self.submit_job(Lane::Maintenance, |file_system| flush.run(file_system)));
         }
         // A checkpoint repeats the pending parts, so they do not count toward the next one.
-        let is_flush_due = self.journal.written_bytes >= self.config.flush_bytes + self.parts.get_pending_bytes();
+        let is_flush_due = self.journal.written_bytes >= self.next_flush_bytes + self.parts.get_pending_bytes();
         let can_flush = self.prepared_flush.is_none() && self.flush.is_none();
         if self.journal.is_write_due() && is_flush_due && can_flush {
+            self.next_flush_bytes = self.config.flush_bytes;
             let journal_number = self.journal.start_last_write(&*self.disk, now);
             self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log, journal_number)));
         } else if self.journal.is_write_due() {
@@ -289,16 +390,31 @@ impl Storage {
             log: log.copy_tail(self.config.flush_bytes / 16),
             inventory: self.parts.get_inventory().clone(),
             data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),
+            epochs: log.get_state().epochs.clone(),
         };
         let (memtable, evicted_memtable) = self.parts.freeze_memtable();
         let applied_entries = log.copy_applied_entries(self.flushed_entry_index);
         self.flushed_entry_index = log.get_applied_id().index;
         let trimmed_entry_index = log.get_base_id().index;
-        Flush { checkpoint, data_file_number, memtable, evicted_memtable, applied_entries, trimmed_entry_index }
+        let block_bytes = self.config.get_block_bytes();
+        Flush {
+            checkpoint,
+            data_file_number,
+            block_bytes,
+            memtable,
+            evicted_memtable,
+            applied_entries,
+            trimmed_entry_index,
+        }
     }
 
     /// Starts the deletions and the compaction that are due. Its cost is proportional to the number of files.
-    pub fn start_maintenance(&mut self, log: &RecordLog) {
+    /// `is_copying` says whether a peer is sending blocks, which may complete a staged snapshot.
+    pub fn start_maintenance(&mut self, log: &RecordLog, is_copying: bool) {
+        self.scratch_spaces.remove_unused_spaces(&*self.disk);
+        if self.compaction.is_none() && !is_copying && self.blocks.remove_staged_segments() {
+            self.update_file_list(None);
+        }
         let durable_sequence = self.journal.durable_sequence;
         let is_unused = |(sequence, number): &mut (Sequence, Arc<u64>)| {
             *sequence <= durable_sequence && Arc::strong_count(number) == 1
@@ -314,9 +430,13 @@ impl Storage {
         if self.compaction.is_none()
             && let Some(compaction) = self.plan_compaction(log.get_state())
         {
-            let file_number = self.allocate_file_number();
-            let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number);
-            self.compaction = Some(self.submit_job(Lane::Maintenance, job));
+            self.start_compaction(compaction);
         }
+    }
+
+    fn start_compaction(&mut self, compaction: Compaction) {
+        let file_number = self.allocate_file_number();
+        let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number);
+        self.compaction = Some(self.submit_job(Lane::Maintenance, job));
     }
 }

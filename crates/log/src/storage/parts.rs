@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use livejoin_data::{PartitionId, StreamId, TableId};
 use livejoin_progress::Version;
+use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{PartEntry, PartId, Record, RecordBody};
 use livejoin_protocol::replication::Gap;
 use rustc_hash::FxHashMap;
@@ -33,14 +34,27 @@ pub(super) struct MissingPart {
 }
 
 /// The state that a checkpoint stores.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Inventory {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Inventory<StoredGap = Gap> {
     pending: BTreeMap<PartId, Bytes>,
-    /// Parts of records that a snapshot skipped. A peer may need them, so they stay until no gap is left.
+    /// Parts of records that a snapshot skipped. A peer may need them, so they stay until no shard has a gap.
     skipped: BTreeMap<PartId, Bytes>,
     missing: BTreeMap<PartId, MissingPart>,
-    /// The gaps of one shard neither overlap nor touch.
-    gaps: Vec<Gap>,
+    /// The gaps with the same shard and stream neither overlap nor touch.
+    gaps: Vec<StoredGap>,
+}
+
+impl Default for Inventory {
+    fn default() -> Self {
+        Self { pending: BTreeMap::new(), skipped: BTreeMap::new(), missing: BTreeMap::new(), gaps: Vec::new() }
+    }
+}
+
+impl<StoredGap: Into<Gap>> Inventory<StoredGap> {
+    pub fn convert_gaps(self) -> Inventory {
+        let Self { pending, skipped, missing, gaps } = self;
+        Inventory { pending, skipped, missing, gaps: gaps.into_iter().map(Into::into).collect() }
+    }
 }
 
 #[derive(Default)]
@@ -103,6 +117,10 @@ impl PartStore {
         } else if let Some(missing) = self.remove_missing_part(id) {
             self.add_verified_part(id, missing, changes);
         }
+    }
+
+    pub fn add_batch(&mut self, batch: &PartBatch, head_index: u64) {
+        batch.iterate_parts().for_each(|part| self.add_part(part.compute_id(), part.changes, head_index));
     }
 
     /// Compares the pending parts with the next committed record, and returns the number of orphans.
@@ -202,23 +220,43 @@ impl PartStore {
 
     /// Returns whether this replica holds the data of all records up to `record_index`.
     pub fn is_complete_through(&self, record_index: u64) -> bool {
-        self.get_first_missing_index().is_none_or(|index| index > record_index)
+        self.are_shards_complete_through(record_index)
             && self.inventory.gaps.iter().all(|gap| gap.after_index >= record_index)
     }
 
+    /// As `is_complete_through`, but ignores the gaps of single streams.
+    pub fn are_shards_complete_through(&self, record_index: u64) -> bool {
+        self.get_first_missing_index().is_none_or(|index| index > record_index)
+            && self.list_shard_gaps().all(|gap| gap.after_index >= record_index)
+    }
+
+    pub fn has_gap_in_stream(&self, stream: StreamId, config: &LogConfig) -> bool {
+        self.inventory.gaps.iter().any(|gap| gap.contains_stream(stream, &config.topology))
+    }
+
+    pub fn list_shard_gaps(&self) -> impl Iterator<Item = &Gap> + Clone {
+        self.inventory.gaps.iter().filter(|gap| gap.stream.is_none())
+    }
+
     /// Returns whether this replica holds the data that another one lacks in `gap`, given that it applied its records.
+    /// That excludes the streams of `list_damaged_streams`.
     pub fn can_fill_gap(&self, gap: Gap, config: &LogConfig) -> bool {
-        let is_overlapping =
-            |own: &Gap| own.after_index.max(gap.after_index) < own.through_index.min(gap.through_index);
         config.stores_shard(gap.shard)
-            && !self.inventory.gaps.iter().any(|own| own.shard == gap.shard && is_overlapping(own))
+            && !self.list_shard_gaps().any(|own| own.shard == gap.shard && own.overlaps_records(gap))
             && self.list_missing_parts_in_gap(gap, config).next().is_none()
+    }
+
+    /// Returns the streams of `gap` of which this replica has lost a block within that gap's records.
+    pub fn list_damaged_streams(&self, gap: Gap, config: &LogConfig) -> impl Iterator<Item = StreamId> {
+        let streams =
+            self.inventory.gaps.iter().filter(move |own| own.overlaps_records(gap)).filter_map(|own| own.stream);
+        streams.filter(move |stream| gap.contains_stream(*stream, &config.topology))
     }
 
     fn list_missing_parts_in_gap(&self, gap: Gap, config: &LogConfig) -> impl Iterator<Item = PartId> {
         let ids = self.list_missing_parts(get_first_id_after(gap.after_index));
         let ids = ids.take_while(move |id| id.record_index <= gap.through_index);
-        ids.filter(move |id| config.topology.get_shard(id.stream) == gap.shard)
+        ids.filter(move |id| gap.contains_stream(id.stream, &config.topology))
     }
 
     pub fn get_gaps(&self) -> &[Gap] {
@@ -227,18 +265,22 @@ impl PartStore {
 
     fn open_gaps(&mut self, after_index: u64, through_index: u64, config: &LogConfig) {
         if after_index < through_index {
-            config.list_stored_shards().for_each(|shard| self.open_gap(Gap { shard, after_index, through_index }));
+            config
+                .list_stored_shards()
+                .for_each(|shard| self.open_gap(Gap::for_shard(shard, after_index, through_index)));
         }
     }
 
     pub fn open_gap(&mut self, gap: Gap) {
         let is_adjoining = |other: &mut Gap| {
-            other.shard == gap.shard && other.after_index <= gap.through_index && gap.after_index <= other.through_index
+            (other.shard, other.stream) == (gap.shard, gap.stream)
+                && other.after_index <= gap.through_index
+                && gap.after_index <= other.through_index
         };
         let merged = self.inventory.gaps.extract_if(.., is_adjoining).fold(gap, |merged, other| Gap {
-            shard: gap.shard,
             after_index: merged.after_index.min(other.after_index),
             through_index: merged.through_index.max(other.through_index),
+            ..gap
         });
         self.inventory.gaps.push(merged);
     }
@@ -246,7 +288,7 @@ impl PartStore {
     /// Removes the oldest missing parts, as far as every stored shard has a gap over their records.
     pub fn remove_missing_parts_in_gaps(&mut self, config: &LogConfig) {
         let Some(first_index) = self.get_first_missing_index() else { return };
-        let gaps = self.inventory.gaps.iter();
+        let gaps = self.list_shard_gaps();
         let gaps = gaps.filter(|gap| gap.after_index < first_index && first_index <= gap.through_index);
         let Some(through_index) = gaps.clone().map(|gap| gap.through_index).min() else { return };
         if gaps.count() < config.list_stored_shards().count() {
@@ -267,7 +309,7 @@ impl PartStore {
         for id in self.list_missing_parts_in_gap(gap, config).collect::<Vec<_>>() {
             self.remove_missing_part(id);
         }
-        if self.inventory.gaps.is_empty() {
+        if self.list_shard_gaps().next().is_none() {
             self.inventory.skipped.clear();
         }
     }

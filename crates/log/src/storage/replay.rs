@@ -15,6 +15,7 @@ use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, 
 use super::parts::PartStore;
 use super::quarantine::{Quarantine, is_directory_new};
 use super::record_file::restore_records;
+use super::scratch::SCRATCH_FILE_PREFIX;
 use super::{Storage, apply_event};
 use crate::consensus::RecordLog;
 use crate::{Disk, FileSystem, LogConfig, LogError, LogMetrics};
@@ -30,7 +31,7 @@ struct Replay<'a> {
     last_file_number: u64,
 }
 
-/// `new_salt` is a random number for a directory that is empty or must be rebuilt.
+/// `new_salt` is random for each start. It becomes the salt of a directory that is empty or must be rebuilt.
 pub fn open_storage(
     disk: Box<dyn Disk>,
     config: &LogConfig,
@@ -38,7 +39,7 @@ pub fn open_storage(
     new_salt: u64,
 ) -> Result<(Storage, RecordLog), LogError> {
     let file_system = disk.get_file_system();
-    let Checkpoint { layout, journal_number, journal_salt, mut log, inventory, data_file_numbers } =
+    let Checkpoint { layout, journal_number, journal_salt, mut log, inventory, data_file_numbers, epochs } =
         match read_or_create_checkpoint(file_system, config, new_salt) {
             Err(error) if error.is_data_loss() && config.has_peers() => {
                 return open_for_rebuild(disk, config, metrics, new_salt, error);
@@ -48,6 +49,7 @@ pub fn open_storage(
     if layout != config.get_layout() {
         return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
     }
+    log.restore_epochs(epochs);
     let quarantine = Quarantine::read_state(file_system)?;
     let flushed_entry_index = restore_records(file_system, &mut log, journal_salt, config, metrics)?;
     let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
@@ -59,13 +61,14 @@ pub fn open_storage(
     remove_files(file_system, DATA_FILE_PREFIX, |number| {
         !data_file_numbers.contains(&number) || lost_numbers.contains(&number)
     })?;
+    remove_files(file_system, SCRATCH_FILE_PREFIX, |_| true)?;
 
     let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
-    let mut storage = Storage { quarantine, flushed_entry_index, ..storage };
+    let mut storage = Storage { quarantine, flushed_entry_index, incarnation: new_salt, ..storage };
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {
-            storage.record_event(&mut log, Event::GapOpened(Gap { shard, after_index: 0, through_index }));
+            storage.record_event(&mut log, Event::GapOpened(Gap::for_shard(shard, 0, through_index)));
         }
         storage.record_event(&mut log, Event::FilesChanged { added: None, removed: lost_numbers });
     }
@@ -102,7 +105,7 @@ fn open_for_rebuild(
     let quarantine = Quarantine::plan_rebuild(disk.get_file_system(), checkpoint, cause)?;
     metrics.corruptions.inc();
     let storage = Storage::new(disk, config, metrics, journal, PartStore::default(), BlockIndex::default(), 1);
-    Ok((Storage { quarantine, ..storage }, RecordLog::default()))
+    Ok((Storage { quarantine, incarnation: new_salt, ..storage }, RecordLog::default()))
 }
 
 impl Replay<'_> {
@@ -130,9 +133,11 @@ impl Replay<'_> {
             Err(error) => return self.discard_journal_after(number, error).map(|()| (0, false)),
         };
         let (mut offset, mut has_ended) = (0, false);
+        let mut last_frame_offset = None;
         while !has_ended {
             match decode_frame::<Vec<Event>>(&name, &bytes, offset, seed) {
                 Ok((events, end_offset)) => {
+                    last_frame_offset = Some(offset);
                     (offset, has_ended) = (end_offset, matches!(events.last(), Some(Event::FileEnded)));
                     events.into_iter().try_for_each(|event| self.replay_event(event))?;
                 }
@@ -146,6 +151,12 @@ impl Replay<'_> {
         }
         // Also for an intact file: a killed process may have left its last frame unsynced.
         self.file_system.truncate_file(&name, offset as u64).map_err(LogError::wrap_io("truncate", &name))?;
+        // After a failed fsync, Linux marks the pages clean and keeps them cached, so the frame reads as valid although
+        // no later fsync writes it. A server exits at its first failed write, so only the last frame can be affected.
+        if let Some(frame_offset) = last_frame_offset.filter(|_| is_last) {
+            let result = self.file_system.write_range(&name, frame_offset as u64, &bytes[frame_offset..offset]);
+            result.map_err(LogError::wrap_io("write", &name))?;
+        }
         Ok((offset, has_ended))
     }
 
@@ -189,5 +200,99 @@ impl Replay<'_> {
 
     fn tolerate_data_loss(&self, error: LogError) -> Result<(), LogError> {
         super::tolerate_data_loss(error, self.config, self.metrics)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use livejoin_protocol::record::LogTopology;
+
+    use super::*;
+    use crate::consensus::Vote;
+    use crate::storage::frame::encode_frame_into;
+    use crate::{Job, Lane, MemoryDisk};
+
+    const SALT: u64 = 7;
+
+    /// Reads come from `cache`. Only what is written through this type also reaches `medium`.
+    struct CachedDisk {
+        cache: MemoryDisk,
+        medium: MemoryDisk,
+    }
+
+    impl CachedDisk {
+        fn change_both(&self, change: impl Fn(&MemoryDisk) -> io::Result<()>) -> io::Result<()> {
+            change(&self.cache).and_then(|()| change(&self.medium))
+        }
+    }
+
+    impl Disk for CachedDisk {
+        fn get_file_system(&self) -> &dyn FileSystem {
+            self
+        }
+
+        fn submit_job(&self, _lane: Lane, job: Job) {
+            job(self);
+        }
+    }
+
+    impl FileSystem for CachedDisk {
+        fn list_files(&self) -> io::Result<Vec<String>> {
+            self.cache.list_files()
+        }
+
+        fn get_file_bytes(&self, name: &str) -> io::Result<u64> {
+            self.cache.get_file_bytes(name)
+        }
+
+        fn get_free_bytes(&self) -> io::Result<u64> {
+            self.cache.get_free_bytes()
+        }
+
+        fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+            self.cache.read_file(name, offset, length)
+        }
+
+        fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
+            self.change_both(|disk| disk.write_file(name, slices))
+        }
+
+        fn write_range(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.change_both(|disk| disk.write_range(name, offset, bytes))
+        }
+
+        fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+            self.change_both(|disk| disk.rename_file(name, new_name))
+        }
+
+        fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {
+            self.change_both(|disk| disk.truncate_file(name, length))
+        }
+
+        fn remove_file(&self, name: &str) -> io::Result<()> {
+            self.change_both(|disk| disk.remove_file(name))
+        }
+    }
+
+    fn read_stored_term(disk: impl Disk + 'static) -> u64 {
+        let config = LogConfig::new(LogTopology { servers: vec!["log-0".into()], shard_count: 1 }, 0);
+        open_storage(Box::new(disk), &config, &LogMetrics::default(), SALT).unwrap().1.vote.term
+    }
+
+    #[test]
+    fn keep_across_a_power_loss_what_a_restart_read_after_a_failed_fsync() {
+        let cache = MemoryDisk::default();
+        assert_eq!(read_stored_term(cache.clone()), 0);
+        let medium = cache.copy_files();
+        let events = vec![Event::Vote(Vote { term: 5, candidate_id: 1 })];
+        let mut frame = Vec::new();
+        encode_frame_into(&events, compute_journal_seed(SALT, 1), &mut frame);
+        cache.write_range(&format_journal_file_name(1), 0, &frame).unwrap();
+        medium.write_range(&format_journal_file_name(1), 0, &vec![0; frame.len()]).unwrap();
+
+        assert_eq!(read_stored_term(CachedDisk { cache, medium: medium.clone() }), 5);
+        assert_eq!(read_stored_term(medium), 5);
     }
 }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_data::{ChangeReader, StreamId};
-use livejoin_log::{DirectoryDisk, LogConfig, LogError, LogMetrics, LogServer};
+use livejoin_log::{DIRECTORY_CONFIG, DirectoryDisk, LogConfig, LogError, LogMetrics, LogServer};
 use livejoin_progress::Version;
+use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::{Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{WriterRequest, WriterResponse};
@@ -60,7 +61,7 @@ impl Driver {
     /// Starts the server and acquires an epoch.
     pub fn start(path: &Path, config: LogConfig, metrics: LogMetrics) -> Result<Self, LogError> {
         let (sender, completions) = mpsc::channel();
-        let disk = DirectoryDisk::open(path, move || _ = sender.send(())).unwrap();
+        let disk = DirectoryDisk::open(path, DIRECTORY_CONFIG, move || _ = sender.send(())).unwrap();
         let server = LogServer::open(config, disk, metrics, &mut rand::rng())?;
         let (outbox, busy_time) = Default::default();
         let mut driver = Self { server, outbox, completions, epoch: 0, head: RecordPoint::ORIGIN, busy_time };
@@ -115,7 +116,8 @@ impl Driver {
         let (version, body) = (Version::new(1, previous.version.position + 1), RecordBody::Commits(entries.collect()));
         let record = Record { writer_epoch: epoch, previous, version, unix_time_us: 0, body };
         self.head = record.compute_point();
-        self.send_request(CLIENT_LINK, WriterRequest::StoreParts { epoch, batch_id: 1, parts });
+        let batches = vec![PartBatch::from_parts(self.head.index, &parts)];
+        self.send_request(CLIENT_LINK, WriterRequest::StoreParts { epoch, batch_id: 1, batches });
         assert_eq!(self.receive_response(), WriterResponse::PartsStored { batch_id: 1 }.into());
         self.send_request(CLIENT_LINK, WriterRequest::Append(record));
         assert_eq!(self.receive_response(), WriterResponse::Committed { head: self.head }.into());

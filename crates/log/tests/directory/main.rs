@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driver::Driver;
 use livejoin_data::{Change, PartitionId, StreamId, TableId, append_change};
-use livejoin_log::{DirectoryDisk, LogConfig, LogError, LogMetrics};
+use livejoin_log::{DIRECTORY_CONFIG, DirectoryDisk, LogConfig, LogError, LogMetrics};
 use livejoin_protocol::record::LogTopology;
 use rand::prelude::*;
 
@@ -71,7 +71,7 @@ fn rewrite_inserted_rows_only_once_they_are_deleted() {
         driver.commit_changes([(stream, changes)]);
     };
     let (mut random, mut row, mut row_count) = (StdRng::seed_from_u64(1), vec![0; 100_000], 0);
-    while row_count < 60 || metrics.compacted_bytes.get() == 0 {
+    while row_count < 60 || metrics.compaction_jobs.get() == 0 {
         random.fill(&mut row[..]);
         commit_change(STREAM, row_count, Some(&row));
         row_count += 1;
@@ -115,8 +115,8 @@ fn refuse_a_corrupt_journal_without_peers() {
 #[test]
 fn refuse_a_directory_that_is_in_use() {
     let directory = tempfile::tempdir().unwrap();
-    let _disk = DirectoryDisk::open(directory.path(), || {}).unwrap();
-    let error = DirectoryDisk::open(directory.path(), || {}).err().unwrap();
+    let _disk = DirectoryDisk::open(directory.path(), DIRECTORY_CONFIG, || {}).unwrap();
+    let error = DirectoryDisk::open(directory.path(), DIRECTORY_CONFIG, || {}).err().unwrap();
     assert_eq!(error.to_string(), "another log server uses this directory");
 }
 
@@ -125,8 +125,8 @@ fn refuse_a_directory_that_is_in_use() {
 #[test]
 fn sync_every_file_when_opening_a_directory() {
     let directory = tempfile::tempdir().unwrap();
-    drop(DirectoryDisk::open(directory.path(), || {}).unwrap());
+    drop(DirectoryDisk::open(directory.path(), DIRECTORY_CONFIG, || {}).unwrap());
     std::os::unix::fs::symlink("/proc/version", directory.path().join("data-0000000001")).unwrap();
-    let error_kind = DirectoryDisk::open(directory.path(), || {}).err().map(|error| error.kind());
+    let error_kind = DirectoryDisk::open(directory.path(), DIRECTORY_CONFIG, || {}).err().map(|error| error.kind());
     assert_eq!(error_kind, Some(std::io::ErrorKind::InvalidInput));
 }

@@ -26,6 +26,8 @@ pub struct Host {
     pub server: Option<LogServer>,
     /// Whether the disk's jobs wait.
     pub is_disk_stalled: bool,
+    /// Since when the disk has worked on its next job.
+    job_started_at: Duration,
     deadline: Instant,
 }
 
@@ -64,7 +66,15 @@ impl Cluster {
         adjust_config(&mut limits);
         let build_host = |server_index| {
             let (config, (disk, metrics)) = (LogConfig { server_index, ..limits.clone() }, Default::default());
-            Host { config, disk, metrics, server: None, is_disk_stalled: false, deadline }
+            Host {
+                config,
+                disk,
+                metrics,
+                server: None,
+                is_disk_stalled: false,
+                job_started_at: Duration::ZERO,
+                deadline,
+            }
         };
         let hosts = (0..server_count).map(build_host).collect();
         let readers = (0..server_count).map(|server| Reader::new(server, topology.clone())).collect();
@@ -114,11 +124,23 @@ impl Cluster {
     }
 
     fn run_server(&mut self, node: usize) {
-        let Host { disk, server: Some(server), is_disk_stalled, deadline, .. } = &mut self.hosts[node] else { return };
+        let Host { disk, server: Some(server), is_disk_stalled, job_started_at, deadline, .. } = &mut self.hosts[node]
+        else {
+            return;
+        };
         let mut endpoint = Endpoint { network: &mut self.network, node };
         let mut has_input = false;
-        while !*is_disk_stalled && disk.get_queued_job_count() > 0 && endpoint.network.random.random_ratio(1, 2) {
+        let now = endpoint.network.now;
+        if disk.get_queued_job_count() == 0 {
+            *job_started_at = now;
+        }
+        while !*is_disk_stalled
+            && disk.get_queued_job_count() > 0
+            && *job_started_at + disk.get_job_delay() <= now
+            && endpoint.network.random.random_ratio(1, 2)
+        {
             disk.run_job(endpoint.network.random.random_range(0..disk.get_queued_job_count()));
+            *job_started_at = now;
             has_input = true;
         }
         has_input |= endpoint.network.deliver_messages(node, server);

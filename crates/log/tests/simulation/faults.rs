@@ -1,8 +1,10 @@
 //! Random fault schedules. `LOG_SEEDS=FIRST..END` selects other seeds.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use livejoin_log::{FileSystem, LogConfig, MemoryDisk};
+use livejoin_log::{DiskLimits, FileSystem, LogConfig, MemoryDisk};
+use livejoin_test_network::LinkLimits;
 use rand::Rng;
 
 use crate::cluster::Cluster;
@@ -15,10 +17,12 @@ pub fn get_seeds() -> Range<u64> {
 
 fn end_faults(cluster: &mut Cluster) {
     cluster.network.heal_partitions();
+    cluster.network.remove_link_limits();
     cluster.paused_nodes.clear();
     for index in 0..cluster.hosts.len() {
         cluster.hosts[index].is_disk_stalled = false;
         cluster.hosts[index].disk.set_full(false);
+        cluster.hosts[index].disk.set_limits(None);
         if let Some(failure) = cluster.get_failure(index) {
             assert!(failure.contains("no storage space"), "server {index} failed: {failure}");
             cluster.crash_server(index);
@@ -36,7 +40,7 @@ fn inject_transient_fault(cluster: &mut Cluster) {
     let random = &mut cluster.network.random;
     let server = leader.unwrap_or(random.random_range(0..server_count));
     let (node, other_server) = (random.random_range(0..node_count), random.random_range(0..server_count));
-    match random.random_range(0..10) {
+    match random.random_range(0..13) {
         0 | 1 => cluster.crash_server(server),
         2 => (0..server_count).for_each(|index| cluster.crash_server(index)),
         3 => cluster.network.block_directions((0..server_count).flat_map(|other| [(server, other), (other, server)])),
@@ -45,7 +49,30 @@ fn inject_transient_fault(cluster: &mut Cluster) {
         6 => _ = cluster.paused_nodes.insert(node_count - random.random_range(1..=2)),
         7 => cluster.hosts[server].is_disk_stalled = true,
         8 => cluster.hosts[server].disk.set_full(true),
+        9 | 10 => slow_or_cut_off_server(cluster, server),
+        11 => {
+            for index in 0..cluster.writers.len() {
+                let node = cluster.get_writer_node(index);
+                cluster.writers[index].request_takeover(&mut cluster.network.get_endpoint(node));
+            }
+        }
         _ => (0..5).for_each(|_| cluster.network.break_random_link()),
+    }
+}
+
+/// Slows the disk or the links of `server`, or blocks one direction between it and the writers or its peers.
+fn slow_or_cut_off_server(cluster: &mut Cluster, server: usize) {
+    let writer_nodes = cluster.get_writer_node(0)..cluster.get_writer_node(2);
+    let random = &mut cluster.network.random;
+    let (bytes_per_second, delay) =
+        (random.random_range(200..2000), Duration::from_millis(random.random_range(0..500)));
+    let (peers, is_inbound) = (if random.random() { writer_nodes } else { 0..cluster.hosts.len() }, random.random());
+    match random.random_range(0..4) {
+        0 => cluster.hosts[server].disk.set_limits(Some(DiskLimits { bytes_per_second, job_delay: delay })),
+        1 => cluster.network.limit_links(server, LinkLimits { bytes_per_second, extra_delay: delay }),
+        _ => {
+            cluster.network.block_directions(peers.map(|peer| if is_inbound { (peer, server) } else { (server, peer) }))
+        }
     }
 }
 
@@ -90,7 +117,11 @@ fn run_schedule(seed: u64, server_count: usize) -> u64 {
 
 fn run_schedule_with_config(seed: u64, server_count: usize, adjust_config: impl FnOnce(&mut LogConfig)) -> u64 {
     println!("seed {seed}");
-    let mut cluster = Cluster::start_with_config(seed, server_count, adjust_config);
+    let mut cluster = Cluster::start_with_config(seed, server_count, |config| {
+        config.scrub_interval = Duration::from_secs([1, 3600][seed as usize / 2 % 2]);
+        adjust_config(config);
+    });
+    cluster.writers.iter_mut().for_each(|writer| writer.is_replacing_leaders = seed.is_multiple_of(2));
     let mut old_disks = vec![MemoryDisk::default(); server_count];
     for _ in 0..12 {
         if server_count > 1 && cluster.network.random.random_ratio(1, 3) {
@@ -132,6 +163,28 @@ fn survive_random_faults_with_five_servers() {
 fn survive_random_faults_with_a_low_target_of_missing_parts() {
     for (seed, server_count) in get_seeds().flat_map(|seed| [(seed, 3), (seed, 5)]) {
         run_schedule_with_config(seed, server_count, |config| config.missing_part_count_target = 8 << (seed % 4));
+    }
+}
+
+#[test]
+fn keep_committing_while_one_server_is_slow_or_cut_off() {
+    for (seed, server_count) in get_seeds().flat_map(|seed| [(seed, 3), (seed, 5)]) {
+        let mut cluster = Cluster::start(seed, server_count);
+        for writer in &mut cluster.writers {
+            writer.is_replacing_leaders = true;
+            // The loss of the writer would be a second fault.
+            writer.is_forking = false;
+        }
+        for leader_offset in [0, 1, 0] {
+            cluster.verify_convergence();
+            let server = (cluster.find_leader().unwrap() + leader_offset) % server_count;
+            slow_or_cut_off_server(&mut cluster, server);
+            for _ in 0..40 {
+                let elapsed_ms = cluster.wait_for_commits(1);
+                assert!(elapsed_ms < 2000, "seed {seed}, {server_count} servers: no commit for {elapsed_ms} ms");
+            }
+            end_faults(&mut cluster);
+        }
     }
 }
 

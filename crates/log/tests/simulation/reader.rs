@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_data::{ChangeReader, StreamId};
-use livejoin_progress::Version;
+use livejoin_data::{Change, ChangeReader, StreamId};
+use livejoin_progress::{EpochHistory, Version};
 use livejoin_protocol::Message;
-use livejoin_protocol::reader::{Batch, FeedStart, FilteredRecord, LoadOutcome, ReaderRequest, ReaderResponse};
+use livejoin_protocol::reader::{
+    Batch, FeedStart, FilteredRecord, HeldPoint, LoadOutcome, ReaderRequest, ReaderResponse,
+};
 use livejoin_protocol::record::{LogId, LogTopology, Part, PartId, RecordBody, RecordPoint};
 use rand::Rng;
 
@@ -34,9 +36,19 @@ pub struct Reader {
     requests: BTreeMap<u64, Request>,
     request_count: u64,
     pub is_generating: bool,
+    /// A stream that it does not load.
+    pub excluded_stream: Option<StreamId>,
     pub feed_starts: Vec<FeedStart>,
     pub load_outcomes: Vec<LoadOutcome>,
     pub received_part_count: usize,
+}
+
+/// Checks the newest epoch, once the model knows that its first record is committed.
+fn check_epochs(model: &Model, epochs: &EpochHistory) {
+    let first_index = model.committed.iter().rposition(|proposal| Some(proposal.point.hash) == epochs.get_newest_id());
+    if let Some([previous, first]) = first_index.and_then(|index| model.committed[..=index].last_chunk()) {
+        assert!(previous.record.writer_epoch < first.record.writer_epoch, "{epochs:?} ends inside an epoch");
+    }
 }
 
 impl Reader {
@@ -50,6 +62,7 @@ impl Reader {
             requests: BTreeMap::new(),
             request_count: 0,
             is_generating: true,
+            excluded_stream: None,
             feed_starts: Vec::new(),
             load_outcomes: Vec::new(),
             received_part_count: 0,
@@ -58,6 +71,19 @@ impl Reader {
 
     pub fn is_idle(&self) -> bool {
         self.link.is_some() && self.requests.is_empty()
+    }
+
+    /// Opens a feed that follows no stream and gets no parts.
+    pub fn open_empty_feed(&mut self, endpoint: &mut Endpoint) -> LinkId {
+        self.followed.clear();
+        let link = *self.link.insert(endpoint.open_link(&self.topology.servers[self.server]));
+        endpoint.send_message(link, ReaderRequest::OpenFeed { resume: self.resume, streams: Vec::new() }.into());
+        link
+    }
+
+    pub fn follow_stream(&mut self, endpoint: &mut Endpoint, stream: StreamId) {
+        let build_request = |request_id| ReaderRequest::Follow { request_id, streams: vec![stream] };
+        self.send_request(endpoint, Request::Follow(stream), build_request);
     }
 
     pub fn close_link(&mut self, endpoint: &mut Endpoint) {
@@ -69,7 +95,11 @@ impl Reader {
         let is_stored = |stream: &StreamId| {
             self.topology.get_replicas(self.topology.get_shard(*stream)).any(|replica| replica == self.server)
         };
-        (0..STREAM_COUNT).map(get_stream).filter(is_stored).collect()
+        (0..STREAM_COUNT)
+            .map(get_stream)
+            .filter(is_stored)
+            .filter(|stream| Some(*stream) != self.excluded_stream)
+            .collect()
     }
 
     fn send_request(&mut self, endpoint: &mut Endpoint, expected: Request, build: impl FnOnce(u64) -> ReaderRequest) {
@@ -91,6 +121,27 @@ impl Reader {
             record_index: index,
         };
         self.send_request(endpoint, expected, build);
+    }
+
+    /// Loads the changes of all streams of the server up to record `index`, from a random earlier record.
+    fn load_changes(&mut self, endpoint: &mut Endpoint, model: &Model, index: u64) {
+        let held_index = endpoint.network.random.random_range(index.saturating_sub(400).max(1)..=index);
+        if model.committed[held_index as usize..index as usize].iter().any(|it| it.record.body == RecordBody::Fork) {
+            return;
+        }
+        let record_index_min = held_index.saturating_sub(endpoint.network.random.random_range(0..30));
+        let held = HeldPoint { position: model.get_point(held_index).version.position, record_index_min };
+        let (streams, as_of) = (self.list_stored_streams(), model.get_point(index).version);
+        let rows =
+            streams.iter().map(|&stream| (stream, model.compute_rows(stream, held_index, held.position))).collect();
+        let expected = Request::Load { streams: streams.clone(), index, position: as_of.position, rows };
+        let streams = streams.into_iter().map(|stream| (stream, held)).collect();
+        self.send_request(endpoint, expected, |request_id| ReaderRequest::LoadChanges {
+            request_id,
+            streams,
+            as_of,
+            record_index: index,
+        });
     }
 
     /// Called once per millisecond.
@@ -121,9 +172,8 @@ impl Reader {
             1 => self.send_request(endpoint, Request::Head(head_index), |request_id| ReaderRequest::ConfirmHead {
                 request_id,
             }),
-            2 if position_offset == 0 => self.send_request(endpoint, Request::Follow(stream), |request_id| {
-                ReaderRequest::Follow { request_id, streams: vec![stream] }
-            }),
+            2 if position_offset == 0 => self.follow_stream(endpoint, stream),
+            2 if position_offset == 1 => self.load_changes(endpoint, model, index),
             _ => {
                 let ids: Vec<PartId> = model.committed[index as usize - 1].parts.iter().map(Part::compute_id).collect();
                 endpoint.send_message(link, ReaderRequest::FetchParts { ids }.into());
@@ -137,7 +187,25 @@ impl Reader {
             return self.requests.clear();
         };
         match response {
-            ReaderResponse::SnapshotChanges { .. } => unreachable!("no load sets changes_through"),
+            ReaderResponse::SnapshotChanges { request_id, stream, changes } => {
+                let Some(Request::Load { rows, .. }) = self.requests.get_mut(&request_id) else {
+                    panic!("unknown load")
+                };
+                let (rows, last_change_position) = rows.entry(stream).or_default();
+                for Change { position, key, row } in ChangeReader::new(&changes) {
+                    assert!(position >= *last_change_position, "the changes of stream {stream} are out of order");
+                    *last_change_position = position;
+                    rows.remove(key);
+                    rows.extend(row.map(|row| (key.to_vec(), row.to_vec())));
+                }
+            }
+            ReaderResponse::ChangesMerged { request_id, stream } => {
+                let Some(Request::Load { streams, .. }) = self.requests.get_mut(&request_id) else {
+                    panic!("unknown load")
+                };
+                streams.retain(|other| *other != stream);
+            }
+            ReaderResponse::Epochs(epochs) => check_epochs(model, &epochs),
             ReaderResponse::FeedOpened(start) => {
                 if let FeedStart::Restarted { state } | FeedStart::Diverged { state } = &start {
                     assert!(self.resume.is_none_or(|(log_id, _)| log_id == state.log_id), "the log id changed");
@@ -153,13 +221,14 @@ impl Reader {
                     panic!("unknown load")
                 };
                 for chunk in chunks {
-                    let (rows, _) = rows.entry(chunk.stream).or_insert((Rows::new(), chunk.last_change_position));
+                    let (rows, last_change_position) = rows.entry(chunk.stream).or_default();
+                    *last_change_position = chunk.last_change_position.max(*last_change_position);
                     for change in ChangeReader::new(&chunk.rows) {
                         assert_eq!(rows.insert(change.key.to_vec(), change.row.unwrap().to_vec()), None);
                     }
                 }
             }
-            ReaderResponse::ForkAwaited => {}
+            ReaderResponse::ForkAwaited | ReaderResponse::ProgressPaced => {}
             ReaderResponse::Followed { request_id }
             | ReaderResponse::LoadEnded { request_id, .. }
             | ReaderResponse::HeadConfirmed { request_id, .. } => {

@@ -1,10 +1,13 @@
 //! One test per promise that a random schedule does not assert.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use livejoin_cluster::Node;
 use livejoin_log::{Disk, LogError, MemoryDisk};
+use livejoin_protocol::Message;
 use livejoin_protocol::reader::{FeedStart, LoadOutcome};
+use livejoin_protocol::replication::ReplicationMessage;
 
 use crate::cluster::Cluster;
 use livejoin_test_network::Endpoint;
@@ -31,6 +34,38 @@ fn keep_all_data_when_each_disk_is_erased_as_soon_as_the_previous_server_is_read
         }
         cluster.verify_convergence();
     }
+}
+
+#[test]
+fn copy_a_large_stream_in_files_of_bounded_size() {
+    const FLUSH_BYTES: usize = 2000;
+    let mut cluster = Cluster::start_with_config(1, 3, |config| {
+        config.flush_bytes = FLUSH_BYTES;
+        config.retention = Duration::from_secs(360);
+        config.record_bytes_max = 2000;
+    });
+    // One load takes over a thousand steps here, so random ones would arrive faster than they complete.
+    cluster.readers.iter_mut().for_each(|reader| reader.is_generating = false);
+    cluster.wait_for_commits(1000);
+    cluster.network.sent_messages = Some(Vec::new());
+    restart_server(&mut cluster, 2, MemoryDisk::default());
+    cluster.wait_until_ready();
+    let (mut image_bytes, mut stream_bytes) = (BTreeMap::<u64, usize>::new(), BTreeMap::<u64, usize>::new());
+    for sent in cluster.network.sent_messages.take().unwrap().into_iter().filter(|sent| sent.recipient == 2) {
+        match sent.message {
+            Message::Replication(ReplicationMessage::CopyFragment { request_id, bytes }) => {
+                *image_bytes.entry(request_id).or_default() += bytes.len();
+                *stream_bytes.entry(request_id).or_default() += bytes.len();
+                assert!(image_bytes[&request_id] <= FLUSH_BYTES, "{image_bytes:?}");
+            }
+            Message::Replication(ReplicationMessage::CopyEnded { request_id, .. }) => {
+                _ = image_bytes.remove(&request_id)
+            }
+            _ => {}
+        }
+    }
+    assert!(stream_bytes.values().any(|bytes| *bytes > 10 * FLUSH_BYTES), "{stream_bytes:?}");
+    cluster.verify_convergence();
 }
 
 #[test]
@@ -145,7 +180,7 @@ fn keep_a_shard_when_its_erased_replica_leads_the_two_lagging_ones() {
 }
 
 /// Makes the writer propose 44 MiB of records, and runs until they are committed or commits have stopped.
-fn propose_large_records(cluster: &mut Cluster) {
+pub fn propose_large_records(cluster: &mut Cluster) {
     cluster.network.conditions.queued_bytes_factor = 1;
     let sizes = [1, 11 << 20, 11 << 20, 11 << 20, 11 << 20];
     cluster.model.queued_applications = sizes.map(|byte_count| vec![0; byte_count].into()).into();

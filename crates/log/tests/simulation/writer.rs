@@ -1,4 +1,5 @@
 //! A writer that pipelines random records, repeats whatever is unacknowledged, and often omits one replica of a part.
+//! Where the topology allows it, it sends some records with inline parts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -6,18 +7,34 @@ use std::rc::Rc;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_protocol::record::{LogTopology, Part, RecordBody, RecordPoint};
+use livejoin_protocol::attestation::{Attestation, UpstreamState};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::record::{LogTopology, Part, REPLICA_COUNT, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{RefusalCause, WriterRequest, WriterResponse};
 use rand::Rng;
 
 use crate::model::{Model, Proposal};
 use livejoin_test_network::Endpoint;
 
+const TAKEOVER_STEP_COUNT: u64 = 400;
+
 pub struct InFlight {
     proposal: Rc<Proposal>,
     /// The servers that have acknowledged their parts.
     pub stored_at: BTreeSet<usize>,
+    is_inline: bool,
     is_appended: bool,
+}
+
+impl InFlight {
+    fn create_append_request(&self) -> WriterRequest {
+        let Proposal { record, point, parts, .. } = &*self.proposal;
+        if self.is_inline {
+            WriterRequest::AppendWithParts { record: record.clone(), parts: PartBatch::from_parts(point.index, parts) }
+        } else {
+            WriterRequest::Append(record.clone())
+        }
+    }
 }
 
 pub struct Writer {
@@ -25,12 +42,21 @@ pub struct Writer {
     topology: LogTopology,
     links: BTreeMap<usize, LinkId>,
     leader_index: usize,
+    reported_leaders: [Option<usize>; REPLICA_COUNT],
     /// The epoch and the end of the records built so far.
     pub active: Option<(u64, RecordPoint)>,
     pub in_flight: VecDeque<InFlight>,
     pub is_generating: bool,
+    /// Whether it requests a takeover whenever commits have stopped, for whatever cause.
+    pub is_replacing_leaders: bool,
+    /// Whether it forks at random. It gives up its epoch if such a fork is refused.
+    pub is_forking: bool,
+    /// The probability that a record carries its parts, if every server stores every shard.
+    pub inline_probability: f64,
     pub requested_timeline: u32,
     step_count: u64,
+    /// The steps for which records have been in flight without a commit.
+    waiting_step_count: u64,
 }
 
 impl Writer {
@@ -41,17 +67,31 @@ impl Writer {
             topology,
             links,
             leader_index: 0,
+            reported_leaders: [None; REPLICA_COUNT],
             active: None,
             in_flight,
             is_generating: true,
+            is_replacing_leaders: false,
+            is_forking: true,
+            inline_probability: 0.5,
             requested_timeline: 0,
             step_count: 0,
+            waiting_step_count: 0,
         }
     }
 
     fn send_request(&mut self, endpoint: &mut Endpoint, server: usize, request: WriterRequest) {
         let link = *self.links.entry(server).or_insert_with(|| endpoint.open_link(&self.topology.servers[server]));
         endpoint.send_message(link, request.into());
+    }
+
+    /// Asks a random voter other than the leader.
+    pub fn request_takeover(&mut self, endpoint: &mut Endpoint) {
+        self.waiting_step_count = 0;
+        let voter_count = self.topology.servers.len().min(REPLICA_COUNT);
+        let server = (self.leader_index + endpoint.network.random.random_range(1..REPLICA_COUNT)) % voter_count;
+        let epoch = self.active.map(|(epoch, _)| epoch);
+        self.send_request(endpoint, server, WriterRequest::ReplaceLeader { epoch, leader_index: self.leader_index });
     }
 
     pub fn has_unappended_parts(&self) -> bool {
@@ -75,9 +115,17 @@ impl Writer {
                 self.give_up_epoch();
                 self.active = Some((epoch, state.head));
             }
-            WriterResponse::Status { leader_index: Some(index) }
-            | WriterResponse::NotLeader { leader_index: Some(index) } => {
-                self.leader_index = index;
+            WriterResponse::Status { leader_index: Some(index), .. }
+            | WriterResponse::LeaderChanged { leader_index: index }
+            | WriterResponse::NotLeader { leader_index: Some(index) }
+                if server < REPLICA_COUNT =>
+            {
+                // A voter that is slow or cut off reports an old leader, so the majority decides.
+                self.reported_leaders[server] = Some(index);
+                let report_count = self.reported_leaders.iter().filter(|leader| **leader == Some(index)).count();
+                if report_count > self.topology.servers.len().min(REPLICA_COUNT) / 2 {
+                    self.leader_index = index;
+                }
             }
             WriterResponse::PartsStored { batch_id } => {
                 let records = self.in_flight.iter_mut().filter(|record| record.proposal.point.hash == batch_id);
@@ -85,7 +133,10 @@ impl Writer {
             }
             WriterResponse::Committed { head } => {
                 model.note_committed(head);
-                self.in_flight.retain(|record| record.proposal.point.index > head.index);
+                // The answer to a repeated append is no progress.
+                while self.in_flight.pop_front_if(|record| record.proposal.point.index <= head.index).is_some() {
+                    self.waiting_step_count = 0;
+                }
             }
             WriterResponse::Refused { cause: RefusalCause::PositionNotRetained, .. } => self.give_up_epoch(),
             WriterResponse::Fenced { epoch } if self.active.is_some_and(|(own, _)| own != epoch) => {
@@ -107,18 +158,27 @@ impl Writer {
             }
             return;
         };
+        self.waiting_step_count += u64::from(!self.in_flight.is_empty());
+        if self.is_replacing_leaders && self.waiting_step_count >= TAKEOVER_STEP_COUNT {
+            self.request_takeover(endpoint);
+        }
         let random = &mut endpoint.network.random;
         if self.is_generating && self.in_flight.len() < 4 && random.random_ratio(1, 15) {
             let fork = self.choose_fork(random, tail);
             let proposal = model.propose_record(random, epoch, tail, fork);
             self.active = Some((epoch, proposal.point));
             let omitted_server = random.random_range(0..2 * self.topology.servers.len());
-            self.in_flight.push_back(InFlight { proposal, stored_at: BTreeSet::new(), is_appended: false });
+            let is_inline = self.topology.is_fully_replicated()
+                && !proposal.parts.is_empty()
+                && random.random_bool(self.inline_probability);
+            self.in_flight.push_back(InFlight { proposal, stored_at: BTreeSet::new(), is_inline, is_appended: false });
             let servers = (0..self.topology.servers.len()).filter(|server| *server != omitted_server);
             servers.for_each(|server| self.store_parts(endpoint, epoch, self.in_flight.len() - 1, server));
         }
         for server in (0..self.topology.servers.len()).filter(|_| is_retry) {
-            self.send_request(endpoint, server, WriterRequest::Heartbeat { epoch });
+            let attestation =
+                Attestation { epoch, clock_id: 0, sent_at_ms: 0, held_ms: 0, upstream: UpstreamState::Loading };
+            self.send_request(endpoint, server, WriterRequest::Heartbeat(attestation));
             (0..self.in_flight.len()).for_each(|index| self.store_parts(endpoint, epoch, index, server));
         }
         for index in 0..self.in_flight.len() {
@@ -126,8 +186,7 @@ impl Writer {
                 break;
             }
             if !std::mem::replace(&mut self.in_flight[index].is_appended, true) || is_retry {
-                let record = self.in_flight[index].proposal.record.clone();
-                self.send_request(endpoint, self.leader_index, WriterRequest::Append(record));
+                self.send_request(endpoint, self.leader_index, self.in_flight[index].create_append_request());
             }
         }
     }
@@ -139,7 +198,7 @@ impl Writer {
         }
         let has_fork_in_flight = self.in_flight.iter().any(|record| record.proposal.record.body == RecordBody::Fork);
         let distance_max = if random.random_ratio(1, 5) { 1000 } else { 60 };
-        (tail.index > 0 && !has_fork_in_flight && random.random_ratio(1, 150))
+        (self.is_forking && tail.index > 0 && !has_fork_in_flight && random.random_ratio(1, 150))
             .then(|| Version::new(timeline + 1, position.saturating_sub(random.random_range(0..distance_max))))
     }
 
@@ -149,15 +208,17 @@ impl Writer {
 
     fn is_durable(&self, record: &InFlight) -> bool {
         let count_copies = |part| self.list_replicas(part).filter(|server| record.stored_at.contains(server)).count();
-        record.proposal.parts.iter().all(|part| count_copies(part) >= self.topology.get_write_quorum())
+        record.is_inline
+            || record.proposal.parts.iter().all(|part| count_copies(part) >= self.topology.get_write_quorum())
     }
 
     fn store_parts(&mut self, endpoint: &mut Endpoint, epoch: u64, index: usize, server: usize) {
-        let InFlight { proposal, stored_at, .. } = &self.in_flight[index];
-        if !stored_at.contains(&server) {
+        let InFlight { proposal, stored_at, is_inline, .. } = &self.in_flight[index];
+        if !is_inline && !stored_at.contains(&server) {
             let parts = proposal.parts.iter().filter(|part| self.list_replicas(part).any(|replica| replica == server));
-            let request =
-                WriterRequest::StoreParts { epoch, batch_id: proposal.point.hash, parts: parts.cloned().collect() };
+            let mut batch = PartBatch::from_parts(proposal.point.index, parts);
+            batch.enable_compression();
+            let request = WriterRequest::StoreParts { epoch, batch_id: proposal.point.hash, batches: vec![batch] };
             self.send_request(endpoint, server, request);
         }
     }

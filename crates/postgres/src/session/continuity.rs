@@ -11,11 +11,13 @@ use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::source::{ResumePoint, ServerIdentity};
 
-pub(super) struct Upstream<'a> {
+pub(crate) struct Upstream<'a> {
     pub server: ServerIdentity,
     pub flush_lsn: u64,
     /// `None` if the slot is missing or has lost WAL.
     pub slot_lsn: Option<u64>,
+    /// Where the server's timeline left that of the checkpoint. `None` if it is the same, or no descendant.
+    pub switch_lsn: Option<u64>,
     pub mapping: &'a Mapping,
 }
 
@@ -29,46 +31,37 @@ pub(super) async fn identify_server(replication: &mut Connection) -> Result<(Ser
 }
 
 /// Returns the proof that the stream has yet to give, or the reload that is needed instead.
-pub(super) async fn check_continuity(
-    replication: &mut Connection,
-    upstream: &Upstream<'_>,
-    resume_point: Option<ResumePoint>,
-) -> Result<Result<Proof, Reload>> {
+pub(crate) fn check_continuity(upstream: &Upstream<'_>, resume_point: Option<ResumePoint>) -> Result<Proof, Reload> {
     let Some(ResumePoint { snapshot, anchor, head_lsn }) = resume_point else {
-        return Ok(Err(Reload::new("the log has no checkpoint to continue from")));
+        return Err(Reload::new("the log has no checkpoint to continue from"));
     };
     let (old, new) = (snapshot.server, upstream.server);
     if new.system_id != old.system_id {
         let message = format!("the system identifier changed from {} to {}", old.system_id, new.system_id);
-        return Ok(Err(Reload { message, surviving_lsn: 0 }));
+        return Err(Reload { message, surviving_lsn: 0 });
     }
     if new.timeline != old.timeline {
-        let surviving_lsn = read_switch_lsn(replication, old.timeline, new.timeline).await?.unwrap_or(0);
+        let surviving_lsn = upstream.switch_lsn.unwrap_or(0);
         if surviving_lsn < head_lsn {
             let (switch, head) = (format_lsn(surviving_lsn), format_lsn(head_lsn));
             let message =
                 format!("timeline {} left timeline {} at {switch}, before {head}", new.timeline, old.timeline);
-            return Ok(Err(Reload { message, surviving_lsn }));
+            return Err(Reload { message, surviving_lsn });
         }
     }
     if upstream.flush_lsn < head_lsn {
         let message = format!("the WAL ends at {}, before {}", format_lsn(upstream.flush_lsn), format_lsn(head_lsn));
-        return Ok(Err(Reload { message, surviving_lsn: upstream.slot_lsn.unwrap_or(0) }));
+        return Err(Reload { message, surviving_lsn: upstream.slot_lsn.unwrap_or(0) });
     }
     let Some(slot_lsn) = upstream.slot_lsn else {
-        return Ok(Err(Reload::new("the replication slot is missing or has lost WAL")));
+        return Err(Reload::new("the replication slot is missing or has lost WAL"));
     };
-    let is_stored = upstream.mapping.compute_column_checksums().is_subset(&snapshot.column_checksums);
-    Ok(if is_stored && upstream.mapping.is_published() {
-        Ok(Proof { anchor, slot_lsn })
-    } else {
-        Err(Reload::new("queries read a column that is new, or whose definition, table or publication has changed"))
-    })
+    snapshot.check_publication(upstream.mapping).map(|()| Proof { anchor, slot_lsn })
 }
 
 /// Returns where the history of `timeline` leaves `ancestor`, or `None` if that is no ancestor.
-async fn read_switch_lsn(replication: &mut Connection, ancestor: u32, timeline: u32) -> Result<Option<u64>> {
-    if timeline < ancestor {
+pub(super) async fn read_switch_lsn(replication: &mut Connection, ancestor: u32, timeline: u32) -> Result<Option<u64>> {
+    if timeline <= ancestor {
         return Ok(None);
     }
     let history = get_text(&replication.execute(&format!("TIMELINE_HISTORY {timeline}")).await?, 0, 1)?;

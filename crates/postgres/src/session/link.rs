@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::RemoteHandle;
+use livejoin_runtime::RemoteHandle;
 
 use crate::error::{Result, SourceError};
 use crate::source::{Ingest, Source};

@@ -3,34 +3,36 @@
 //! A session connects, checks continuity, reloads if it must, and follows the replication stream until an error. Every
 //! error is followed by a new session, so the source carries on by itself once the cause is gone.
 
-mod continuity;
+mod backfill;
+mod catalog_watcher;
+pub(crate) mod continuity;
 mod link;
+mod name_guard;
+mod publication;
 mod revert_guard;
 mod schema_guard;
 mod snapshot;
 mod stream;
+mod table_reader;
 mod target;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::RemoteHandle;
-use livejoin_data::Schema;
-use livejoin_sql::ApplicationSource;
+use livejoin_runtime::RemoteHandle;
+use tokio::sync::{Mutex, watch};
 
+use self::backfill::Backfills;
+use self::catalog_watcher::{CatalogWatcher, compile_sources};
 use self::link::SourceLink;
-use self::revert_guard::RevertGuard;
 pub(crate) use self::revert_guard::TableStates;
-use self::schema_guard::SchemaGuard;
+use self::stream::StreamStart;
 use self::target::Target;
-use crate::catalog::Catalog;
 use crate::connection::{Connection, PostgresUrl};
-use crate::decoder::Proof;
 use crate::error::{Reload, Result, SourceError};
-use crate::mapping::Mapping;
+use crate::settings::{UpstreamSettings, watch_zone_rules};
 use crate::setup::{Slot, SlotName, check_server};
-use crate::source::Source;
+use crate::source::{CompiledSources, Source};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -42,7 +44,6 @@ const TERMINATE_TIMEOUT_MS: u32 = 5000;
 pub(crate) struct SessionConfig {
     pub url: PostgresUrl,
     pub slot_name: SlotName,
-    pub source: ApplicationSource,
     pub commit_interval: Duration,
 }
 
@@ -106,52 +107,73 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let mut replication = Connection::open_for_replication(&config.url, &application_name).await?;
     let target = Target::read(&mut control).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
+    link.call(|ingest| ingest.mark_connected()).await?;
     let mut session = Session { link, config, control, replication };
     session.release_slot(slot.as_ref(), &application_name).await?;
 
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
     let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
-    session.control.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-    let (mapping, guard) = read_mapping(&mut session.control, config, &schema, table_states).await?;
-    session.control.execute("COMMIT").await?;
+    let mut sources = link.call(|ingest| ingest.take_sources()).await?;
+    let (compiled, guard) = compile_sources(&mut session.control, config, &sources, &schema, table_states).await?;
 
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
-    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, mapping: &mapping };
-    let proof = continuity::check_continuity(&mut session.replication, &upstream, resume_point).await?;
+    let old_timeline = resume_point.as_ref().map_or(server.timeline, |point| point.snapshot.server.timeline);
+    let switch_lsn = continuity::read_switch_lsn(&mut session.replication, old_timeline, server.timeline).await?;
+    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: &compiled.current };
+    let proof = continuity::check_continuity(&upstream, resume_point);
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
-    let (mapping, mut guard, proof) = match proof {
+    let (compiled, guard, proof) = match proof {
         Ok(proof) => {
             guard.prepare_statement(&mut session.control).await?;
-            (mapping, guard, Some(proof))
+            (compiled, guard, Some(proof))
         }
         Err(reload) => {
+            let mut mapping = compiled.current;
+            if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
+                && link.call(move |ingest| ingest.adopt_deploy(id)).await?
+            {
+                mapping = target;
+                sources.current = source;
+            }
             session.start_reload(&mapping, reload).await?;
             retry.reload = None;
-            let (mapping, guard) =
-                session.load_snapshot(&mapping, server, slot.is_some(), &mut retry.snapshot_started_at).await?;
-            (mapping, guard, None)
+            let started_at = &mut retry.snapshot_started_at;
+            let (current, guard) =
+                session.load_snapshot(&sources, &mapping, server, slot.is_some(), started_at).await?;
+            (CompiledSources { current, target: None }, guard, None)
         }
     };
-    let start_lsn = proof.as_ref().map_or(0, |proof: &Proof| proof.anchor.start_lsn);
-    link.call(move |ingest| ingest.start_stream(mapping, server, proof)).await?;
+    let start = match &proof {
+        Some(proof) => StreamStart::Anchor(proof.anchor.start_lsn),
+        None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
+    };
+    let mut watcher = CatalogWatcher::new(guard, &compiled);
+    let settings = watcher.settings.subscribe();
+    let needed_relation_ids = watcher.needed_relation_ids.subscribe();
+    link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
+    let stream_lock = Mutex::new(());
+    let backfills = Backfills { link, config, target: &target, stream_lock: &stream_lock };
     tokio::select! {
-        result = session.follow_stream(&mut guard, start_lsn) => result,
+        result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
+        result = backfills.copy_missing_tables() => result,
+        result = publication::watch_publication(config, needed_relation_ids) => result,
         result = target.watch_url(&config.url) => result,
+        result = watch_newest_zone_rules(&config.url, settings) => result,
     }
 }
 
-/// Must run in a transaction with one snapshot, so that the guard describes the same catalog as the mapping.
-async fn read_mapping(
-    connection: &mut Connection,
-    config: &SessionConfig,
-    previous: &Schema,
-    table_states: TableStates,
-) -> Result<(Arc<Mapping>, SchemaGuard)> {
-    let mapping = Mapping::build(Catalog::read(connection, &config.slot_name).await?, &config.source, previous)?;
-    let reverts = RevertGuard::new(&mapping, &config.slot_name, table_states);
-    let guard = SchemaGuard::read(connection, &mapping, &config.slot_name, reverts).await?;
-    Ok((Arc::new(mapping), guard))
+async fn watch_newest_zone_rules(
+    url: &PostgresUrl,
+    mut settings: watch::Receiver<UpstreamSettings>,
+) -> Result<Infallible> {
+    loop {
+        let current = settings.borrow_and_update().clone();
+        tokio::select! {
+            result = watch_zone_rules(url, &current) => return result,
+            () = async { drop(settings.wait_for(|newer| newer.settings != current.settings).await) } => {}
+        }
+    }
 }
 
 impl Session<'_> {

@@ -17,13 +17,14 @@
 //! Unlike a revision, the compared state moves with each observation, so maintenance at different times is no match.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, format_id_array};
-use crate::error::{Reload, Result};
-use crate::mapping::Mapping;
+use crate::error::Result;
+use crate::mapping::TableMapping;
 use crate::setup::SlotName;
 
 /// Bounds the cost of each batch's check in a database with one schema per tenant. `check_tables` has no limit.
@@ -61,28 +62,30 @@ impl TableState {
 pub(super) struct RevertGuard {
     /// An SQL expression with the placeholder `:same_name_count_max`.
     states_sql: String,
-    /// The newest observation that passed the check.
+    /// The newest observation.
     states: TableStates,
+    /// The tables that may have had a reverted change, with its description.
+    suspects: Vec<(u32, &'static str)>,
     is_updated: bool,
 }
 
 impl RevertGuard {
-    pub fn new(mapping: &Mapping, publication: &SlotName, states: TableStates) -> Self {
-        let table_ids = format_id_array(mapping.tables.iter().map(|table| table.upstream.id));
+    pub fn new(tables: &[Arc<TableMapping>], publication: &SlotName, states: TableStates) -> Self {
+        let table_ids = format_id_array(tables.iter().map(|table| table.upstream.id));
         let states_sql = expand_sql(include_str!("table_states.sql"), publication).replace(":table_ids", &table_ids);
-        Self { states_sql, states, is_updated: false }
+        Self { states_sql, states, suspects: Vec::new(), is_updated: false }
     }
 
     /// Returns the states with which a guard covers the time from this call on.
     pub async fn read_initial_states(
         connection: &mut Connection,
-        mapping: &Mapping,
+        tables: &[Arc<TableMapping>],
         publication: &SlotName,
     ) -> Result<TableStates> {
-        Ok(Self::new(mapping, publication, TableStates::new()).read_states(connection).await?.0)
+        Ok(Self::new(tables, publication, TableStates::new()).read_states(connection).await?.0)
     }
 
-    /// Returns an SQL expression whose value changes whenever `check_tables` could fail.
+    /// Returns an SQL expression whose value changes whenever `check_tables` could find a suspect.
     pub fn build_summary_sql(&self) -> String {
         self.states_sql.replace(":same_name_count_max", &SAME_NAME_COUNT_MAX.to_string())
     }
@@ -96,6 +99,11 @@ impl RevertGuard {
         std::mem::take(&mut self.is_updated).then(|| self.states.clone())
     }
 
+    /// Returns the tables whose stored rows must be discarded before the result of `take_update` is stored.
+    pub fn take_suspects(&mut self) -> Vec<(u32, &'static str)> {
+        std::mem::take(&mut self.suspects)
+    }
+
     /// `connection` must be outside a transaction, in which PostgreSQL would cache the statistics.
     pub async fn check_tables(&mut self, connection: &mut Connection) -> Result<()> {
         let (next_states, current_states) = self.read_states(connection).await?;
@@ -104,12 +112,10 @@ impl RevertGuard {
             if !old.is_some_and(|old| state.excludes_child_since(old))
                 && connection.query_text("SELECT pg_relation_size('pg_inherits')").await? != "0"
             {
-                let message = format!("relation {id} was altered and analyzed, and may have had an inheritance child");
-                return Err(Reload::new(message).into());
+                self.suspects.push((*id, "it was altered and analyzed, and may have had an inheritance child"));
             }
             if old.is_some_and(|old| !state.excludes_schema_swap_since(old)) {
-                let message = format!("the schema of relation {id} may have been swapped with another");
-                return Err(Reload::new(message).into());
+                self.suspects.push((*id, "its schema may have been swapped with another"));
             }
         }
         self.is_updated |= next_states != self.states;

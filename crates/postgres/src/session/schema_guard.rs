@@ -4,75 +4,198 @@
 //! would leave a window of wrong results. Instead, each batch of messages is checked after it has been received and
 //! before it is applied: if the catalog is unchanged then, no change committed at or below the batch's LSNs.
 //!
-//! A commit can be decoded before other sessions see it, and until then it looks like a transaction in progress. So the
-//! check waits for every such transaction that has updated or deleted a catalog row that it compares, which the row's
-//! `xmax` names, and then compares again. It takes no lock on a replicated table.
+//! A commit can be decoded before other sessions see it, and until then it looks like a transaction in progress. The
+//! `xmax` of a compared catalog row names such a transaction. The check waits briefly for it to end, or to be idle, which
+//! proves that it has not committed. Otherwise it reports the row's table as altered, and only that table's queries
+//! wait. It takes no lock on a replicated table.
 //!
-//! An insert of a catalog row needs no wait. A new column or first inheritance child also updates the table's row, no row
-//! can hold a new enum label before it is visible, and the event trigger reports a new partition or row filter.
+//! An insert of a catalog row has no such trace. A new column or first inheritance child also updates the table's row, no
+//! row can hold a new enum label before it is visible, the event trigger reports a new partition or row filter, and
+//! [`NameGuard`] finds a relation that shadows a table.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use pg_walstream::PgResult;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
 
-use super::revert_guard::RevertGuard;
+use super::name_guard::{NameGuard, PROBE_SETTINGS_SQL};
+use super::revert_guard::{RevertGuard, TableStates};
 use crate::catalog::expand_sql;
-use crate::connection::{Connection, format_id_array, get_text, quote_literal};
+use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::error::{Result, SourceError};
-use crate::mapping::Mapping;
+use crate::mapping::TableMapping;
 use crate::setup::SlotName;
+use crate::tables::CatalogCheck;
 
-const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-const CHECK_SQL: &str = "EXECUTE read_fingerprint";
+/// How long all tables wait for a transaction that has altered one. Most migrations end sooner, and cause no deploy.
+const PENDING_CHANGE_WAIT_MAX: Duration = Duration::from_millis(600);
+
+/// The object of the catalog rows that every table depends on.
+const ALL_TABLES_OBJECT_ID: u32 = 0;
 
 pub(super) struct SchemaGuard {
-    /// An SQL array of the replicated tables and their partitions.
-    relation_ids: String,
+    /// The watched tables, by the id of each of their relations and enums.
+    table_ids: BTreeMap<u32, BTreeSet<u32>>,
     fingerprint_sql: String,
     fingerprint: String,
+    object_hashes_sql: String,
+    object_hashes: BTreeMap<u32, String>,
     pub reverts: RevertGuard,
     /// The hash of the table states that was read before the last call of `RevertGuard::check_tables`.
     checked_states_hash: String,
+    /// The transactions that have exceeded `PENDING_CHANGE_WAIT_MAX`.
+    slow_xids: BTreeSet<String>,
+}
+
+/// A transaction that has updated or deleted a catalog row of an object.
+#[derive(Deserialize)]
+struct PendingChange {
+    /// The text of an `xid8`.
+    xid: String,
+    object_id: u32,
+}
+
+pub(super) struct GuardOutcome {
+    pub check: CatalogCheck,
+    /// Whether the catalog differs from the one that the guard was read with.
+    pub has_changed: bool,
 }
 
 impl SchemaGuard {
+    /// Must run in the transaction that has read the catalog of `tables`.
     pub async fn read(
         connection: &mut Connection,
-        mapping: &Mapping,
+        tables: &[Arc<TableMapping>],
         publication: &SlotName,
-        reverts: RevertGuard,
+        table_states: TableStates,
     ) -> Result<Self> {
-        let tables = || mapping.tables.iter().map(|mapping| &mapping.upstream);
-        let relation_ids = format_id_array(tables().flat_map(|table| &table.relations).map(|relation| relation.id));
-        let types = tables().flat_map(|table| &table.columns).map(|column| &column.data_type);
-        let enum_ids = format_id_array(types.filter(|it| it.labels.is_some()).map(|data_type| data_type.id));
-        let fingerprint_sql = expand_sql(include_str!("fingerprint.sql"), publication)
-            .replace(":relation_ids", &relation_ids)
-            .replace(":enum_ids", &enum_ids)
-            .replace(":table_states", &reverts.build_summary_sql());
-        let fingerprint = connection.query_text(&fingerprint_sql).await?;
-        Ok(Self { relation_ids, fingerprint_sql, fingerprint, reverts, checked_states_hash: String::new() })
-    }
-
-    /// Must precede `check_catalog` on the same connection.
-    pub async fn prepare_statement(&self, connection: &mut Connection) -> Result<()> {
-        connection.execute(&format!("PREPARE read_fingerprint AS {}", self.fingerprint_sql)).await.map(drop)
-    }
-
-    /// Fails if a change of the replicated tables' definitions was flushed to the WAL before this call.
-    pub async fn check_catalog(&mut self, connection: &mut Connection) -> Result<()> {
-        let mut result = self.read_fingerprint(connection).await?;
-        if let Some(pending_xids) = result.get_value(0, 1) {
-            // Later transactions commit above the batch, and waiting for them too might never end.
-            wait_for_transactions(connection, &pending_xids).await?;
-            result = self.read_fingerprint(connection).await?;
+        let mut table_ids: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
+        let (mut relation_ids, mut enum_ids) = (BTreeSet::new(), BTreeSet::new());
+        for mapping in tables {
+            let types = mapping.list_stored_columns().map(|index| &mapping.upstream.get_column(index).data_type);
+            let enums = types.filter(|data_type| data_type.labels.is_some()).map(|data_type| data_type.id);
+            let relations = mapping.upstream.relations.iter().map(|relation| relation.id);
+            let enums = enums.inspect(|id| _ = enum_ids.insert(*id));
+            let relations = relations.inspect(|id| _ = relation_ids.insert(*id));
+            for object_id in relations.chain(enums).chain([ALL_TABLES_OBJECT_ID]) {
+                table_ids.entry(object_id).or_default().insert(mapping.upstream.id);
+            }
         }
-        if get_text(&result, 0, 0)? == self.fingerprint { Ok(()) } else { Err(SourceError::CatalogChanged) }
+        let reverts = RevertGuard::new(tables, publication, table_states);
+        let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
+            .replace(":relation_ids", &format_id_array(relation_ids.into_iter()))
+            .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
+        let names = NameGuard::read(connection, tables).await?;
+        let fingerprint_sql = include_str!("fingerprint.sql")
+            .replace(":full_xid", include_str!("full_xid.sql"))
+            .replace(":table_states", &reverts.build_summary_sql())
+            .replace(":name_probe", &NameGuard::build_probe_sql())
+            .replace(":fingerprint_items", &items_sql);
+        let object_hashes_sql = format!(
+            "SELECT coalesce(json_object_agg(object_id, hash), '{{}}') FROM (
+                SELECT object_id, sum(hashtextextended(item, 0))::text AS hash FROM\n{items_sql}
+                WHERE item IS NOT NULL GROUP BY object_id) objects"
+        );
+        let fingerprint_sql = names.expand_sql(&fingerprint_sql);
+        let object_hashes_sql = names.expand_sql(&object_hashes_sql);
+        Ok(Self {
+            table_ids,
+            fingerprint: connection.query_text(&fingerprint_sql).await?,
+            fingerprint_sql,
+            object_hashes: connection.query_json(&object_hashes_sql).await?,
+            object_hashes_sql,
+            reverts,
+            checked_states_hash: String::new(),
+            slow_xids: BTreeSet::new(),
+        })
     }
 
-    async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<PgResult> {
-        let result = connection.execute(CHECK_SQL).await?;
+    /// Must precede the checks on the same connection.
+    pub async fn prepare_statement(&self, connection: &mut Connection) -> Result<()> {
+        let sql = format!("DEALLOCATE ALL; PREPARE read_fingerprint AS {}", self.fingerprint_sql);
+        connection.execute(&sql).await.map(drop)
+    }
+
+    /// Continues as `successor`, which was read later.
+    pub async fn replace_with(&mut self, connection: &mut Connection, successor: Self) -> Result<()> {
+        *self = Self { slow_xids: std::mem::take(&mut self.slow_xids), ..successor };
+        self.prepare_statement(connection).await?;
+        self.check_reverts(connection).await
+    }
+
+    /// Finds every change of the tables' definitions that was flushed to the WAL before this call: it is either visible,
+    /// or its table is reported as altered.
+    pub async fn check_catalog(&mut self, connection: &mut Connection) -> Result<GuardOutcome> {
+        let mut result = self.read_fingerprint(connection).await?;
+        let changes = list_pending_changes(connection, &result).await?;
+        self.slow_xids.retain(|xid| changes.iter().any(|change| change.xid == *xid));
+        let mut altered_table_ids = BTreeSet::new();
+        if !changes.is_empty() || has_hidden_name(&result)? {
+            // Later transactions commit above the batch, and waiting for them too might never end.
+            let undecided_xids = self.wait_for_decision(connection, &changes).await?;
+            result = self.read_fingerprint(connection).await?;
+            // A transaction may have altered more between the first read and the batch's last commit.
+            let changes = changes.into_iter().chain(parse_pending_changes(&result)?);
+            let objects = changes.filter(|change| undecided_xids.contains(&change.xid)).map(|change| change.object_id);
+            altered_table_ids = self.list_tables(objects);
+        }
+        let check = CatalogCheck { snapshot: get_text(&result, 0, 3)?.parse()?, altered_table_ids };
+        Ok(GuardOutcome { check, has_changed: get_text(&result, 0, 0)? != self.fingerprint })
+    }
+
+    /// Returns the transactions among `changes` that may have committed without being visible.
+    async fn wait_for_decision(
+        &mut self,
+        connection: &mut Connection,
+        changes: &[PendingChange],
+    ) -> Result<BTreeSet<String>> {
+        let deadline = Instant::now() + PENDING_CHANGE_WAIT_MAX;
+        let mut xids: BTreeSet<String> = changes.iter().map(|change| change.xid.clone()).collect();
+        loop {
+            // Without the role pg_read_all_stats, the state of another role's session is NULL.
+            let filter = "NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = id::xid AND state = 'idle in transaction')";
+            xids = select_running_xids(connection, &xids, filter).await?;
+            if xids.is_subset(&self.slow_xids) {
+                return Ok(xids);
+            }
+            if Instant::now() >= deadline {
+                tracing::info!(?xids, "waiting for a transaction that changes the definition of a replicated table");
+                self.slow_xids.extend(xids.iter().cloned());
+                return Ok(xids);
+            }
+            sleep(PENDING_CHANGE_POLL_INTERVAL).await;
+        }
+    }
+
+    fn list_tables(&self, object_ids: impl Iterator<Item = u32>) -> BTreeSet<u32> {
+        object_ids.filter_map(|id| self.table_ids.get(&id)).flatten().copied().collect()
+    }
+
+    /// Returns the tables whose catalog rows differ from those that the guard was read with.
+    pub async fn list_changed_tables(&self, connection: &mut Connection) -> Result<BTreeSet<u32>> {
+        let hashes: BTreeMap<u32, String> = connection.query_json(&self.object_hashes_sql).await?;
+        Ok(self.list_tables(self.table_ids.keys().copied().filter(|id| hashes.get(id) != self.object_hashes.get(id))))
+    }
+
+    /// For a reload, during which no query advances: waits for every pending change, and fails if there was any change.
+    pub async fn check_unchanged(&mut self, connection: &mut Connection) -> Result<()> {
+        let result = self.read_fingerprint(connection).await?;
+        let changes = list_pending_changes(connection, &result).await?;
+        let mut xids: BTreeSet<String> = changes.into_iter().map(|change| change.xid).collect();
+        while !xids.is_empty() {
+            sleep(PENDING_CHANGE_POLL_INTERVAL).await;
+            xids = select_running_xids(connection, &xids, "true").await?;
+        }
+        let has_changed = get_text(&self.read_fingerprint(connection).await?, 0, 0)? != self.fingerprint;
+        if has_changed || !self.reverts.take_suspects().is_empty() { Err(SourceError::CatalogChanged) } else { Ok(()) }
+    }
+
+    async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
+        let result = connection.execute(&format!("{PROBE_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
         let states_hash = get_text(&result, 0, 2)?;
         if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;
@@ -85,38 +208,37 @@ impl SchemaGuard {
     pub async fn check_reverts(&mut self, connection: &mut Connection) -> Result<()> {
         self.read_fingerprint(connection).await.map(drop)
     }
-
-    /// Fails unless the transaction of `connection`, which has copied every table, read the rows of its snapshot.
-    ///
-    /// A table that was truncated or rewritten after the snapshot looks empty. And names and partitions are resolved in
-    /// the current catalog, so the copy may have read other tables, which its locks name.
-    pub async fn check_copied_tables(&self, connection: &mut Connection) -> Result<()> {
-        let ids = &self.relation_ids;
-        let sql = format!(
-            "SELECT (
-                SELECT count(*) FROM pg_class
-                WHERE oid = ANY({ids}) AND relkind = 'r' AND pg_relation_filenode(oid) IS DISTINCT FROM relfilenode
-            ) + (
-                SELECT count(*) FROM unnest({ids}) expected FULL JOIN (
-                    SELECT relation FROM pg_locks, pg_identify_object('pg_class'::regclass, relation, 0) object
-                    WHERE pid = pg_backend_pid() AND type IN ('table', 'foreign table') AND schema <> 'pg_catalog'
-                ) locked ON relation = expected
-                WHERE relation IS NULL OR expected IS NULL)"
-        );
-        if connection.query_text(&sql).await? == "0" { Ok(()) } else { Err(SourceError::CatalogChanged) }
-    }
 }
 
-/// `xids` is the text form of an `xid8[]`.
-async fn wait_for_transactions(connection: &mut Connection, xids: &str) -> Result<()> {
-    let array = quote_literal(xids);
-    let sql = format!("SELECT count(*) FROM unnest({array}::xid8[]) xid WHERE pg_xact_status(xid) = 'in progress'");
-    let mut is_logged = false;
-    while connection.query_text(&sql).await? != "0" {
-        if !std::mem::replace(&mut is_logged, true) {
-            tracing::info!(xids, "waiting for a transaction that changes the definition of a replicated table");
-        }
-        tokio::time::sleep(PENDING_CHANGE_POLL_INTERVAL).await;
+fn has_hidden_name(result: &QueryResult) -> Result<bool> {
+    Ok(get_text(result, 0, 4)? != "0")
+}
+
+/// Returns the changes in the fingerprint's `result`, and those that may shadow a table.
+async fn list_pending_changes(connection: &mut Connection, result: &QueryResult) -> Result<Vec<PendingChange>> {
+    let mut changes = parse_pending_changes(result)?;
+    if has_hidden_name(result)? {
+        let xids = NameGuard::list_writers(connection).await?;
+        changes.extend(xids.into_iter().map(|xid| PendingChange { xid, object_id: ALL_TABLES_OBJECT_ID }));
     }
-    Ok(())
+    Ok(changes)
+}
+
+fn parse_pending_changes(result: &QueryResult) -> Result<Vec<PendingChange>> {
+    let changes = result.get_bytes(0, 1).map(serde_json::from_slice).transpose();
+    Ok(changes.map_err(|error| SourceError::Response(error.to_string()))?.unwrap_or_default())
+}
+
+/// Returns those of `xids` that are in progress and satisfy `filter`, an SQL condition on the `xid8` named `id`.
+async fn select_running_xids(
+    connection: &mut Connection,
+    xids: &BTreeSet<String>,
+    filter: &str,
+) -> Result<BTreeSet<String>> {
+    let list = quote_literal(&Vec::from_iter(xids.iter().map(String::as_str)).join(" "));
+    let sql = format!(
+        "SELECT coalesce(json_agg(id), '[]') FROM unnest(string_to_array({list}, ' ')::xid8[]) id
+        WHERE pg_xact_status(id) = 'in progress' AND {filter}"
+    );
+    connection.query_json(&sql).await
 }

@@ -4,26 +4,28 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use livejoin_data::{Bump, Row, Schema};
-use pg_walstream::PgResult;
+use livejoin_data::Schema;
 
+use super::Session;
+use super::catalog_watcher::read_mapping;
 use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
-use super::{Session, read_mapping};
-use crate::connection::{get_lsn, quote_identifier};
+use super::table_reader::{TableReader, check_copied_tables};
+use crate::connection::{format_id_array, get_lsn};
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::{Mapping, TableMapping};
-use crate::rows::Cell;
 use crate::setup::publish_tables;
-use crate::source::{ServerIdentity, SnapshotRow};
-
-const FETCH_BYTES_TARGET: usize = 2 << 20;
-const FETCH_ROW_COUNT_INITIAL: usize = 16;
-const FETCH_ROW_COUNT_MAX: usize = 20_000;
+use crate::source::{ServerIdentity, Sources};
 
 /// Each fetch is staged at a position of its own, below the snapshot's LSN. This much WAL before the snapshot
 /// provides the positions for about 20 billion rows, however soon after the fork it is taken.
 const PADDING_BYTES: usize = 1 << 20;
+
+/// The barrier of an earlier session may still wait for a synchronous standby, and a new slot would wait for it.
+const END_BARRIER_SQL: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE application_name = current_setting('application_name') || '-barrier' AND usename = session_user";
+
+const UNIX_TIME_SQL: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint";
 
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -42,34 +44,45 @@ impl Session<'_> {
     /// Replaces the slot, and the log's tables. `started_at` is set while rows are being read.
     pub(super) async fn load_snapshot(
         &mut self,
+        sources: &Sources,
         mapping: &Mapping,
         server: ServerIdentity,
         has_slot: bool,
         started_at: &mut Option<Instant>,
     ) -> Result<(Arc<Mapping>, SchemaGuard)> {
-        let table_states = RevertGuard::read_initial_states(&mut self.control, mapping, &self.config.slot_name).await?;
+        let publication = &self.config.slot_name;
+        let table_states = RevertGuard::read_initial_states(&mut self.control, &mapping.tables, publication).await?;
         let lsn = self.create_slot(has_slot).await?;
         let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
         let unused_ids = Schema { next_table_id, ..Schema::default() };
-        let (mapping, mut guard) = read_mapping(&mut self.replication, self.config, &unused_ids, table_states).await?;
+        let (source, is_strict) = (&sources.current, sources.is_first_deploy);
+        let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict).await?;
+        let mut guard = SchemaGuard::read(&mut self.replication, &mapping.tables, publication, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
         // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
         guard.prepare_statement(&mut self.control).await?;
-        guard.check_catalog(&mut self.control).await?;
+        guard.check_unchanged(&mut self.control).await?;
         let staged_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
         *started_at = Some(Instant::now());
-        let mut progress = Progress::new(mapping.tables.iter().map(|it| it.upstream.estimated_row_count).sum());
-        for table in &mapping.tables {
-            self.copy_table(mapping.application.get_schema(), table, &mut guard, &mut progress).await?;
+        let mut progress =
+            Progress::new(mapping.list_replicable_tables().map(|it| it.upstream.estimated_row_count).sum());
+        for table in list_parents_first(&mapping) {
+            self.copy_table(table, &mut guard, &mut progress).await?;
         }
         progress.bar.finish_and_clear();
-        guard.check_copied_tables(&mut self.replication).await?;
+        let relations = mapping.list_replicable_tables().flat_map(|table| &table.upstream.relations);
+        let relation_ids = format_id_array(relations.map(|relation| relation.id));
+        check_copied_tables(&mut self.replication, &relation_ids).await?;
         self.replication.execute("COMMIT").await?;
-        guard.check_catalog(&mut self.control).await?;
+        guard.check_unchanged(&mut self.control).await?;
+        let time = self.control.query_text(UNIX_TIME_SQL).await?;
+        let time = time.parse().map_err(|_| SourceError::Response(format!("the time \"{time}\" is not an integer")))?;
+        let timed_mapping = mapping.clone();
+        self.link.call(move |ingest| ingest.stage_time(&timed_mapping, time)).await?;
         let (loaded_mapping, table_states) = (mapping.clone(), guard.reverts.get_states().clone());
         self.link.call(move |ingest| ingest.finish_reload(&loaded_mapping, server, lsn, table_states)).await?;
         *started_at = None;
@@ -82,6 +95,7 @@ impl Session<'_> {
         if has_slot {
             self.control.execute(&format!("SELECT pg_drop_replication_slot('{name}')")).await?;
         }
+        self.control.execute(END_BARRIER_SQL).await?;
         let padding_sql = format!("SELECT pg_logical_emit_message(true, 'livejoin', repeat(' ', {PADDING_BYTES}))");
         self.control.execute(&padding_sql).await?;
         tracing::info!(slot = name, "creating the replication slot, which waits for open write transactions");
@@ -92,48 +106,40 @@ impl Session<'_> {
 
     async fn copy_table(
         &mut self,
-        schema: &Schema,
-        mapping: &TableMapping,
+        mapping: &Arc<TableMapping>,
         guard: &mut SchemaGuard,
         progress: &mut Progress,
     ) -> Result<()> {
-        let columns = mapping.copied_columns.iter().map(|&index| quote_identifier(&mapping.table.columns[index].name));
-        let (columns, name) = (columns.collect::<Vec<_>>().join(", "), &mapping.upstream.qualified_name);
-        self.replication
-            .execute(&format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}"))
-            .await?;
-        let mut fetch_row_count = FETCH_ROW_COUNT_INITIAL;
-        loop {
-            let result = self.replication.execute(&format!("FETCH {fetch_row_count} FROM snapshot")).await?;
-            let rows = encode_rows(schema, mapping, &result)?;
-            if rows.is_empty() {
-                return self.replication.execute("CLOSE snapshot").await.map(drop);
-            }
-            let mean_row_bytes = rows.iter().map(|row| row.row.len()).sum::<usize>().div_ceil(rows.len());
-            fetch_row_count =
-                (FETCH_BYTES_TARGET / mean_row_bytes).clamp(1, FETCH_ROW_COUNT_MAX.min(4 * fetch_row_count));
-            progress.add_rows(name, rows.len());
+        let mut reader = TableReader::open(&mut self.replication, mapping).await?;
+        while let Some(rows) = reader.fetch_rows(&mut self.replication).await? {
+            progress.add_rows(&mapping.upstream.qualified_name, rows.len());
             self.link.wait_until(|ingest| ingest.has_capacity()).await?;
-            self.link.send(move |ingest| ingest.stage_rows(&rows)).await?;
+            reader.limit_fetch(self.link.call(|ingest| ingest.get_fetch_row_count()).await?);
+            let mapping = mapping.clone();
+            self.link.send(move |ingest| ingest.stage_rows(&mapping, &rows)).await?;
             // Otherwise a `GRANT` and an `ANALYZE` at any time during a long snapshot would discard it.
             guard.check_reverts(&mut self.control).await?;
+            if self.replication.is_blocking_others().await? {
+                return Err(SourceError::LockRequested);
+            }
         }
+        Ok(())
     }
 }
 
-fn encode_rows(schema: &Schema, mapping: &TableMapping, result: &PgResult) -> Result<Vec<SnapshotRow>, Reload> {
-    let mut arena = Bump::new();
-    let encode_row = |row_index| {
-        arena.reset();
-        let get_cell = |cell_index| result.get_bytes(row_index, cell_index as i32).map_or(Cell::Null, Cell::Text);
-        let row = mapping.encode_row(get_cell, None, &arena)?;
-        Ok(SnapshotRow {
-            stream: schema.get_stream(&mapping.table, Row::new(&row)),
-            key: mapping.extract_key(&row),
-            row,
-        })
-    };
-    (0..result.ntuples()).map(encode_row).collect()
+/// Returns the replicable tables. A parent that is copied after its children has to read each of them again, to route it.
+fn list_parents_first(mapping: &Mapping) -> Vec<&Arc<TableMapping>> {
+    let routings = mapping.application.list_required_routings();
+    let mut tables = Vec::from_iter(mapping.list_replicable_tables());
+    tables.sort_by_cached_key(|it| {
+        routings
+            .keys()
+            .filter(|route| route.table == it.table.id && !route.has_fan_out())
+            .map(|route| route.links.len())
+            .max()
+            .unwrap_or(0)
+    });
+    tables
 }
 
 /// A progress bar on a terminal, and periodic log lines elsewhere.

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use pg_walstream::CancellationToken;
+use pg_walstream::parse_lsn;
+use tokio::sync::Mutex;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Session;
-use super::schema_guard::SchemaGuard;
+use super::catalog_watcher::CatalogWatcher;
 use crate::connection::Connection;
 use crate::decoder::{KEEPALIVE_TAG, PROTOCOL_VERSION};
-use crate::error::Result;
+use crate::error::{Reload, Result};
+use crate::source::{Ingest, Observation};
 
 /// At this size a batch is applied at once. PostgreSQL then waits for the socket, and the WAL is the buffer.
 const BATCH_BYTES_TARGET: usize = 1 << 20;
@@ -29,6 +31,20 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Commits a transaction that changes no table.
 const MARKER_SQL: &str = "SELECT pg_logical_emit_message(true, 'livejoin', '')";
+
+/// PostgreSQL sends an open transaction in segments of about this size. Other commits wait for at most one of them.
+const SEGMENT_SIZE_SQL: &str = "SET logical_decoding_work_mem = '16MB'";
+
+const FLUSH_LSN_SQL: &str = "SELECT pg_current_wal_flush_lsn()";
+
+/// The LSN from which a session streams.
+#[derive(Clone, Copy)]
+pub(super) enum StreamStart {
+    /// The start of the commit whose replay proves continuity.
+    Anchor(u64),
+    /// The LSN of the snapshot that the session has loaded.
+    NewSlot(u64),
+}
 
 #[derive(Default)]
 struct Batch {
@@ -54,11 +70,22 @@ impl Batch {
     }
 }
 
+enum BatchOutcome {
+    Suspended,
+    Applied { needs_commit: bool },
+}
+
+fn apply_step<'a>(ingest: &mut Ingest<'a>, step: impl FnOnce(&mut Ingest<'a>) -> Result<()>) -> Result<BatchOutcome> {
+    step(ingest)?;
+    Ok(match ingest.has_suspended_batch() {
+        true => BatchOutcome::Suspended,
+        false => BatchOutcome::Applied { needs_commit: ingest.needs_commit() },
+    })
+}
+
 /// The replication connection while it streams.
 struct Stream<'a> {
     connection: &'a mut Connection,
-    /// Never cancelled: dropping a read loses no message.
-    cancellation: CancellationToken,
     batch: Batch,
     /// 0 leaves the slot where it is.
     confirmed_lsn: u64,
@@ -67,10 +94,9 @@ struct Stream<'a> {
 impl Stream<'_> {
     /// Waits for a message, and adds those that have arrived with it. Cancellation-safe.
     async fn receive_messages(&mut self) -> Result<()> {
-        let client = &mut self.connection.client;
-        self.batch.add_message(client.get_copy_data_async(&self.cancellation).await?);
+        self.batch.add_message(self.connection.receive_copy_data().await?);
         while !self.batch.is_full()
-            && let Some(message) = unconstrained(client.get_copy_data_async(&self.cancellation)).now_or_never()
+            && let Some(message) = unconstrained(self.connection.receive_copy_data()).now_or_never()
         {
             self.batch.add_message(message?);
         }
@@ -102,12 +128,11 @@ impl Stream<'_> {
     }
 
     async fn send_status(&mut self) -> Result<()> {
-        let lsn = self.confirmed_lsn;
-        Ok(self.connection.client.send_standby_status_update(lsn, lsn, lsn, false).await?)
+        self.connection.send_status(self.confirmed_lsn).await
     }
 
     /// Runs `future` without reading the stream, and keeps `wal_sender_timeout` from expiring.
-    async fn run_with_heartbeats(&mut self, future: impl Future<Output = Result<()>>) -> Result<()> {
+    async fn run_with_heartbeats<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::pin!(future);
         loop {
             match tokio::time::timeout(IDLE_CHECK_INTERVAL, &mut future).await {
@@ -119,44 +144,77 @@ impl Stream<'_> {
 }
 
 impl Session<'_> {
-    pub(super) async fn follow_stream(&mut self, guard: &mut SchemaGuard, start_lsn: u64) -> Result<Infallible> {
+    /// Applies each batch while it holds `stream_lock`.
+    pub(super) async fn follow_stream(
+        &mut self,
+        watcher: &mut CatalogWatcher,
+        stream_lock: &Mutex<()>,
+        start: StreamStart,
+    ) -> Result<Infallible> {
         let Self { link, config, control, replication } = self;
         let (name, protocol_version) = (config.slot_name.as_str(), PROTOCOL_VERSION.to_string());
-        let options = [("proto_version", &*protocol_version), ("publication_names", name), ("messages", "true")];
-        replication.client.start_replication_async(name, start_lsn, &options).await?;
+        let options = [
+            ("proto_version", &*protocol_version),
+            ("publication_names", name),
+            ("messages", "true"),
+            ("streaming", "true"),
+        ];
+        replication.execute(SEGMENT_SIZE_SQL).await?;
+        let (StreamStart::Anchor(start_lsn) | StreamStart::NewSlot(start_lsn)) = start;
+        replication.start_replication(name, start_lsn, &options).await?;
+        // A former source that was paused may have created the slot anew, and PostgreSQL would skip ahead silently.
+        let slot_sql = format!("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{name}'");
+        if matches!(start, StreamStart::NewSlot(_)) && parse_lsn(&control.query_text(&slot_sql).await?)? != start_lsn {
+            return Err(Reload::new("the replication slot was replaced or advanced during the snapshot").into());
+        }
         tracing::info!(slot = name, "following the replication stream");
         // A session adds nothing to the log before its first commit, which a silent database would not provide.
         control.execute(MARKER_SQL).await?;
 
-        let cancellation = CancellationToken::new();
-        let mut stream = Stream { connection: replication, cancellation, batch: Batch::default(), confirmed_lsn: 0 };
+        let mut stream = Stream { connection: replication, batch: Batch::default(), confirmed_lsn: 0 };
         let mut batch_at = Instant::now();
         let mut feedback_at = batch_at + FEEDBACK_INTERVAL;
         loop {
             stream.fill_batch(batch_at, config.commit_interval, feedback_at).await?;
             let now = Instant::now();
-            if !stream.batch.messages.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL {
+            if !stream.batch.messages.is_empty() || now >= batch_at + IDLE_CHECK_INTERVAL || watcher.is_read_due() {
                 batch_at = now;
+                let is_behind = stream.batch.is_full();
                 let messages = std::mem::take(&mut stream.batch).messages;
                 let apply_batch = async {
-                    let result = guard.check_catalog(control).await;
-                    // The next session needs the states too.
-                    if let Some(states) = guard.reverts.take_update() {
-                        link.call(move |ingest| ingest.set_table_states(states)).await?;
-                    }
-                    result?;
+                    let check = watcher.check_catalog(control, link, config).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
-                    link.call(move |ingest| ingest.apply_messages(messages)).await?
+                    let _guard = stream_lock.lock().await;
+                    let mut outcome =
+                        link.call(move |ingest| apply_step(ingest, |it| it.apply_messages(messages, check))).await??;
+                    loop {
+                        match outcome {
+                            BatchOutcome::Suspended => {
+                                outcome = link.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
+                            }
+                            BatchOutcome::Applied { needs_commit } => return Ok(needs_commit),
+                        }
+                    }
                 };
-                stream.run_with_heartbeats(apply_batch).await?;
+                // A stream that is behind has commits of its own.
+                if stream.run_with_heartbeats(apply_batch).await? && !is_behind {
+                    control.execute(MARKER_SQL).await?;
+                }
             }
             if now >= feedback_at {
                 feedback_at = now + FEEDBACK_INTERVAL;
                 let feedback = link.call(|ingest| ingest.take_feedback()).await?;
                 stream.confirmed_lsn = feedback.confirmed_lsn.unwrap_or(0);
                 stream.send_status().await?;
+                if feedback.has_new_sources {
+                    watcher.request_read();
+                }
                 if feedback.needs_marker {
                     control.execute(MARKER_SQL).await?;
+                }
+                if let Some(time) = feedback.observation_time {
+                    let flush_lsn = parse_lsn(&control.query_text(FLUSH_LSN_SQL).await?)?;
+                    link.call(move |ingest| ingest.add_observation(Observation { flush_lsn, time })).await?;
                 }
             }
         }

@@ -1,17 +1,25 @@
-//! The source's durable state: two rows of the system table, committed together with the changes that they describe.
+//! The source's durable state: rows of the system table, committed together with the changes that they describe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use livejoin_data::{Change, PartitionId, StreamId, TableId};
+use livejoin_data::{Change, PartitionId, Schema, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_writer::{LogWriter, RowStore, SYSTEM_TABLE};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::decoder::Commit;
+use crate::error::Reload;
+use crate::mapping::Mapping;
+use crate::revision::TableRevision;
 use crate::session::TableStates;
+use crate::tables::TableIds;
 
-const STREAM: StreamId = StreamId { table: SYSTEM_TABLE, partition: PartitionId(0) };
+/// The checkpoint remembers this many deleted tables, whose rows a fork would restore.
+const DELETED_TABLE_COUNT_MAX: usize = 256;
+
+pub(super) const STREAM: StreamId = StreamId { table: SYSTEM_TABLE, partition: PartitionId(0) };
 
 /// A row of the system table. Its key ends in its format version.
 pub(super) trait SystemRow: Serialize + DeserializeOwned {
@@ -28,7 +36,7 @@ pub(super) trait SystemRow: Serialize + DeserializeOwned {
     }
 }
 
-/// Changes with reloads, deploys and the maintenance of a replicated table.
+/// Changes with reloads, deploys and the maintenance of a replicated table. `OriginRows` stores it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Origin {
     /// Above every table id that has rows in the log, including those of interrupted snapshots.
@@ -38,7 +46,11 @@ pub(super) struct Origin {
     /// `None` from the start of a reload to its end.
     pub snapshot: Option<Snapshot>,
     /// Every table that may have rows in the log.
+    #[serde(default, skip_serializing)]
     pub stored_tables: Vec<StoredTable>,
+    /// The tables whose rows in the log are exact. Any other has to be copied before a query reads it.
+    #[serde(skip)]
+    pub revisions: BTreeMap<TableId, Arc<TableRevision>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,13 +70,43 @@ pub(super) enum TableState {
     Deleted,
 }
 
-impl Origin {
-    /// Marks the tables that satisfy `is_obsolete`, and forgets the deleted ones. No later fork may precede this call.
-    pub fn retire_tables(&mut self, is_obsolete: impl Fn(TableId) -> bool) {
-        self.stored_tables.retain(|table| table.state != TableState::Deleted);
-        for table in self.stored_tables.iter_mut().filter(|table| is_obsolete(table.id)) {
-            table.state = TableState::Obsolete;
+impl Default for Origin {
+    fn default() -> Self {
+        Self {
+            next_table_id: Schema::default().next_table_id,
+            slot_name: None,
+            snapshot: None,
+            stored_tables: Vec::new(),
+            revisions: BTreeMap::new(),
         }
+    }
+}
+
+impl Origin {
+    /// Marks the live tables that satisfy `is_obsolete`. Returns whether there was one.
+    pub fn retire_tables(&mut self, is_obsolete: impl Fn(TableId) -> bool) -> bool {
+        let is_deleted = |table: &StoredTable| table.state == TableState::Deleted;
+        let excess_count =
+            self.stored_tables.iter().filter(|it| is_deleted(it)).count().saturating_sub(DELETED_TABLE_COUNT_MAX);
+        self.stored_tables.extract_if(.., |table| is_deleted(table)).take(excess_count).for_each(drop);
+        let mut has_retired = false;
+        for table in self.stored_tables.iter_mut().filter(|it| it.state == TableState::Live && is_obsolete(it.id)) {
+            table.state = TableState::Obsolete;
+            has_retired = true;
+        }
+        has_retired
+    }
+}
+
+impl TableIds for Origin {
+    fn is_stored(&self, id: TableId) -> bool {
+        self.stored_tables.iter().any(|table| table.id == id)
+    }
+
+    fn allocate_id(&mut self) -> TableId {
+        let id = self.next_table_id;
+        self.next_table_id = TableId(id.0 + 1);
+        id
     }
 }
 
@@ -82,9 +124,35 @@ pub(crate) struct Snapshot {
     pub position: u64,
     /// A position is an LSN plus this. It is 0 unless the database went back further than the log could fork.
     pub lsn_offset: u64,
+    /// The position of the newest deploy. Below it, the rows of its tables may be incomplete.
+    #[serde(default)]
+    pub deploy_position: u64,
+    /// `None` in format 2.
+    #[serde(default)]
+    pub publication_id: Option<u32>,
+    /// Empty except in format 2.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub column_checksums: BTreeSet<u64>,
     #[serde(default)]
     pub table_states: TableStates,
+}
+
+impl Snapshot {
+    /// Fails if the slot cannot continue with the publication of `mapping`. PostgreSQL looks the publication up as of
+    /// each change, and never gets past a time at which it was missing.
+    pub fn check_publication(&self, mapping: &Mapping) -> Result<(), Reload> {
+        let publication = mapping.publication.as_ref().filter(|publication| publication.is_complete);
+        match (publication, self.publication_id) {
+            (Some(publication), Some(id)) if publication.id == id => Ok(()),
+            (Some(_), None)
+                if mapping.is_published() && mapping.compute_column_checksums().is_subset(&self.column_checksums) =>
+            {
+                Ok(())
+            }
+            (Some(_), None) => Err(Reload::new("the queries or the catalog have changed together with the release")),
+            _ => Err(Reload::new("the publication was dropped, replaced or restricted")),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,10 +168,17 @@ pub(super) struct Cursor {
     /// Differs from the log's head after a fork, or if another kind of writer has appended.
     pub version: Version,
     pub anchor: Option<Commit>,
+    /// Whether the next record is a deploy at the next position, which cannot carry a cursor of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub precedes_deploy: bool,
 }
 
-impl SystemRow for Origin {
-    const KEY: &[u8] = b"postgres-origin-2";
+impl Cursor {
+    /// Returns the anchor, if the log has not changed up to `head`.
+    pub fn get_anchor(&self, head: Version) -> Option<Commit> {
+        let deploy_version = Version::new(self.version.timeline, self.version.position + 1);
+        self.anchor.filter(|_| head == self.version || self.precedes_deploy && head == deploy_version)
+    }
 }
 
 impl SystemRow for Cursor {

@@ -9,15 +9,17 @@ use std::time::Instant;
 use livejoin_cluster::Environment;
 use livejoin_data::{Change, ChangeReader, InputId, StreamId, TableId, append_change};
 use livejoin_progress::Version;
-use livejoin_reader::{InputSource, LogReader, ReaderEvent};
+use livejoin_reader::{InputSource, LogReader, ReaderEvent, SnapshotOutcome};
 use livejoin_writer::LogWriter;
 
 use super::checkpoint::{StoredTable, TableState};
 
-/// Streams are read in groups of this size, so memory holds the keys of about one group.
+/// Streams are read in groups of this size.
 const GROUP_STREAM_COUNT: usize = 16;
 /// One record takes chunks of tombstones until it has this many bytes of them.
 const RECORD_TOMBSTONE_BYTES_TARGET: usize = 1 << 20;
+/// Above this, the log servers hold back further keys.
+const QUEUED_TOMBSTONE_BYTES_MAX: usize = 16 << 20;
 
 /// One pass over the tables that were obsolete at its start.
 pub(super) struct Cleanup {
@@ -84,12 +86,12 @@ impl Cleanup {
         while let Some(event) = self.reader.poll_event() {
             self.apply_event(event);
         }
-        let is_drained =
-            || self.tombstones.iter().map(|(_, it)| it.len()).sum::<usize>() < RECORD_TOMBSTONE_BYTES_TARGET;
+        let tombstone_bytes: usize = self.tombstones.iter().map(|(_, chunk)| chunk.len()).sum();
+        self.reader.set_loads_paused(environment, tombstone_bytes > QUEUED_TOMBSTONE_BYTES_MAX);
         if let Some(version) = self.reader.get_log_state().map(|state| state.head.version)
             && version >= self.start_version
             && self.requested_count == 0
-            && is_drained()
+            && tombstone_bytes < RECORD_TOMBSTONE_BYTES_TARGET
         {
             let group =
                 self.unrequested_streams.drain(self.unrequested_streams.len().saturating_sub(GROUP_STREAM_COUNT)..);
@@ -107,9 +109,9 @@ impl Cleanup {
                 ChangeReader::new(&rows).for_each(|change| append_change(&mut chunk, Change { row: None, ..change }));
                 self.tombstones.push_back((stream, chunk));
             }
-            ReaderEvent::SnapshotEnded { is_expired, .. } => {
+            ReaderEvent::SnapshotEnded { outcome, .. } => {
                 self.requested_count -= 1;
-                if is_expired {
+                if outcome == SnapshotOutcome::Expired {
                     self.table_ids.clear();
                 }
             }

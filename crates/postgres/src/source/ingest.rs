@@ -1,27 +1,52 @@
 //! The active source: gives the replication stream's commits their positions, and decides what the slot may discard.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use livejoin_cluster::Environment;
 use livejoin_data::Schema;
 use livejoin_progress::Version;
-use livejoin_writer::{LogWriter, Replica};
+use livejoin_sql::Application;
+use livejoin_writer::{LogWriter, Replica, UpstreamProgress, WritePressure};
 use pg_walstream::format_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SourceConfig;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow};
 use super::cleanup::Cleanup;
-use crate::decoder::{Commit, Decoder, Event, Proof};
+use super::deployment::Deployment;
+use super::migration::CompiledSources;
+use super::observations::{Observation, Observations};
+use super::origin_rows::OriginRows;
+use super::step_size::StepSize;
+use super::ticks::TickTimer;
+use crate::decoder::{Change, Commit, CommitKind, Decoder, Event, Proof};
 use crate::error::{Reload, Result, SourceError};
-use crate::mapping::Mapping;
 use crate::metrics::SourceMetrics;
+use crate::revision::TableRevision;
 use crate::session::TableStates;
+use crate::tables::{CatalogCheck, Tables};
 
 /// The slot cannot pass the anchor, so a marker is requested once this much WAL of other tables has followed it.
 const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
+
+/// Staged rows and the deletes of replaced ones are added only while fewer bytes wait for the log, which bounds the
+/// delay that they cause to other commits.
+const BACKGROUND_BUFFER_BYTES_MAX: usize = 4 << 20;
+const RECORD_STAGED_BYTES_TARGET: usize = 1 << 20;
+
+const FETCH_ROW_COUNT_MAX: usize = 20_000;
+
+const LOOKAHEAD_EVENT_COUNT: usize = 128;
+
+/// The rows that a commit writes or moves between two looks at the clock.
+const SLICE_ROW_COUNT: usize = 64;
+
+/// A deploy takes the positions of a checkpoint and of itself. They follow the newest position and precede the next
+/// commit's: no commit can end there, since its WAL record is longer.
+const DEPLOY_POSITION_COUNT: u64 = 2;
 
 pub(super) struct Active {
     pub origin: Origin,
@@ -31,21 +56,50 @@ pub(super) struct Active {
     /// Whether the log has forked for the current reload.
     pub has_forked: bool,
     pub last_error: Option<String>,
+    pub deployment: Deployment,
+    /// Whether the last session has ended, and no later one has connected to a primary.
+    pub is_disconnected: bool,
+    origin_rows: OriginRows,
     /// True if the log has an application that no source deployed.
     is_foreign_log: bool,
-    stream: Option<Stream>,
+    pub stream: Option<Stream>,
     is_marker_requested: bool,
+    pub tick_timer: TickTimer,
+    /// The rows that the session fetches for one step of a copy.
+    pub fetch_size: StepSize,
+    /// The bytes of staged or routed rows that one record gets.
+    staging_size: StepSize,
 }
 
 /// The state of one replication session.
-struct Stream {
+pub(super) struct Stream {
     decoder: Decoder,
-    /// Set until the first commit, which applies the session's mapping and server.
+    pub tables: Tables,
+    /// Set until the first commit, which proves that the server has the log's history.
     pending_server: Option<ServerIdentity>,
     /// The anchors that are not yet durable, as positions and start LSNs. At most one per batch.
     pending_anchors: VecDeque<(u64, u64)>,
     /// The start of the newest durable anchor of this session.
     confirmed_lsn: Option<u64>,
+    observations: Observations,
+    /// Set between the steps of a batch that takes longer than `SourceConfig::step_duration`.
+    suspended_batch: Option<Batch>,
+}
+
+/// The messages that one record covers at least.
+struct Batch {
+    messages: std::vec::IntoIter<Bytes>,
+    /// Decoded ahead of their turn, so that their rows can be prefetched. They precede `messages`.
+    events: VecDeque<Result<Event>>,
+    old_version: Version,
+    old_anchor: Option<Commit>,
+    progress_lsn: u64,
+}
+
+impl Stream {
+    pub fn is_adopted(&self) -> bool {
+        self.pending_server.is_none()
+    }
 }
 
 /// Where a session continues, if the server still has that history.
@@ -62,27 +116,56 @@ pub(crate) struct Feedback {
     pub confirmed_lsn: Option<u64>,
     /// Whether to commit a transaction without changes, which provides a new position and a new anchor.
     pub needs_marker: bool,
+    /// Whether to pass the result of `take_sources` to `set_sources`.
+    pub has_new_sources: bool,
+    /// If present, the session reads the server's flush position, and passes it to `add_observation` with this time.
+    pub observation_time: Option<Instant>,
 }
 
 impl Active {
     /// Reads the checkpoint from `replica`, which is at `head`.
-    pub fn restore(replica: &Replica, head: Version) -> Self {
-        let (origin, cursor) = (Origin::read_row(replica.get_store()), Cursor::read_row(replica.get_store()));
+    pub fn restore(replica: &Replica, head: Version, deployment: Deployment) -> Self {
+        let store = replica.get_store();
+        let origin_rows = OriginRows::read(store);
+        let origin = origin_rows.decode_origin();
+        let is_foreign_log = origin.is_none() && replica.get_application().is_some();
+        let mut origin = origin.unwrap_or_default();
+        if let Some(application) = replica.get_application() {
+            origin.next_table_id = origin.next_table_id.max(application.get_schema().next_table_id);
+        }
         Self {
-            is_foreign_log: origin.is_none() && replica.get_application().is_some(),
-            origin: origin.unwrap_or(Origin {
-                next_table_id: Schema::default().next_table_id,
-                slot_name: None,
-                snapshot: None,
-                stored_tables: Vec::new(),
-            }),
+            is_foreign_log,
+            origin,
             is_origin_changed: false,
-            anchor: cursor.filter(|cursor| cursor.version == head).and_then(|cursor| cursor.anchor),
+            anchor: Cursor::read_row(store).and_then(|cursor| cursor.get_anchor(head)),
             has_forked: false,
             last_error: None,
+            deployment,
+            is_disconnected: false,
+            origin_rows,
             stream: None,
             is_marker_requested: false,
+            tick_timer: TickTimer::default(),
+            fetch_size: StepSize::new(FETCH_ROW_COUNT_MAX),
+            staging_size: StepSize::new(RECORD_STAGED_BYTES_TARGET),
         }
+    }
+
+    /// Returns why queries wait, by the name of the table.
+    pub fn list_waiting_tables(&self) -> BTreeMap<String, String> {
+        self.stream.as_ref().map(|stream| stream.tables.list_waiting_tables()).unwrap_or_default()
+    }
+
+    /// Copies the revisions of the session's tables to the checkpoint.
+    pub fn update_revisions(&mut self) {
+        let revisions = self.get_stream_mut().tables.list_revisions();
+        self.is_origin_changed |= revisions != self.origin.revisions;
+        self.origin.revisions = revisions;
+    }
+
+    /// Returns whether the writer's newest commit is incomplete.
+    pub fn has_suspended_batch(&self) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.suspended_batch.is_some())
     }
 
     pub fn request_marker(&mut self) {
@@ -104,6 +187,14 @@ impl Active {
         self.stream.as_ref()?.confirmed_lsn.and(self.origin.snapshot.as_ref())
     }
 
+    pub fn get_upstream_progress(&self) -> UpstreamProgress {
+        match (&self.stream, &self.origin.snapshot) {
+            (Some(stream), _) => stream.observations.get_progress(),
+            (None, None) => UpstreamProgress::Loading,
+            (None, Some(_)) => UpstreamProgress::Disconnected,
+        }
+    }
+
     pub fn get_state_name(&self) -> &'static str {
         match (&self.origin.snapshot, self.get_streaming_snapshot()) {
             (None, _) => "loading",
@@ -112,11 +203,11 @@ impl Active {
         }
     }
 
-    fn get_snapshot_mut(&mut self) -> &mut Snapshot {
+    pub fn get_snapshot_mut(&mut self) -> &mut Snapshot {
         self.origin.snapshot.as_mut().expect("a stream follows a snapshot")
     }
 
-    fn get_stream_mut(&mut self) -> &mut Stream {
+    pub fn get_stream_mut(&mut self) -> &mut Stream {
         self.stream.as_mut().expect("the session has started its stream")
     }
 }
@@ -138,13 +229,32 @@ impl Ingest<'_> {
         if self.active.is_foreign_log { Err(SourceError::Setup(message.to_owned())) } else { Ok(()) }
     }
 
+    /// Records that the session has opened both of its connections to a primary.
+    pub fn mark_connected(&mut self) {
+        self.active.is_disconnected = false;
+    }
+
     /// Returns the `application_name` by which the sources of one log recognize each other's connections.
     pub fn get_application_name(&self) -> String {
         format!("livejoin-{:08x}", xxh3_64(&self.writer.get_committed_state().log_id.0) as u32)
     }
 
+    /// Returns the newest version, committed or not.
+    pub fn get_version(&self) -> Version {
+        self.writer.get_version()
+    }
+
     pub fn has_capacity(&self) -> bool {
-        self.writer.has_capacity()
+        self.writer.has_capacity() && self.has_disk_capacity()
+    }
+
+    pub(super) fn has_disk_capacity(&self) -> bool {
+        self.replica.get_store().get_write_pressure() == WritePressure::None
+    }
+
+    /// Returns how many rows a copy may pass on at once.
+    pub fn get_fetch_row_count(&self) -> usize {
+        self.active.fetch_size.get_size()
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -170,24 +280,49 @@ impl Ingest<'_> {
         Some(ResumePoint { head_lsn: self.writer.get_version().position - snapshot.lsn_offset, snapshot, anchor })
     }
 
-    /// `mapping` must need no column that is not stored.
-    pub fn start_stream(&mut self, mapping: Arc<Mapping>, server: ServerIdentity, proof: Option<Proof>) {
+    /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
+    pub fn start_stream(&mut self, sources: CompiledSources, server: ServerIdentity, proof: Option<Proof>) {
+        let mappings = self.accept_sources(sources);
+        let snapshot = self.active.get_snapshot_mut();
+        if snapshot.publication_id.is_none() {
+            snapshot.publication_id = mappings.current.publication.as_ref().map(|publication| publication.id);
+            snapshot.column_checksums.clear();
+            let tables = mappings.current.tables.iter();
+            self.active.origin.revisions = tables.map(|it| (it.table.id, Arc::new(TableRevision::new(it)))).collect();
+        }
+        let (revisions, bytes_max) = (&self.active.origin.revisions, self.config.transaction_bytes_max);
         self.active.stream = Some(Stream {
-            decoder: Decoder::new(mapping, proof, self.config.transaction_bytes_max),
+            decoder: Decoder::new(proof),
+            tables: Tables::new(self.replica, mappings, revisions, bytes_max),
             pending_server: Some(server),
             pending_anchors: VecDeque::new(),
             confirmed_lsn: None,
+            observations: Observations::new(self.environment.get_time()),
+            suspended_batch: None,
         });
     }
 
-    /// Discards the transaction that was being received. Returns whether the session had made a commit durable.
+    /// Discards the open transactions and the unfinished copies. Returns whether the session had made a commit durable.
     pub fn end_session(&mut self, error: String) -> bool {
         self.metrics.session_errors.inc();
         self.active.last_error = Some(error);
-        self.active.stream.take().is_some_and(|stream| stream.confirmed_lsn.is_some())
+        self.active.is_disconnected = true;
+        if let Some(batch) = self.active.stream.as_mut().and_then(|stream| stream.suspended_batch.take()) {
+            while !self.continue_event() && !self.has_router_overflowed() {}
+            self.writer.set_commit_incomplete(false);
+            self.finish_batch(&batch);
+        }
+        if self.active.stream.is_some() {
+            self.active.update_revisions();
+        }
+        let Some(stream) = self.active.stream.take() else { return false };
+        for id in stream.tables.discard_unlogged_copies(self.replica) {
+            self.active.is_origin_changed |= self.active.origin.revisions.remove(&id).is_some();
+        }
+        stream.confirmed_lsn.is_some()
     }
 
-    /// The next record stores `states`. Older ones stay valid, and can only cause a needless reload.
+    /// The next record stores `states`. Older ones stay valid, and can only cause a needless copy.
     pub fn set_table_states(&mut self, states: TableStates) {
         self.active.get_snapshot_mut().table_states = states;
         self.active.is_origin_changed = true;
@@ -197,92 +332,261 @@ impl Ingest<'_> {
         let head_lsn = self.writer.get_version().position - self.active.get_snapshot_mut().lsn_offset;
         let is_anchor_behind =
             self.active.anchor.is_some_and(|anchor| head_lsn - anchor.end_lsn >= ANCHOR_LAG_BYTES_MAX);
-        let is_requested = std::mem::take(&mut self.active.is_marker_requested);
+        let is_requested = std::mem::take(&mut self.active.is_marker_requested) | self.take_tick_request();
+        let needs_commit = self.needs_commit();
+        let has_new_sources = self.active.deployment.has_new_sources;
+        let (stream, now) = (self.active.get_stream_mut(), self.environment.get_time());
         Feedback {
-            confirmed_lsn: self.active.get_stream_mut().confirmed_lsn,
-            needs_marker: is_requested
+            has_new_sources,
+            confirmed_lsn: stream.confirmed_lsn,
+            observation_time: stream.observations.is_observation_due(now).then_some(now),
+            needs_marker: stream.observations.take_marker_request(now)
+                || is_requested
                 || is_anchor_behind
-                || self.cleanup.as_deref().is_some_and(Cleanup::needs_commit),
+                || needs_commit,
         }
     }
 
-    /// Adds the commits that `messages` complete to one record, together with the checkpoint.
-    pub fn apply_messages(&mut self, messages: Vec<Bytes>) -> Result<()> {
+    /// Returns whether a deploy, staged rows or deletes wait for a position.
+    pub fn needs_commit(&mut self) -> bool {
+        let has_routing_work = self.has_routing_work();
+        let tables = &self.active.get_stream_mut().tables;
+        let has_work =
+            has_routing_work || tables.needs_commit() || self.cleanup.as_deref().is_some_and(Cleanup::needs_commit);
+        tables.is_deploy_due() || has_work && self.has_background_capacity()
+    }
+
+    fn has_background_capacity(&self) -> bool {
+        self.writer.get_buffered_bytes() < BACKGROUND_BUFFER_BYTES_MAX
+    }
+
+    pub fn add_observation(&mut self, observation: Observation) {
+        self.active.get_stream_mut().observations.add_observation(observation);
+        self.update_observations();
+    }
+
+    /// Until the session's first commit, the log's position may belong to a history that the server does not have.
+    fn update_observations(&mut self) {
+        let version = self.writer.get_version();
+        let applied_lsn = version.position - self.active.get_snapshot_mut().lsn_offset;
+        let stream = self.active.get_stream_mut();
+        if stream.pending_server.is_none() {
+            stream.observations.handle_applied_lsn(applied_lsn, version);
+        }
+    }
+
+    /// Adds the commits that `messages` complete to the log, together with the checkpoint. `check` and the newest
+    /// sources must have been read from PostgreSQL after `messages`.
+    ///
+    /// While `has_suspended_batch` holds, the caller then calls `continue_batch`, and changes no live table otherwise.
+    pub fn apply_messages(&mut self, messages: Vec<Bytes>, check: CatalogCheck) -> Result<()> {
         let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
-        let mut progress_lsn = 0;
-        let result = messages.into_iter().try_for_each(|message| {
-            match self.active.get_stream_mut().decoder.decode_message(message, self.replica.get_store())? {
-                Some(Event::Commit(commit)) => self.add_commit(commit)?,
-                Some(Event::Progress(lsn)) => progress_lsn = progress_lsn.max(lsn),
-                None => {}
+        self.active.get_stream_mut().tables.apply_check(self.replica, check);
+        self.apply_batch(Batch {
+            messages: messages.into_iter(),
+            events: VecDeque::new(),
+            old_version,
+            old_anchor,
+            progress_lsn: 0,
+        })
+    }
+
+    pub fn has_suspended_batch(&self) -> bool {
+        self.active.has_suspended_batch()
+    }
+
+    pub fn continue_batch(&mut self) -> Result<()> {
+        let batch = self.active.get_stream_mut().suspended_batch.take().expect("a batch is suspended");
+        self.writer.set_commit_incomplete(false);
+        self.apply_batch(batch)
+    }
+
+    fn apply_batch(&mut self, mut batch: Batch) -> Result<()> {
+        let deadline = self.environment.get_time() + self.config.step_duration;
+        let mut result = Ok(());
+        loop {
+            if self.continue_event() {
+                let Some(event) = self.take_event(&mut batch) else { break };
+                result = event.and_then(|event| self.apply_event(event, &mut batch.progress_lsn));
+                if result.is_err() {
+                    break;
+                }
             }
-            Ok(())
-        });
+            if self.environment.get_time() >= deadline || self.has_router_overflowed() {
+                self.writer.set_commit_incomplete(true);
+                self.active.get_stream_mut().suspended_batch = Some(batch);
+                return Ok(());
+            }
+        }
+        self.finish_batch(&batch);
+        result
+    }
+
+    /// Applies a slice of the writes that the last event has released, or else of the routed rows that they move. Returns
+    /// whether none is left.
+    fn continue_event(&mut self) -> bool {
+        match self.active.get_stream_mut().tables.continue_writes(self.replica, self.writer, SLICE_ROW_COUNT) {
+            Some(change_count) => {
+                self.metrics.changes.inc_by(change_count);
+                false
+            }
+            None => self.replica.resolve_routes(self.writer, SLICE_ROW_COUNT),
+        }
+    }
+
+    fn take_event(&mut self, batch: &mut Batch) -> Option<Result<Event>> {
+        if batch.events.is_empty() {
+            let Stream { decoder, tables, .. } = self.active.get_stream_mut();
+            let events = batch.messages.by_ref().filter_map(|message| decoder.decode_message(message).transpose());
+            batch.events.extend(events.take(LOOKAHEAD_EVENT_COUNT));
+            let row_changes = batch.events.iter().filter_map(|event| match event {
+                Ok(Event::Change(_, Change::Row(change))) => Some(&**change),
+                _ => None,
+            });
+            tables.prefetch_rows(self.replica, row_changes);
+        }
+        batch.events.pop_front()
+    }
+
+    fn apply_event(&mut self, event: Event, progress_lsn: &mut u64) -> Result<()> {
+        let tables = &mut self.active.get_stream_mut().tables;
+        match event {
+            Event::Relation { relation_id, columns } => tables.describe_relation(relation_id, columns),
+            Event::Change(writer, change) => tables.apply_change(self.replica, writer, change),
+            Event::Abort(aborted) => tables.abort_transaction(self.replica, aborted),
+            Event::Commit { commit, kind } => self.add_commit(commit, kind)?,
+            Event::Progress(lsn) => *progress_lsn = lsn.max(*progress_lsn),
+        }
+        Ok(())
+    }
+
+    fn finish_batch(&mut self, &Batch { old_version, old_anchor, progress_lsn, .. }: &Batch) {
         let progress_position = progress_lsn + self.active.get_snapshot_mut().lsn_offset;
-        // Until the first commit, the log's queries may read columns that this session has not checked.
-        let is_adopted = self.active.get_stream_mut().pending_server.is_none();
-        if is_adopted && progress_position > self.writer.get_version().position {
+        let has_background_capacity = self.has_background_capacity();
+        let tables = &mut self.active.get_stream_mut().tables;
+        // Until a due deploy, the log's queries may read rows that are no longer exact.
+        if !tables.is_deploy_due() && progress_position > self.writer.get_version().position {
             self.writer.add_commit(progress_position);
         }
         let version = self.writer.get_version();
         if version > old_version {
-            self.write_checkpoint();
+            if has_background_capacity {
+                self.add_staged_rows();
+                self.write_tombstones();
+            }
+            self.active.update_revisions();
+            self.active.deployment.write_files(self.writer);
+            self.write_checkpoint(false);
         }
         if let Some(anchor) = self.active.anchor.filter(|anchor| Some(*anchor) != old_anchor) {
             self.active.get_stream_mut().pending_anchors.push_back((version.position, anchor.start_lsn));
         }
-        result
+        self.update_observations();
     }
 
-    fn add_commit(&mut self, commit: Commit) -> Result<(), Reload> {
-        let lsn_offset = self.active.get_snapshot_mut().lsn_offset;
-        if commit.start_lsn + lsn_offset < self.writer.get_version().position {
+    fn add_staged_rows(&mut self) {
+        let (started_at, bytes_target) = (self.environment.get_time(), self.active.staging_size.get_size());
+        let has_work = self.has_routing_work() || self.active.get_stream_mut().tables.needs_commit();
+        self.continue_routings(bytes_target);
+        self.active.get_stream_mut().tables.flush_stages(self.replica, self.writer, bytes_target);
+        if has_work {
+            self.active.staging_size.record_step(self.environment.get_time() - started_at);
+        }
+    }
+
+    fn add_commit(&mut self, commit: Commit, kind: CommitKind) -> Result<(), Reload> {
+        let position = commit.end_lsn + self.active.get_snapshot_mut().lsn_offset;
+        let head_position = self.writer.get_version().position;
+        if !kind.has_rows && position <= head_position {
+            // It was streamed in an earlier session, and so did not become the anchor.
+            return Ok(());
+        }
+        if position <= head_position + DEPLOY_POSITION_COUNT {
             let message = format!("a commit starts at {}, which the log has passed", format_lsn(commit.start_lsn));
             return Err(Reload { message, surviving_lsn: self.active.anchor.map_or(0, |anchor| anchor.end_lsn) });
         }
-        let position = commit.end_lsn + lsn_offset;
         if let Some(server) = self.active.get_stream_mut().pending_server.take() {
-            // No other commit can end inside this commit's WAL record.
-            self.adopt_session(server, position - 1);
+            self.active.get_snapshot_mut().server = server;
+            self.active.is_origin_changed = true;
+        }
+        let tables = &mut self.active.get_stream_mut().tables;
+        tables.prepare_commit(self.replica, &commit);
+        if tables.is_deploy_due() || self.is_routing_deploy_due() {
+            self.deploy_tables(&commit);
         }
         self.writer.add_commit(position);
-        let Decoder { mapping, transaction, .. } = &mut self.active.get_stream_mut().decoder;
-        let schema = mapping.application.get_schema();
-        transaction.commit_changes(self.replica.get_store_mut(), schema, position, |stream, change| {
-            self.metrics.changes.inc();
-            self.writer.add_change(stream, change);
-        });
+        self.write_commit_time(&commit);
+        self.active.get_stream_mut().tables.start_commit(&commit);
         self.metrics.transactions.inc();
-        self.active.anchor = Some(commit);
+        if kind.has_rows || !kind.is_streamed {
+            self.active.anchor = Some(commit);
+        }
+        // Every new session replays the anchor, which should be small.
+        self.active.is_marker_requested |= kind.is_streamed;
         Ok(())
     }
 
-    /// Records which columns are kept current from now on, and deploys the session's application if it is new.
-    fn adopt_session(&mut self, server: ServerIdentity, deploy_position: u64) {
-        let mapping = self.active.get_stream_mut().decoder.mapping.clone();
-        let snapshot = self.active.get_snapshot_mut();
-        (snapshot.server, snapshot.column_checksums) = (server, mapping.compute_column_checksums());
-        self.active.is_origin_changed = true;
-        if self.replica.get_application().is_none_or(|deployed| deployed.encode() != mapping.application.encode()) {
-            self.deploy_application(&mapping, deploy_position);
+    /// Switches to the complete copies, deploys the application if it has changed, and retires the replaced tables.
+    ///
+    /// The checkpoint before the deploy is valid with and without it: it describes the old and the new tables alike.
+    fn deploy_tables(&mut self, next_commit: &Commit) {
+        self.active.update_revisions();
+        let is_postponed = self.is_target_awaiting_routings();
+        let Active { stream, origin, deployment, .. } = &mut *self.active;
+        let tables = &mut stream.as_mut().expect("the session has started its stream").tables;
+        if !is_postponed && tables.switch_copies(self.replica) {
+            deployment.promote_pending();
+        }
+        let deployed = self.replica.get_application().expect("a stream follows a snapshot").clone();
+        let deploy_position = self.writer.get_version().position + DEPLOY_POSITION_COUNT;
+        let changed = tables.take_application(&deployed, origin, deploy_position);
+        let application = changed.as_ref().unwrap_or(&deployed);
+        let schema = self.plan_routings(application, deploy_position);
+        if changed.is_some() || schema != **deployed.get_schema() {
+            let application = application.replace_schema(schema);
+            let checkpoint_position = self.writer.add_commit(self.writer.get_version().position + 1).position;
+            if application.reads_clock() {
+                self.replica.advance_clock(self.writer, next_commit.get_unix_time_us());
+            }
+            self.active.get_snapshot_mut().deploy_position = checkpoint_position + 1;
+            self.active.is_origin_changed = true;
+            self.write_checkpoint(true);
+            self.deploy_application(Arc::new(application), checkpoint_position + 1);
+        }
+        let schema = self.replica.get_application().expect("a stream follows a snapshot").get_schema().clone();
+        let Active { stream, origin, is_origin_changed, .. } = &mut *self.active;
+        let tables = &stream.as_ref().expect("the session has started its stream").tables;
+        *is_origin_changed |= origin.retire_tables(|id| !tables.has_copy(id) && schema.get_routing(id).is_none());
+        self.replica.retain_tables(|id| tables.has_copy(id) || schema.get_table(id).is_some());
+        if is_postponed && !self.is_target_awaiting_routings() {
+            self.active.get_stream_mut().tables.request_deploy();
         }
     }
 
-    pub(super) fn deploy_application(&mut self, mapping: &Mapping, position: u64) {
-        let version = self.writer.add_deploy(self.environment, position, mapping.application.encode().into());
-        tracing::info!(%version, "deploying an application");
-        self.replica.set_application(Some(mapping.application.clone()));
+    pub(super) fn deploy_application(&mut self, application: Arc<Application>, position: u64) {
+        let version = self.writer.add_deploy(self.environment, position, application.encode().into());
+        let tables = application.get_schema().tables.iter();
+        let waiting_tables: Vec<_> = tables.filter_map(|it| Some((&it.name, it.wait_reason.as_ref()?))).collect();
+        tracing::info!(%version, ?waiting_tables, "deploying an application");
+        self.metrics.waiting_tables.set(waiting_tables.len() as i64);
+        self.metrics.failed_queries.set(application.list_refused_queries().len() as i64);
+        application.list_refused_queries().iter().for_each(|refused| tracing::error!("{refused}"));
+        self.replica.extend_application(application);
     }
 
-    /// Completes the writer's newest commit. Every record with changes ends with it.
-    pub(super) fn write_checkpoint(&mut self) {
+    pub(super) fn write_tombstones(&mut self) {
         if let Some(cleanup) = &mut self.cleanup {
             self.active.is_origin_changed |=
                 cleanup.write_tombstones(self.writer, &mut self.active.origin.stored_tables);
         }
+    }
+
+    /// Completes the writer's newest commit. Every record with changes ends with it.
+    pub(super) fn write_checkpoint(&mut self, precedes_deploy: bool) {
         if std::mem::take(&mut self.active.is_origin_changed) {
-            self.active.origin.write_row(self.writer);
+            self.active.origin_rows.write_origin(&self.active.origin, self.writer);
         }
-        Cursor { version: self.writer.get_version(), anchor: self.active.anchor }.write_row(self.writer);
+        let (version, anchor) = (self.writer.get_version(), self.active.anchor);
+        Cursor { version, anchor, precedes_deploy }.write_row(self.writer);
     }
 }

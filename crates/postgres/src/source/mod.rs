@@ -1,13 +1,20 @@
 //! The source's state machine.
 //!
-//! A source starts as a standby, whose replica follows the log and which has no connection to PostgreSQL. With the
-//! writer epoch it catches up to exactly the log's head and becomes active; its session then drives it through
-//! [`Ingest`]. When the epoch ends, it discards its rows and loads them again. It keeps no local state.
+//! [`WriterNode`] decides when the source is active. The session with PostgreSQL drives an active source through
+//! [`Ingest`].
 
 mod checkpoint;
 mod cleanup;
+mod deployment;
+mod handover;
 mod ingest;
+mod migration;
+mod observations;
+mod origin_rows;
 mod reload;
+mod routings;
+mod step_size;
+mod ticks;
 
 use std::time::{Duration, Instant};
 
@@ -16,20 +23,31 @@ use livejoin_progress::Version;
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
-use livejoin_writer::{LogWriter, Replica, WriterConfig, WriterEvent};
+use livejoin_sql::ApplicationSource;
+use livejoin_writer::{
+    LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode,
+};
 use serde_json::json;
 
+use self::checkpoint::SystemRow;
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot};
 use self::cleanup::Cleanup;
+pub(crate) use self::deployment::Sources;
+use self::deployment::{DeployedFiles, Deployment};
+use self::handover::Handover;
 use self::ingest::Active;
 pub(crate) use self::ingest::{Ingest, ResumePoint};
-pub(crate) use self::reload::SnapshotRow;
+pub(crate) use self::migration::{BackfillStart, CompiledSources, CopyState};
+pub(crate) use self::observations::Observation;
 use crate::metrics::SourceMetrics;
 
 /// The session stops reading from PostgreSQL while this many bytes wait for the log.
 const UNCOMMITTED_BYTES_MAX: usize = 48 << 20;
 
 const READER_PENDING_BYTES_MAX: usize = 1 << 30;
+
+/// A source forks only to reload its rows, so it keeps before-images only for its uncommitted changes.
+const UNDO_BYTES_MAX: usize = 0;
 
 pub(crate) struct SourceConfig {
     /// Unique among the sources of a log, and stable across restarts.
@@ -39,19 +57,28 @@ pub(crate) struct SourceConfig {
     /// The time between loading the rows and the first request for the epoch.
     pub standby_delay: Duration,
     pub transaction_bytes_max: usize,
+    /// A batch is suspended after this time, so that heartbeats are sent.
+    pub step_duration: Duration,
+    /// Without it, the rows are in memory.
+    pub row_file: Option<RowFile>,
+    /// The files of `--app`.
+    pub directory: ApplicationSource,
 }
 
 pub(crate) struct Source {
     config: SourceConfig,
-    writer: LogWriter,
-    replica: Replica,
+    node: WriterNode,
     active: Option<Active>,
     cleanup: Option<Cleanup>,
     /// Counts activations, so that the session of an earlier one is refused.
     generation: u64,
-    /// When to start requesting the epoch. `None` until the replica has been loaded once.
-    candidacy_at: Option<Instant>,
-    is_draining: bool,
+    /// The newest result of `StandbyCheck`, or `None` before the first.
+    standby_check: Option<Result<(), String>>,
+    /// Whether this source has offered the epoch to another one since its check began to fail.
+    has_offered_epoch: bool,
+    handover: Handover,
+    /// The log's files when the replica was first loaded. `None` before that.
+    initial_files: Option<Option<DeployedFiles>>,
     metrics: SourceMetrics,
 }
 
@@ -64,29 +91,64 @@ impl Source {
             commit_interval: Duration::ZERO,
             buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
         });
-        let replica = create_replica(&config, &metrics);
+        let mut replica = Replica::new(create_reader_config(&config), metrics.reader.clone());
+        replica.enable_undo(UNDO_BYTES_MAX);
+        config.row_file.iter().for_each(|file| replica.set_row_file(file.clone()));
+        let node = WriterNode::new(writer, replica, config.standby_delay);
         Self {
             config,
-            writer,
-            replica,
+            node,
             active: None,
             cleanup: None,
             generation: 0,
-            candidacy_at: None,
-            is_draining: false,
+            standby_check: None,
+            has_offered_epoch: false,
+            handover: Handover::default(),
+            initial_files: None,
             metrics,
         }
     }
 
+    /// See [`Replica::set_workers`].
+    pub fn set_workers(&mut self, workers: ReplicaWorkers) {
+        self.node.replica.set_workers(workers);
+    }
+
+    /// Returns whether this is a standby of a log that has an application, and so a slot.
+    pub fn needs_standby_check(&self) -> bool {
+        self.active.is_none() && self.node.replica.get_application().is_some()
+    }
+
+    /// A standby is ready only while its newest `result` is `Ok`.
+    pub fn set_standby_check(&mut self, result: Result<(), String>) {
+        match &result {
+            Ok(()) => self.has_offered_epoch = false,
+            Err(cause) if self.get_standby_error() != Some(cause) => {
+                tracing::warn!("this standby could not take over: {cause}");
+            }
+            Err(_) => {}
+        }
+        self.standby_check = Some(result);
+    }
+
+    fn find_disk_error(&self) -> Option<&'static str> {
+        let is_failing = self.node.replica.get_store().get_write_pressure() == WritePressure::Failing;
+        is_failing.then_some("this source cannot write its rows; is the disk of its data directory full?")
+    }
+
+    fn get_standby_error(&self) -> Option<&String> {
+        self.standby_check.as_ref()?.as_ref().err()
+    }
+
     /// Returns the value for `get_ingest` while the source is active.
     pub fn get_generation(&self) -> Option<u64> {
-        (self.active.is_some() && !self.is_draining).then_some(self.generation)
+        (self.active.is_some() && !self.node.is_draining()).then_some(self.generation)
     }
 
     /// Returns `None` once the activation `generation` has ended.
     pub fn get_ingest<'a>(&'a mut self, environment: &'a dyn Environment, generation: u64) -> Option<Ingest<'a>> {
         let is_current = self.get_generation() == Some(generation);
-        let Self { config, writer, replica, active, cleanup, metrics, .. } = self;
+        let Self { config, node: WriterNode { writer, replica, .. }, active, cleanup, metrics, .. } = self;
         let active = active.as_mut().filter(|_| is_current)?;
         Some(Ingest { environment, config, writer, replica, active, cleanup: cleanup.as_mut(), metrics })
     }
@@ -94,78 +156,93 @@ impl Source {
     /// Returns the log's committed state and its snapshot, while the source follows the replication stream.
     pub fn get_streaming_state(&self) -> Option<(&LogState, &Snapshot)> {
         let snapshot = self.active.as_ref()?.get_streaming_snapshot()?;
-        Some((self.writer.get_committed_state(), snapshot))
+        Some((self.node.writer.get_committed_state(), snapshot))
     }
 
-    fn get_committed_version(&self) -> Option<Version> {
-        let written_head = self.writer.get_epoch().map(|_| self.writer.get_committed_state().head);
-        written_head.or(self.replica.get_followed_head()).map(|head| head.version)
+    pub fn request_marker(&mut self) {
+        self.active.iter_mut().for_each(Active::request_marker);
     }
 
-    fn handle_writer_events(&mut self, environment: &dyn Environment) {
-        while let Some(event) = self.writer.poll_event() {
+    fn handle_node_events(&mut self, environment: &mut dyn Environment) {
+        while let Some(event) = self.node.poll_event() {
             match event {
-                WriterEvent::EpochGranted(_) => {}
-                WriterEvent::Fenced(_) => self.deactivate(),
-                WriterEvent::AdvanceRequested => self.active.iter_mut().for_each(Active::request_marker),
-                WriterEvent::ForkRefused => {
-                    tracing::warn!("the log no longer retains the last surviving commit; forking at its head");
-                    self.fork_at_head(environment, self.writer.get_version().timeline);
+                // A standby whose check succeeds takes over within the handover timeout. Otherwise this one returns.
+                NodeEvent::Activated if self.get_standby_error().is_some() && !self.has_offered_epoch => {
+                    self.has_offered_epoch = true;
+                    self.node.step_down(environment, "the standby check of this source fails");
                 }
-                WriterEvent::ForkRequested { timeline } => {
-                    // A fork in flight may be refused, which discards all later records. The request is repeated.
-                    if self.writer.get_version().timeline == self.writer.get_committed_state().head.version.timeline {
-                        self.deactivate();
-                        self.fork_at_head(environment, timeline);
-                    }
+                NodeEvent::Activated => {
+                    self.generation += 1;
+                    let store = self.node.replica.get_store();
+                    let initial_files = self.initial_files.get_or_insert_with(|| DeployedFiles::read_row(store));
+                    let initial_checksum = initial_files.as_ref().map(|files| files.directory_checksum);
+                    let deployment = Deployment::restore(store, &self.config.directory, initial_checksum);
+                    self.active = Some(Active::restore(&self.node.replica, self.node.writer.get_version(), deployment));
+                }
+                NodeEvent::Deactivated { .. } => {
+                    self.active = None;
+                    self.node.replica.reload_system_table();
+                }
+                NodeEvent::AdvanceRequested => self.request_marker(),
+                NodeEvent::ForkRefused => {
+                    tracing::warn!("the log no longer retains the last surviving commit; forking at its head");
+                    let Version { timeline, position } = self.node.writer.get_version();
+                    self.node.writer.add_fork(environment, Version::new(timeline + 1, position));
                 }
             }
         }
     }
 
-    fn fork_at_head(&mut self, environment: &dyn Environment, old_timeline: u32) {
-        self.writer.add_fork(environment, Version::new(old_timeline + 1, self.writer.get_version().position));
+    fn poll_active(&mut self) {
+        let Some(active) = &mut self.active else { return };
+        active.apply_log_progress(&self.node.writer);
+        let state = self.node.writer.get_committed_state();
+        self.node.replica.trim_undo_log(state.head.version.position);
+        // A fork in flight may be refused, which discards all later records.
+        let is_forking = self.node.writer.get_version().timeline != state.head.version.timeline;
+        if self.node.get_requested_fork().is_some() && !is_forking && !active.has_suspended_batch() {
+            self.node.deactivate(state.clone(), "a log server has requested a fork");
+        }
     }
 
-    fn deactivate(&mut self) {
-        if self.active.take().is_some() {
-            self.replica = create_replica(&self.config, &self.metrics);
+    /// Returns why an active source adds no commits, if the cause may be its own.
+    fn find_impairment(&self) -> Option<&'static str> {
+        if self.active.as_ref()?.is_disconnected {
+            return Some("this source cannot connect to PostgreSQL");
+        }
+        // A successor would have to start a snapshot again, which a slow disk delays less.
+        let is_slow = self.node.replica.get_store().get_write_pressure() == WritePressure::Behind
+            && self.get_streaming_state().is_some();
+        self.find_disk_error().or(is_slow.then_some("the disk of this source is too slow"))
+    }
+
+    fn poll_handover(&mut self, environment: &mut dyn Environment) {
+        let impairment = self.find_impairment();
+        if impairment.is_none() && self.get_streaming_state().is_some() {
+            self.handover.reset_delay();
+        }
+        if self.handover.poll_offer(impairment.is_some(), environment.get_time())
+            && let Some(cause) = impairment
+        {
+            self.has_offered_epoch = true;
+            self.node.step_down(environment, cause);
+            self.handle_node_events(environment);
         }
     }
 
     /// Must precede `poll_standby`, so that a cleanup ends with its activation. Returns the next deadline.
     fn poll_cleanup(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
-        if let Some(mut cleanup) = self.cleanup.take_if(|it| self.active.is_none() || !it.is_in_progress(&self.writer))
+        if let Some(mut cleanup) =
+            self.cleanup.take_if(|it| self.active.is_none() || !it.is_in_progress(&self.node.writer))
         {
             cleanup.reader.close_links(environment);
         }
         let tables = &self.active.as_ref()?.origin.stored_tables;
         if self.cleanup.is_none() {
             let create_reader = || LogReader::new(create_reader_config(&self.config), self.metrics.reader.clone());
-            self.cleanup = Cleanup::start(tables, self.writer.get_version(), create_reader);
+            self.cleanup = Cleanup::start(tables, self.node.writer.get_version(), create_reader);
         }
         Some(self.cleanup.as_mut()?.poll(environment))
-    }
-
-    fn poll_standby(&mut self, environment: &mut dyn Environment) {
-        let now = environment.get_time();
-        let is_candidate = self.replica.is_eligible_for_epoch()
-            && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
-            && !self.is_draining;
-        self.writer.set_candidate(is_candidate);
-        if self.writer.get_epoch().is_none() || !self.writer.is_flushed() {
-            return;
-        }
-        let head = self.writer.get_committed_state().head;
-        if self.replica.detach_at(environment, head) {
-            tracing::info!(version = %head.version, "active");
-            self.generation += 1;
-            self.active = Some(Active::restore(&self.replica, head.version));
-            self.writer.set_candidate(false);
-        } else {
-            self.writer.enforce_catch_up_timeout(environment);
-            self.handle_writer_events(environment);
-        }
     }
 }
 
@@ -177,73 +254,72 @@ fn create_reader_config(config: &SourceConfig) -> ReaderConfig {
     }
 }
 
-fn create_replica(config: &SourceConfig, metrics: &SourceMetrics) -> Replica {
-    Replica::new(create_reader_config(config), metrics.reader.clone())
-}
-
 impl Node for Source {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
-        match message {
-            Message::ReaderResponse(response) => match self.cleanup.as_mut().filter(|_| self.active.is_some()) {
-                Some(cleanup) => cleanup.reader.handle_response(environment, link, response),
-                None => self.replica.handle_response(environment, link, response),
-            },
-            Message::WriterResponse(response) => {
-                self.writer.handle_response(environment, link, response);
-                self.handle_writer_events(environment);
+        match (message, self.cleanup.as_mut().filter(|_| self.active.is_some())) {
+            (Message::ReaderResponse(response), Some(cleanup)) => {
+                cleanup.reader.handle_response(environment, link, response);
             }
-            _ => environment.close_link(link),
+            (message, _) => self.node.handle_message(environment, link, message),
         }
+        self.handle_node_events(environment);
     }
 
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
-        self.writer.handle_link_closed(link);
-        self.replica.handle_link_closed(environment, link);
+        self.node.handle_link_closed(environment, link);
         if let Some(cleanup) = &mut self.cleanup {
             cleanup.reader.handle_link_closed(environment, link);
         }
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        let reader_deadlines = [self.replica.poll(environment), self.poll_cleanup(environment)];
-        match &mut self.active {
-            Some(active) => active.apply_log_progress(&self.writer),
-            None => self.poll_standby(environment),
+        if self.initial_files.is_none() && self.node.replica.is_current() {
+            self.initial_files = Some(DeployedFiles::read_row(self.node.replica.get_store()));
         }
-        let writer_deadline = self.writer.poll(environment);
+        let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
+        self.poll_active();
+        self.handle_node_events(environment);
+        self.poll_handover(environment);
+        let deadlines = [
+            file_deadline,
+            self.handover.get_deadline(),
+            self.poll_cleanup(environment),
+            self.node.poll_standby(environment),
+        ];
+        self.handle_node_events(environment);
+        if let Some(active) = &self.active {
+            self.node.writer.set_upstream_progress(active.get_upstream_progress());
+        }
+        let writer_deadline = self.node.writer.poll(environment);
         self.metrics.is_active.set(self.active.is_some().into());
         self.metrics.is_streaming.set(self.get_streaming_state().is_some().into());
-        if let Some(version) = self.get_committed_version() {
-            self.metrics.committed_position.set(version.position as i64);
+        if let Some(head) = self.node.get_committed_head() {
+            self.metrics.committed_position.set(head.version.position as i64);
         }
-        reader_deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
+        deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
     }
 
     fn is_ready(&self) -> bool {
-        self.get_streaming_state().is_some() || (self.replica.is_current() && self.replica.get_application().is_some())
+        let is_standing_by = self.node.replica.is_current() && self.needs_standby_check();
+        let is_deploying = self.active.as_ref().is_some_and(|active| active.deployment.is_deploying_directory());
+        (self.get_streaming_state().is_some() && !is_deploying)
+            || (is_standing_by && self.standby_check == Some(Ok(())))
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
-        self.is_draining = true;
+        self.node.start_draining();
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
-        let store = self.replica.get_store();
-        let tables = self.replica.get_application().into_iter().flat_map(|it| &it.get_schema().tables);
-        let row_counts: serde_json::Map<_, _> =
-            tables.map(|table| (table.name.clone(), store.get_row_count(table.id).into())).collect();
-        json!({
-            "state": match (&self.active, self.writer.get_epoch()) {
-                (Some(active), _) => active.get_state_name(),
-                (None, Some(_)) => "catching_up",
-                (None, None) => "standby",
-            },
-            "epoch": self.writer.get_epoch(),
-            "version": self.get_committed_version(),
-            "unloaded_stream_count": self.replica.get_unloaded_stream_count(),
-            "row_counts": row_counts,
-            "row_store_bytes": store.count_allocated_bytes(),
-            "error": self.active.as_ref().and_then(|active| active.last_error.as_ref()),
-        })
+        let mut status = self.node.get_status(self.active.as_ref().map_or("", Active::get_state_name));
+        status["error"] = match &self.active {
+            Some(active) => json!(active.last_error.as_ref().or(active.deployment.directory_error.as_ref())),
+            None => json!(self.get_standby_error().map(|cause| format!("this standby could not take over: {cause}"))),
+        };
+        if let Some(error) = self.find_disk_error() {
+            status["error"] = json!(error);
+        }
+        status["waiting_tables"] = json!(self.active.as_ref().map(Active::list_waiting_tables).unwrap_or_default());
+        status
     }
 }

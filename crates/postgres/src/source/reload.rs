@@ -1,4 +1,4 @@
-//! Replaces all rows by a snapshot, in bounded memory and atomically for clients.
+//! Replaces all rows by a snapshot, in bounded memory and atomically for clients, when the stream cannot continue the log.
 //!
 //! 1. The log forks. A commit that the old timeline missed or lost can then never be reported as visible.
 //! 2. The snapshot is staged at the next positions, under table ids that no application names. Queries keep reading the
@@ -6,23 +6,23 @@
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
-use livejoin_data::{Change, StreamId};
+use std::sync::Arc;
+
+use livejoin_data::{Change, Schema, StreamId};
 use livejoin_progress::Version;
-use livejoin_writer::SYSTEM_TABLE;
+use livejoin_sql::Application;
+use livejoin_writer::BUILT_IN_TABLES;
 use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
+use super::deployment::DeployId;
 use super::ingest::Ingest;
 use crate::error::Reload;
-use crate::mapping::Mapping;
+use crate::mapping::{Mapping, TableMapping};
+use crate::revision::TableRevision;
 use crate::session::TableStates;
 use crate::setup::SlotName;
-
-pub(crate) struct SnapshotRow {
-    pub stream: StreamId,
-    pub key: Vec<u8>,
-    pub row: Vec<u8>,
-}
+use crate::tables::CopiedRow;
 
 impl Ingest<'_> {
     /// Forks the log. The caller waits for `is_flushed` before and after.
@@ -30,19 +30,47 @@ impl Ingest<'_> {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         self.active.anchor = None;
+        self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
         if std::mem::replace(&mut self.active.has_forked, true) || self.replica.get_application().is_none() {
             return;
         }
-        let position = snapshot.map_or(head.position, |snapshot| {
+        let position = snapshot.as_ref().map_or(head.position, |snapshot| {
             reload.surviving_lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position).min(head.position)
         });
+        // A fork keeps the application, whose tables may have been staged or waiting at that position.
+        if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
+            self.mark_all_tables_waiting(head.position + 1);
+        }
         let fork = Version::new(head.timeline + 1, position);
         tracing::warn!(cause = reload.message, from = %head, to = %fork, "forking the log for a reload");
         self.writer.add_fork(self.environment, fork);
+        self.replica.discard_rows();
         for table in self.active.origin.stored_tables.iter_mut().filter(|table| table.state == TableState::Deleted) {
             table.state = TableState::Obsolete;
         }
+    }
+
+    fn mark_all_tables_waiting(&mut self, position: u64) {
+        let deployed = self.replica.get_application().expect("the log has a snapshot");
+        let mut schema = Schema::clone(deployed.get_schema());
+        schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
+        let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
+        self.deploy_application(Arc::new(application.expect("the queries were split before")), position);
+    }
+
+    /// Makes a reload copy the tables of the pending deploy `id`. Returns false if it is no longer pending.
+    pub fn adopt_deploy(&mut self, id: DeployId) -> bool {
+        let is_pending = self.active.deployment.get_pending_id() == Some(id);
+        if is_pending {
+            self.active.deployment.promote_pending();
+        }
+        is_pending
+    }
+
+    pub fn get_snapshot_lsn(&mut self) -> u64 {
+        let snapshot = self.active.get_snapshot_mut();
+        snapshot.position - snapshot.lsn_offset
     }
 
     pub fn owns_slot(&self, name: &SlotName) -> bool {
@@ -53,48 +81,93 @@ impl Ingest<'_> {
     pub fn claim_slot(&mut self, name: &SlotName) {
         self.active.origin.slot_name = Some(name.as_str().to_owned());
         self.active.is_origin_changed = true;
-        self.stage_rows(&[]);
+        self.write_origin();
+    }
+
+    fn write_origin(&mut self) {
+        self.writer.add_commit(self.writer.get_version().position + 1);
+        self.write_checkpoint(false);
     }
 
     /// Frees the previous rows, and reserves the table ids of `mapping`, which must all be new.
     pub fn start_staging(&mut self, mapping: &Mapping) {
         let schema = mapping.application.get_schema();
-        let table_ids: Vec<_> = schema.tables.iter().map(|table| table.id).chain([SYSTEM_TABLE]).collect();
-        self.replica.get_store_mut().set_tables(&table_ids);
+        let table_ids: Vec<_> = schema.tables.iter().map(|table| table.id).chain(BUILT_IN_TABLES).collect();
+        self.replica.set_tables(&table_ids);
         let (origin, deployed) = (&mut self.active.origin, self.replica.get_application());
-        // The tables of interrupted snapshots.
-        origin.retire_tables(|id| deployed.is_none_or(|application| id >= application.get_schema().next_table_id));
-        origin.stored_tables.extend(mapping.tables.iter().map(|mapping| StoredTable {
+        // The tables of interrupted copies.
+        origin.retire_tables(|id| deployed.is_none_or(|application| application.get_schema().get_table(id).is_none()));
+        origin.stored_tables.extend(mapping.list_replicable_tables().map(|mapping| StoredTable {
             id: mapping.table.id,
-            stream_count: schema.list_streams(&mapping.table).count() as u32,
+            stream_count: mapping.stream_count,
             state: TableState::Live,
         }));
+        let tables = mapping.list_replicable_tables();
+        origin.revisions = tables.map(|it| (it.table.id, Arc::new(TableRevision::new(it)))).collect();
         origin.next_table_id = schema.next_table_id;
         self.active.is_origin_changed = true;
-        self.stage_rows(&[]);
+        self.stage_routings(mapping);
+        self.write_origin();
     }
 
-    pub fn stage_rows(&mut self, rows: &[SnapshotRow]) {
+    pub fn stage_rows(&mut self, mapping: &TableMapping, rows: &[CopiedRow]) {
+        let started_at = self.environment.get_time();
         let position = self.writer.add_commit(self.writer.get_version().position + 1).position;
-        for SnapshotRow { stream, key, row } in rows {
+        let revision = self.active.origin.revisions.get_mut(&mapping.table.id).expect("the table is staged");
+        for (index, CopiedRow { key, row }) in rows.iter().enumerate() {
+            CopiedRow::prefetch_batch(self.replica, mapping.table.id, rows, index);
+            revision.record_unreadable_values(mapping, row).expect("the same mapping has encoded the row");
+            let stream = StreamId { table: mapping.table.id, partition: mapping.get_partition(row) };
             let change = Change { position, key, row: Some(row) };
-            self.replica.get_store_mut().apply_change(*stream, change);
-            self.writer.add_change(*stream, change);
+            self.replica.apply_change(stream, change);
+            self.writer.add_change(stream, change);
         }
+        self.replica.resolve_routes(self.writer, usize::MAX);
+        self.active.fetch_size.record_step(self.environment.get_time() - started_at);
         self.metrics.snapshot_rows.inc_by(rows.len() as u64);
-        self.write_checkpoint();
+        self.write_tombstones();
+        self.write_checkpoint(false);
+    }
+
+    /// Gives the snapshot its time, if a query of `mapping` reads it. Must follow `start_staging`.
+    pub fn stage_time(&mut self, mapping: &Mapping, unix_time_us: i64) {
+        if mapping.application.reads_clock() {
+            self.writer.add_commit(self.writer.get_version().position + 1);
+            self.replica.advance_clock(self.writer, unix_time_us);
+            self.write_checkpoint(false);
+        }
     }
 
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
         let Version { timeline, position: staged_position } = self.writer.get_version();
         let position = lsn.max(staged_position + 1);
-        let (lsn_offset, column_checksums) = (position - lsn, mapping.compute_column_checksums());
+        let lsn_offset = position - lsn;
         tracing::info!(timeline, position, lsn_offset, lsn = format_lsn(lsn), "the snapshot is complete");
-        self.deploy_application(mapping, position);
-        self.active.origin.snapshot = Some(Snapshot { server, position, lsn_offset, column_checksums, table_states });
+        let staged_schema = self.replica.get_router().get_schema().clone();
+        let mut schema = Schema { complete_position: position, ..Schema::clone(&staged_schema) };
+        for table in &mut schema.tables {
+            let unreplicated = mapping.find_table(&table.name).filter(|it| it.problem.is_some());
+            let revision = self.active.origin.revisions.get(&table.id);
+            table.has_unreadable_values = revision.is_some_and(|revision| revision.has_unreadable_values());
+            table.wait_reason = unreplicated.map(|it| it.describe_missing_rows().to_owned());
+        }
+        self.deploy_application(Arc::new(mapping.compile_application(schema)), position);
+        let origin = &mut self.active.origin;
+        origin.snapshot = Some(Snapshot {
+            server,
+            position,
+            lsn_offset,
+            deploy_position: position,
+            publication_id: mapping.publication.as_ref().map(|publication| publication.id),
+            column_checksums: Default::default(),
+            table_states,
+        });
+        // No fork goes below a snapshot, so none restores the rows of a deleted table.
+        origin.stored_tables.retain(|table| table.state != TableState::Deleted);
+        origin.retire_tables(|id| staged_schema.get_table(id).is_none());
         self.active.is_origin_changed = true;
-        self.active.origin.retire_tables(|id| mapping.application.get_schema().get_table(id).is_none());
         self.active.has_forked = false;
+        self.active.deployment.has_new_sources = self.active.deployment.get_pending_id().is_some();
     }
 }

@@ -4,7 +4,6 @@
 //! record is committed, and only then does it change the replica. Nothing but transactions therefore needs undoing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
@@ -13,12 +12,7 @@ use livejoin_sql::Application;
 
 use super::Primary;
 use crate::directory::compile_source;
-use crate::queue::QueuedRequest;
 use crate::{ApiError, Outcome, Reply, Request};
-
-/// After a failover, the former primary requests no epoch until another one has got it, or for this long. A loaded standby
-/// requests the epoch five times within it.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
@@ -28,66 +22,108 @@ pub(super) enum Barrier {
 
 impl<Caller> Primary<Caller> {
     pub(super) fn is_quiescent(&self) -> bool {
-        self.writer.is_flushed() && self.queue.get_held_count() == 0
-    }
-
-    /// Returns the fork at the newest position that a log server has requested.
-    pub(super) fn get_requested_fork(&self) -> Option<Version> {
-        let version = self.writer.get_version();
-        (self.lost_timeline >= version.timeline).then(|| Version::new(self.lost_timeline + 1, version.position))
+        self.node.writer.is_flushed() && self.queue.get_held_count() == 0
     }
 
     pub(super) fn has_internal_control_work(&self) -> bool {
-        self.directory.needs_deploy(self.replica.get_application().map(Arc::as_ref))
-            || self.get_requested_fork().is_some()
+        self.is_directory_due() || self.node.get_requested_fork().is_some() || self.needs_routing_update()
+    }
+
+    fn is_directory_due(&self) -> bool {
+        self.directory.needs_deploy(self.node.replica.get_application().map(Arc::as_ref))
+            && !self.get_active().is_directory_postponed
     }
 
     pub(super) fn start_internal_control_work(&mut self, environment: &dyn Environment) {
-        let current = self.replica.get_application().map(Arc::as_ref);
-        if self.directory.needs_deploy(current) {
-            if current.is_none() && self.writer.get_version().position > 0 {
-                self.directory.refuse_incomplete_restore();
-            } else if let Some(application) = self.directory.compile_application(current) {
-                self.start_deploy(environment, application);
-            }
-        } else if let Some(fork) = self.get_requested_fork() {
+        if self.is_directory_due() {
+            self.deploy_directory(environment);
+        } else if let Some(fork) = self.node.get_requested_fork() {
             self.start_fork(environment, fork, false);
+        } else {
+            self.update_routings(environment);
+        }
+    }
+
+    pub(super) fn deploy_directory(&mut self, environment: &dyn Environment) {
+        self.get_active_mut().are_routings_checked = true;
+        let current = self.node.replica.get_application().map(Arc::as_ref);
+        if current.is_none() && self.node.writer.get_version().position > 0 {
+            self.directory.refuse_incomplete_restore();
+        } else if let Some(target) = self.directory.compile_application(current) {
+            match self.prepare_deploy(environment, &target) {
+                Some(application) => _ = self.start_deploy(environment, application),
+                None => self.get_active_mut().is_directory_postponed = true,
+            }
+        } else {
+            self.get_active_mut().are_routings_checked = false;
         }
     }
 
     /// Starts the oldest request, which is a deploy, a rewind or a failover.
     pub(super) fn start_control_request(&mut self, environment: &dyn Environment) {
-        let QueuedRequest { caller, request, .. } = self.take_request();
-        let version = self.writer.get_version();
-        let outcome = match request {
-            Request::Deploy(source) => compile_source(&source, self.replica.get_application().map(Arc::as_ref))
-                .map(|application| self.start_deploy(environment, application)),
-            Request::Rewind { timeline, position } => self.start_rewind(environment, Version::new(timeline, position)),
+        let mut queued = self.take_request();
+        let version = self.node.writer.get_version();
+        let outcome = match &mut queued.request {
+            Request::Deploy { .. } if self.get_active().is_directory_postponed => {
+                Err(ApiError::Unavailable("the deploy of the application directory is building its routings"))
+            }
+            Request::Deploy { .. } if self.queue.postponed_deploy.is_some() => {
+                Err(ApiError::Unavailable("an earlier deploy is building its routings"))
+            }
+            Request::Deploy { source, allowed_drops } => {
+                let target =
+                    compile_source(source, allowed_drops, self.node.replica.get_application().map(Arc::as_ref));
+                let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
+                else {
+                    self.queue.postponed_deploy = Some(queued);
+                    return;
+                };
+                application.map(|application| self.start_deploy(environment, application))
+            }
+            Request::Rewind { timeline, position } => {
+                if *timeline == version.timeline && self.start_withdrawal(environment, *position) {
+                    return self.queue.requests.push_front(queued);
+                }
+                self.start_rewind(environment, Version::new(*timeline, *position))
+            }
             Request::Failover { lag: 0 } => {
                 self.get_active_mut().barrier = Some(Barrier::StepDown);
                 Ok(version)
             }
             Request::Failover { lag } => {
-                let fork = Version::new(version.timeline + 1, version.position.saturating_sub(lag));
-                Ok(self.start_fork(environment, fork, true))
+                let position = version.position.saturating_sub(*lag);
+                if self.start_withdrawal(environment, position) {
+                    // The fork keeps its position, although the deploy has taken one more.
+                    *lag = lag.saturating_add(1);
+                    return self.queue.requests.push_front(queued);
+                }
+                Ok(self.start_fork(environment, Version::new(version.timeline + 1, position), true))
             }
             Request::Commit { .. } | Request::GetStatus => unreachable!("the oldest request is a control request"),
         };
-        let has_read = self.writer.is_flushed();
-        self.queue.hold_response(&mut self.writer, caller, outcome.map(Reply::Version), has_read);
+        let has_read = self.node.writer.is_flushed();
+        self.queue.hold_response(&mut self.node.writer, queued.caller, outcome.map(Reply::Version), has_read);
     }
 
-    fn start_deploy(&mut self, environment: &dyn Environment, application: Application) -> Version {
-        let head = self.writer.get_committed_state().head;
-        let position = if head.index == 0 { 0 } else { head.version.position + 1 };
-        let version = self.writer.add_deploy(environment, position, application.encode().into());
+    pub(super) fn get_deploy_position(&self) -> u64 {
+        let head = self.node.writer.get_committed_state().head;
+        if head.index == 0 { 0 } else { head.version.position + 1 }
+    }
+
+    pub(super) fn start_deploy(&mut self, environment: &dyn Environment, application: Application) -> Version {
+        let mut position = self.get_deploy_position();
+        if position > 0 && application.reads_clock() && !self.node.replica.has_clock_readers() {
+            self.add_tick(environment.get_unix_time_us() as i64);
+            position += 1;
+        }
+        let version = self.node.writer.add_deploy(environment, position, application.encode().into());
         tracing::info!(%version, "deploying an application");
         self.get_active_mut().barrier = Some(Barrier::Deploy(Arc::new(application)));
         version
     }
 
     fn start_rewind(&mut self, environment: &dyn Environment, target: Version) -> Outcome {
-        let (Version { timeline, position }, version) = (target, self.writer.get_version());
+        let (Version { timeline, position }, version) = (target, self.node.writer.get_version());
         if timeline != version.timeline {
             return Err(ApiError::TimelineNotCurrent { timeline, version });
         }
@@ -98,9 +134,9 @@ impl<Caller> Primary<Caller> {
     }
 
     fn start_fork(&mut self, environment: &dyn Environment, fork: Version, is_failover: bool) -> Version {
-        let previous_state = self.writer.get_committed_state().clone();
+        let previous_state = self.node.writer.get_committed_state().clone();
         tracing::info!(from = %previous_state.head.version, to = %fork, "forking the log");
-        self.writer.add_fork(environment, fork);
+        self.node.writer.add_fork(environment, fork);
         self.get_active_mut().barrier = Some(Barrier::Fork { position: fork.position, previous_state, is_failover });
         fork
     }
@@ -108,23 +144,23 @@ impl<Caller> Primary<Caller> {
     pub(super) fn handle_fork_refused(&mut self) {
         let barrier = self.active.as_mut().and_then(|active| active.barrier.take());
         if let (Some(Barrier::Fork { position, .. }), Some(caller)) = (barrier, self.queue.withdraw_response()) {
-            let error = ApiError::PositionNotRetained { position, version: self.writer.get_version() };
-            self.queue.hold_response(&mut self.writer, caller, Err(error), true);
+            let error = ApiError::PositionNotRetained { position, version: self.node.writer.get_version() };
+            self.queue.hold_response(&mut self.node.writer, caller, Err(error), true);
         }
     }
 
     /// Releases responses, trims the undo log, and completes a barrier whose record is committed.
     pub(super) fn apply_log_progress(&mut self, environment: &mut dyn Environment) {
         let Some(active) = &self.active else { return };
-        self.queue.release_responses(&self.writer);
+        self.queue.release_responses(&self.node.writer);
         if active.barrier.is_none() {
-            self.replica.trim_undo_log(self.writer.get_committed_state().head.version.position);
+            self.node.replica.trim_undo_log(self.node.writer.get_committed_state().head.version.position);
         } else if self.is_quiescent() {
             match self.get_active_mut().barrier.take().expect("a barrier is pending") {
-                Barrier::Deploy(application) => self.replica.set_application(Some(application)),
+                Barrier::Deploy(application) => self.node.replica.set_application(Some(application)),
                 Barrier::StepDown => self.step_down(environment),
                 Barrier::Fork { position, previous_state, is_failover } => {
-                    self.discard_commits(position, previous_state);
+                    self.discard_commits(environment, position, previous_state);
                     if is_failover {
                         self.step_down(environment);
                     }
@@ -133,18 +169,18 @@ impl<Caller> Primary<Caller> {
         }
     }
 
-    fn discard_commits(&mut self, position: u64, previous_state: LogState) {
-        if self.replica.can_restore(position) {
-            self.replica.restore_position(position);
+    fn discard_commits(&mut self, environment: &dyn Environment, position: u64, previous_state: LogState) {
+        if self.node.replica.can_restore(position) {
+            self.node.replica.restore_position(position);
         } else {
             // The replica reads the fork record like a standby, and reloads the streams that it cannot restore.
-            self.deactivate(previous_state, "this primary is reloading rows after a rewind");
+            self.node.deactivate(previous_state, "this primary is reloading rows after a rewind");
+            self.handle_node_events(environment);
         }
     }
 
     fn step_down(&mut self, environment: &mut dyn Environment) {
-        self.handover_deadline = Some(environment.get_time() + HANDOVER_TIMEOUT);
-        self.writer.release_epoch(environment, "a failover was requested");
-        self.handle_writer_events();
+        self.node.step_down(environment, "a failover was requested");
+        self.handle_node_events(environment);
     }
 }

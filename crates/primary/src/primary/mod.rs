@@ -1,22 +1,23 @@
 //! The primary's state machine.
 //!
-//! A primary starts as a standby, whose replica follows the log. Once loaded it requests the writer epoch. With an
-//! epoch it catches up to exactly the log's head, detaches the replica and becomes active. When the epoch ends, it
-//! undoes what is not known to be committed and follows the log again. It keeps no local state.
+//! [`WriterNode`] decides when the primary is active. An active primary executes its queued requests in order.
 
 mod control;
 mod requests;
+mod routings;
+mod ticks;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
 use livejoin_data::Schema;
-use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::ReaderConfig;
 use livejoin_sql::ApplicationSource;
-use livejoin_writer::{LogWriter, Replica, ReplicaWorkers, SYSTEM_TABLE, WriterConfig, WriterEvent};
+use livejoin_writer::{
+    LogWriter, NodeEvent, Replica, ReplicaWorkers, SYSTEM_TABLE, UpstreamProgress, WriterConfig, WriterNode,
+};
 use serde_json::json;
 
 use self::control::Barrier;
@@ -25,7 +26,7 @@ use crate::executor::Executor;
 use crate::queue::{Completion, RequestQueue};
 use crate::{PrimaryMetrics, Request, Response};
 
-/// Together with one transaction, this stays below the size limit of a message.
+/// No transaction starts while this many bytes wait for the log.
 const UNCOMMITTED_BYTES_MAX: usize = 48 << 20;
 
 const READER_PENDING_BYTES_MAX: usize = 512 << 20;
@@ -34,7 +35,9 @@ const READER_PENDING_BYTES_MAX: usize = 512 << 20;
 /// deploys the directory. Otherwise another primary is active, and the standby is ready without the deploy.
 const DIRECTORY_DEPLOY_TIMEOUT: Duration = Duration::from_secs(3);
 
-const NO_QUORUM: &str = "the log has no quorum";
+const NO_QUORUM: &str = "the log has no quorum; check that the log servers run, and that their disks are not full";
+const NOT_CURRENT: &str =
+    "this primary is not current with the log; check that the log servers run, and that their disks are not full";
 
 #[derive(Clone, Debug)]
 pub struct PrimaryConfig {
@@ -76,6 +79,10 @@ impl PrimaryConfig {
 /// Exists while the writer holds an epoch and the replica is detached.
 struct Active {
     executor: Executor,
+    /// False until the routings of the log's application have been compared with its queries.
+    are_routings_checked: bool,
+    /// Whether the deploy of the directory waits for the backfill of its routings.
+    is_directory_postponed: bool,
     barrier: Option<Barrier>,
     is_advance_requested: bool,
     /// Whether the log has made no progress for `PrimaryConfig::quorum_timeout`.
@@ -85,19 +92,11 @@ struct Active {
 /// `Caller` identifies a request in its response.
 pub struct Primary<Caller = u64> {
     config: PrimaryConfig,
-    writer: LogWriter,
-    replica: Replica,
+    node: WriterNode,
     directory: Directory,
     queue: RequestQueue<Caller>,
     active: Option<Active>,
-    /// The highest timeline for which a log server has requested a fork in this epoch, or 0.
-    lost_timeline: u32,
-    /// When to start requesting the epoch. `None` until the replica has been loaded once.
-    candidacy_at: Option<Instant>,
-    /// Set while this primary leaves the epoch to a standby after a failover.
-    handover_deadline: Option<Instant>,
     is_ready: bool,
-    is_draining: bool,
     metrics: PrimaryMetrics,
 }
 
@@ -113,17 +112,12 @@ impl<Caller> Primary<Caller> {
         let mut writer = LogWriter::new(writer_config);
         writer.set_metrics(metrics.writer.clone());
         Self {
+            node: WriterNode::new(writer, replica, config.standby_delay),
             config,
-            writer,
-            replica,
             directory: Directory::new(application),
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
             active: None,
-            lost_timeline: 0,
-            candidacy_at: None,
-            handover_deadline: None,
             is_ready: false,
-            is_draining: false,
             metrics,
         }
     }
@@ -153,14 +147,24 @@ impl<Caller> Primary<Caller> {
 
     /// See [`Replica::set_workers`].
     pub fn set_workers(&mut self, workers: ReplicaWorkers) {
-        self.replica.set_workers(workers);
+        self.node.replica.set_workers(workers);
+    }
+
+    /// See [`LogWriter::enable_compression`].
+    pub fn enable_compression(&mut self) {
+        self.node.writer.enable_compression();
     }
 
     /// Returns the value for `Precondition::generation`, or why this primary accepts no request now.
     pub fn get_generation(&self) -> Result<u64, &'static str> {
+        let replica = &self.node.replica;
+        let is_loading = replica.get_followed_head().is_some() && !replica.is_loaded();
         match &self.active {
-            _ if self.is_draining => Err("this primary is shutting down"),
-            None => Err("this primary is a standby or is catching up"),
+            _ if self.node.is_draining() => Err("this primary is shutting down"),
+            None if is_loading => Err("this primary is loading its rows from the log"),
+            None if !replica.is_current() => Err(NOT_CURRENT),
+            None if self.node.writer.get_epoch().is_some() => Err("this primary is catching up with the log"),
+            None => Err("this primary is a standby"),
             Some(active) if active.is_stalled => Err(NO_QUORUM),
             Some(_) => Ok(self.queue.generation),
         }
@@ -172,92 +176,67 @@ impl<Caller> Primary<Caller> {
 
     /// Returns the schema for `Transaction::prepare_operations`.
     pub fn get_schema(&self) -> Option<&Arc<Schema>> {
-        self.replica.get_application().map(|application| application.get_schema())
+        self.node.replica.get_application().map(|application| application.get_schema())
     }
 
     pub fn get_replica(&self) -> &Replica {
-        &self.replica
+        &self.node.replica
+    }
+
+    fn get_active(&self) -> &Active {
+        self.active.as_ref().expect("the primary is active")
     }
 
     fn get_active_mut(&mut self) -> &mut Active {
         self.active.as_mut().expect("the primary is active")
     }
 
-    fn get_committed_head(&self) -> Option<RecordPoint> {
-        let written_head = self.writer.get_epoch().map(|_| self.writer.get_committed_state().head);
-        written_head.or(self.replica.get_followed_head())
-    }
-
-    fn handle_writer_events(&mut self) {
-        while let Some(event) = self.writer.poll_event() {
+    fn handle_node_events(&mut self, environment: &dyn Environment) {
+        while let Some(event) = self.node.poll_event() {
             match event {
-                WriterEvent::EpochGranted(_) => self.lost_timeline = 0,
-                WriterEvent::Fenced(state) => self.deactivate(state, "this primary lost the writer epoch"),
-                WriterEvent::ForkRefused => self.handle_fork_refused(),
-                WriterEvent::ForkRequested { timeline } => self.lost_timeline = self.lost_timeline.max(timeline),
-                WriterEvent::AdvanceRequested => self.active.iter_mut().for_each(|it| it.is_advance_requested = true),
+                NodeEvent::Activated => {
+                    self.metrics.activations.inc();
+                    self.active = Some(Active {
+                        executor: Executor::new(self.config.seed, environment.get_time()),
+                        are_routings_checked: false,
+                        is_directory_postponed: false,
+                        barrier: None,
+                        is_advance_requested: false,
+                        is_stalled: false,
+                    });
+                }
+                NodeEvent::Deactivated { cause } => {
+                    self.active = None;
+                    self.queue.fail_requests(cause);
+                }
+                NodeEvent::ForkRefused => self.handle_fork_refused(),
+                NodeEvent::AdvanceRequested => {
+                    if let Some(active) = &mut self.active {
+                        active.is_advance_requested = true;
+                    }
+                }
             }
         }
     }
 
-    /// Takes the rows back to the committed `state`, and follows the log from there.
-    fn deactivate(&mut self, state: LogState, cause: &'static str) {
-        if self.active.take().is_some() {
-            self.queue.fail_requests(cause);
-            self.replica.restore_position(state.head.version.position);
-            self.replica.resume_following(state);
-        }
-    }
-
-    fn poll_standby(&mut self, environment: &mut dyn Environment) {
-        let now = environment.get_time();
-        if let Some(application) = self.replica.get_application() {
-            self.directory.observe_application(application);
-        }
-        self.handover_deadline.take_if(|deadline| now >= *deadline || !self.writer.is_awaiting_successor());
-        let is_candidate = self.replica.is_eligible_for_epoch()
-            && now >= *self.candidacy_at.get_or_insert(now + self.config.standby_delay)
-            && self.handover_deadline.is_none()
-            && !self.is_draining;
-        self.writer.set_candidate(is_candidate);
-        if self.writer.get_epoch().is_none() {
-            return;
-        }
-        // The replica's own feed may be the one that waits for this fork.
-        if let Some(fork) = self.get_requested_fork() {
-            self.writer.add_fork(environment, fork);
-        }
-        if !self.writer.is_flushed() {
-            return;
-        }
-        let head = self.writer.get_committed_state().head;
-        if self.replica.detach_at(environment, head) {
-            tracing::info!(version = %head.version, "active");
-            self.metrics.activations.inc();
-            let executor = Executor::new(self.config.seed, now);
-            self.active = Some(Active { executor, barrier: None, is_advance_requested: false, is_stalled: false });
-            self.writer.set_candidate(false);
-        } else if self.replica.is_eligible_for_epoch() {
-            self.writer.enforce_catch_up_timeout(environment);
-        } else {
-            // Another primary may have the before-images that this one lacks, or finish its reload first.
-            self.writer.release_epoch(environment, "the replica is reloading rows");
-        }
-        self.handle_writer_events();
-    }
-
     fn compute_readiness(&self, now: Instant) -> bool {
-        let application = self.replica.get_application().map(Arc::as_ref);
+        let application = self.node.replica.get_application().map(Arc::as_ref);
         let is_deployed = !self.directory.needs_deploy(application);
-        let is_deploy_overdue = self.candidacy_at.is_some_and(|time| now >= time + DIRECTORY_DEPLOY_TIMEOUT);
-        let is_serving = self.active.as_ref().map_or_else(|| self.replica.is_current(), |active| !active.is_stalled);
+        let is_deploy_overdue =
+            self.node.get_candidacy_time().is_some_and(|time| now >= time + DIRECTORY_DEPLOY_TIMEOUT);
+        let is_serving =
+            self.active.as_ref().map_or_else(|| self.node.replica.is_current(), |active| !active.is_stalled);
         is_serving && application.is_some() && (is_deployed || is_deploy_overdue)
     }
 
     fn update_metrics(&self) {
         self.metrics.is_active.set(self.is_active().into());
-        self.metrics.uncommitted_bytes.set(if self.is_active() { self.writer.get_buffered_bytes() as i64 } else { 0 });
-        if let Some(head) = self.get_committed_head() {
+        self.metrics.uncommitted_bytes.set(if self.is_active() {
+            self.node.writer.get_buffered_bytes() as i64
+        } else {
+            0
+        });
+        if let Some(head) = self.node.get_committed_head() {
             self.metrics.committed_position.set(head.version.position as i64);
             self.metrics.committed_record_index.set(head.index as i64);
         }
@@ -266,34 +245,33 @@ impl<Caller> Primary<Caller> {
 
 impl<Caller> Node for Primary<Caller> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
-        match message {
-            Message::ReaderResponse(response) => self.replica.handle_response(environment, link, response),
-            Message::WriterResponse(response) => {
-                self.writer.handle_response(environment, link, response);
-                self.handle_writer_events();
-                // A committed deploy or rewind must reach the replica before a later message can end the epoch.
-                self.apply_log_progress(environment);
-            }
-            _ => environment.close_link(link),
-        }
+        self.node.handle_message(environment, link, message);
+        self.handle_node_events(environment);
+        // A committed deploy or rewind must reach the replica before a later message can end the epoch.
+        self.apply_log_progress(environment);
     }
 
     fn handle_link_closed(&mut self, environment: &mut dyn Environment, link: LinkId) {
-        self.writer.handle_link_closed(link);
-        self.replica.handle_link_closed(environment, link);
+        self.node.handle_link_closed(environment, link);
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        let replica_deadline = self.replica.poll(environment);
-        if !self.is_active() {
-            self.poll_standby(environment);
+        let standby_deadline = self.node.poll_standby(environment);
+        if let Some(application) = self.node.replica.get_application().filter(|_| !self.is_active()) {
+            self.directory.observe_application(application);
         }
+        self.handle_node_events(environment);
         let has_more_work = self.is_active() && self.poll_active(environment);
-        let writer_deadline = self.writer.poll(environment);
         let now = environment.get_time();
+        if self.is_active() {
+            // The primary is its own upstream, in which a commit exists once the log has committed it.
+            let version = self.node.writer.get_committed_state().head.version;
+            self.node.writer.set_upstream_progress(UpstreamProgress::Reached { version, observed_at: now });
+        }
+        let writer_deadline = self.node.writer.poll(environment);
         self.is_ready = self.compute_readiness(now);
         self.update_metrics();
-        let deadlines = [replica_deadline, self.handover_deadline, has_more_work.then_some(now)];
+        let deadlines = [standby_deadline, has_more_work.then_some(now)];
         deadlines.into_iter().flatten().fold(writer_deadline, Instant::min)
     }
 
@@ -302,7 +280,8 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
-        self.is_draining = true;
+        self.node.start_draining();
+        self.queue.refuse_postponed_deploy("this primary is shutting down");
     }
 
     fn is_drained(&self) -> bool {
@@ -310,24 +289,10 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
-        let store = self.replica.get_store();
-        let tables = self.get_schema().into_iter().flat_map(|schema| &schema.tables);
-        let row_counts: serde_json::Map<_, _> =
-            tables.map(|table| (table.name.clone(), store.get_row_count(table.id).into())).collect();
-        json!({
-            "state": match (self.is_active(), self.writer.get_epoch()) {
-                (true, _) => "active",
-                (false, Some(_)) => "catching_up",
-                (false, None) => "standby",
-            },
-            "epoch": self.writer.get_epoch(),
-            "version": self.get_committed_head().map(|head| head.version),
-            "unloaded_stream_count": self.replica.get_unloaded_stream_count(),
-            "pending_request_count": self.queue.requests.len() + self.queue.get_held_count(),
-            "row_counts": row_counts,
-            "idempotency_key_count": store.get_row_count(SYSTEM_TABLE),
-            "row_store_bytes": store.count_allocated_bytes(),
-            "directory_error": self.directory.get_error().map(ToString::to_string),
-        })
+        let mut status = self.node.get_status("active");
+        status["pending_request_count"] = json!(self.queue.requests.len() + self.queue.get_held_count());
+        status["idempotency_key_count"] = json!(self.node.replica.get_store().get_row_count(SYSTEM_TABLE));
+        status["directory_error"] = json!(self.directory.get_error().map(ToString::to_string));
+        status
     }
 }

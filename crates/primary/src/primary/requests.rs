@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
+use livejoin_writer::ReplicaContents;
 
 use super::{NO_QUORUM, Primary};
 use crate::executor::{Context, Execution};
@@ -18,29 +19,36 @@ struct Budget {
     /// The transactions that can be executed before the next prefetch.
     prefetched_count: usize,
     started_at: Instant,
+    /// The Unix time in microseconds of the poll's commits, if a query reads it.
+    commit_time: Option<i64>,
 }
 
 impl<Caller> Primary<Caller> {
     /// Executes queued requests. Returns whether more could be executed at once.
     pub(super) fn poll_active(&mut self, environment: &mut dyn Environment) -> bool {
-        let mut budget =
-            Budget { operation_count: OPERATIONS_PER_POLL, prefetched_count: 0, started_at: environment.get_time() };
+        let mut budget = Budget {
+            operation_count: OPERATIONS_PER_POLL,
+            prefetched_count: 0,
+            started_at: environment.get_time(),
+            commit_time: self.get_commit_time(environment),
+        };
         if self.get_active_mut().executor.is_suspended() {
             self.execute_transactions(&mut budget);
             return true;
         }
         self.update_stall(environment);
+        let has_backfill_work = self.continue_backfills();
         while budget.operation_count > 0 {
-            let can_execute = self.get_active_mut().barrier.is_none() && self.writer.has_capacity();
+            let can_execute = self.get_active_mut().barrier.is_none() && self.node.writer.has_capacity();
             if !can_execute || !self.execute_next_step(environment, &mut budget) {
-                return false;
+                return has_backfill_work;
             }
         }
         true
     }
 
     fn update_stall(&mut self, environment: &dyn Environment) {
-        let deadline = self.writer.get_waiting_since().map(|since| since + self.config.quorum_timeout);
+        let deadline = self.node.writer.get_waiting_since().map(|since| since + self.config.quorum_timeout);
         let is_stalled = deadline.is_some_and(|deadline| environment.get_time() >= deadline);
         let was_stalled = std::mem::replace(&mut self.get_active_mut().is_stalled, is_stalled);
         if is_stalled && !was_stalled {
@@ -63,8 +71,9 @@ impl<Caller> Primary<Caller> {
             return false;
         }
         if std::mem::take(&mut self.get_active_mut().is_advance_requested) {
-            self.writer.add_commit(self.writer.get_version().position + 1);
+            self.node.writer.add_commit(self.node.writer.get_version().position + 1);
         }
+        budget.commit_time.into_iter().for_each(|time| self.add_due_tick(time));
         match self.queue.requests.front().map(|queued| &queued.request) {
             None => return false,
             Some(Request::Commit { .. }) => self.execute_transactions(budget),
@@ -81,15 +90,16 @@ impl<Caller> Primary<Caller> {
 
     fn answer_status(&mut self) {
         // Forks are barriers, so the committed ones are all.
-        let forks = self.writer.get_committed_state().timelines.get_forks().to_vec();
-        let (caller, version) = (self.take_request().caller, self.writer.get_version());
-        self.queue.hold_response(&mut self.writer, caller, Ok(Reply::Status { version, forks }), true);
+        let forks = self.node.writer.get_committed_state().timelines.get_forks().to_vec();
+        let (caller, version) = (self.take_request().caller, self.node.writer.get_version());
+        self.queue.hold_response(&mut self.node.writer, caller, Ok(Reply::Status { version, forks }), true);
     }
 
     /// Continues the oldest request, a `Request::Commit`, while the budget and the writer's buffer allow.
     fn execute_transactions(&mut self, budget: &mut Budget) {
         if budget.prefetched_count == 0 {
-            budget.prefetched_count = self.queue.prefetch_transactions(self.replica.get_store());
+            let replica = &self.node.replica;
+            budget.prefetched_count = self.queue.prefetch_transactions(replica.get_store(), replica.get_router());
         }
         let executor = &mut self.active.as_mut().expect("the primary is active").executor;
         let Some(QueuedRequest { request: Request::Commit { transactions, precondition }, outcomes, has_read, .. }) =
@@ -97,9 +107,18 @@ impl<Caller> Primary<Caller> {
         else {
             unreachable!("the oldest request is a commit");
         };
-        let (application, store, undo_log) = self.replica.get_contents_mut();
+        let ReplicaContents { application, store, undo_log, router } = self.node.replica.get_contents_mut();
         let schema = application.expect("an application is deployed").get_schema();
-        let mut context = Context { schema, store, undo_log, writer: &mut self.writer, now: budget.started_at };
+        let writer = &mut self.node.writer;
+        let mut context = Context {
+            schema,
+            store,
+            undo_log,
+            writer,
+            router,
+            now: budget.started_at,
+            commit_time: budget.commit_time,
+        };
         outcomes.reserve_exact(transactions.len() - outcomes.len());
         while outcomes.len() < transactions.len() {
             let has_capacity = context.writer.has_capacity() || executor.is_suspended();
@@ -137,6 +156,6 @@ impl<Caller> Primary<Caller> {
         // A request without transactions adds no record whose commit would release its response.
         let has_read = has_read || outcomes.is_empty();
         let completion = Completion { caller, response: Ok(Reply::Transactions(outcomes)), transactions };
-        self.queue.hold_completion(&mut self.writer, completion, has_read);
+        self.queue.hold_completion(&mut self.node.writer, completion, has_read);
     }
 }

@@ -11,13 +11,14 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::StreamExt;
-use livejoin_cluster::build_error_response;
+use livejoin_runtime::build_error_response;
 use livejoin_sql::ApplicationSource;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::capacity::SMALL_REQUEST_BYTES_MAX;
 use super::{REQUEST_BYTES_MAX, Service};
 use crate::error::check_limit;
 use crate::{ApiError, Format, Precondition, Reply, Request, Transaction};
@@ -52,7 +53,8 @@ async fn authorize_request(State(service): State<Arc<Service>>, request: HttpReq
     }
 }
 
-/// Reserves capacity for the declared length, or for the limit if there is none, and then reads the body.
+/// Reserves capacity for the declared length, and then reads the body. A body without one counts as the largest small
+/// request until it exceeds that, and then as the largest request.
 async fn read_body(service: &Service, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
     let check_size = |byte_count| check_limit("the size of the request in bytes", byte_count, REQUEST_BYTES_MAX);
     let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
@@ -60,16 +62,21 @@ async fn read_body(service: &Service, body: Body) -> Result<(Bytes, OwnedSemapho
     if let Err(error) = check_size(declared_bytes.unwrap_or(0)) {
         return Err(discard_body(chunks, error).await);
     }
-    let mut capacity = service.reserve_capacity(declared_bytes.unwrap_or(REQUEST_BYTES_MAX)).await;
+    let mut reserved_bytes = declared_bytes.unwrap_or(SMALL_REQUEST_BYTES_MAX);
+    let mut capacity = service.capacity.reserve_bytes(reserved_bytes).await;
     let mut bytes = Vec::with_capacity(declared_bytes.unwrap_or(0));
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| ApiError::MalformedRequest(format!("cannot read the body: {error}")))?;
         if let Err(error) = check_size(bytes.len() + chunk.len()) {
             return Err(discard_body(chunks, error).await);
         }
+        if bytes.len() + chunk.len() > reserved_bytes {
+            reserved_bytes = REQUEST_BYTES_MAX;
+            capacity = service.capacity.reserve_bytes(reserved_bytes).await;
+        }
         bytes.extend_from_slice(&chunk);
     }
-    drop(capacity.split(declared_bytes.unwrap_or(REQUEST_BYTES_MAX) - bytes.len()));
+    drop(capacity.split(reserved_bytes - bytes.len()));
     Ok((bytes.into(), capacity))
 }
 
@@ -103,7 +110,7 @@ async fn serve_commit(
 }
 
 async fn serve_status(State(service): State<Arc<Service>>) -> HttpResult {
-    execute_request(&service, Request::GetStatus, service.reserve_capacity(0).await).await
+    execute_request(&service, Request::GetStatus, service.capacity.reserve_bytes(0).await).await
 }
 
 async fn serve_control<Json: DeserializeOwned + Into<Request>>(
@@ -122,11 +129,14 @@ struct DeployJson {
     schema: String,
     queries: String,
     configuration: Option<String>,
+    #[serde(default)]
+    drop: Vec<String>,
 }
 
 impl From<DeployJson> for Request {
-    fn from(DeployJson { schema, queries, configuration }: DeployJson) -> Self {
-        Self::Deploy(ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration })
+    fn from(DeployJson { schema, queries, configuration, drop }: DeployJson) -> Self {
+        let source = ApplicationSource { schema_sql: schema, queries_sql: queries, config_toml: configuration };
+        Self::Deploy { source, allowed_drops: drop }
     }
 }
 

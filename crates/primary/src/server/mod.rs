@@ -1,6 +1,7 @@
-//! The primary's I/O shell. The state machine has one thread to itself; HTTP, JSON and the links to the
-//! log run on other threads.
+//! The primary's I/O shell. The state machine has one thread to itself; HTTP, JSON and the compression of
+//! parts run on other threads.
 
+mod capacity;
 mod http;
 mod stream;
 
@@ -10,31 +11,25 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use livejoin_cluster::{NodeOptions, NodeRuntime, RemoteHandle, Role, Secret, create_latency_histogram};
+use livejoin_cluster::{Role, create_latency_histogram};
 use livejoin_data::Schema;
 use livejoin_protocol::record::REPLICA_COUNT;
+use livejoin_runtime::{NodeOptions, NodeRuntime, RemoteHandle, Secret};
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
+use self::capacity::Capacity;
+use crate::transaction::TRANSACTION_BYTES_MAX;
 use crate::{ApiError, Completion, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction};
 
-/// The limit on an HTTP body and on a WebSocket message.
-const REQUEST_BYTES_MAX: usize = 64 << 20;
-
-/// Bounds the JSON of all unanswered requests. At the bound, connections are not read until responses free capacity.
-const PENDING_BYTES_MAX: usize = 256 << 20;
-
-/// What a request is charged besides its JSON.
-const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// The limit on an HTTP body and on a WebSocket message. The JSON of a transaction is larger than its encoded rows.
+const REQUEST_BYTES_MAX: usize = 2 * TRANSACTION_BYTES_MAX;
 
 /// Larger requests are prepared on a blocking thread, so that they do not delay other connections.
 const INLINE_PREPARE_BYTES_MAX: usize = 128 << 10;
-
-/// Threads that parse large requests, or compress a standby's rows. More would only wait for the state machine.
-const BULK_THREAD_COUNT_MAX: usize = 8;
 
 /// One per replica of a part, so that the copies are sent in parallel.
 const LINK_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(REPLICA_COUNT).unwrap();
@@ -71,9 +66,9 @@ pub struct PrimaryOptions {
     #[arg(long, env = "LIVEJOIN_HTTP_THREADS", value_name = "COUNT", default_value = "4")]
     pub http_threads: NonZeroUsize,
 
-    /// Compress the parts that are sent to the log; for a network that is slow or is billed by the byte
-    // It saves about 40% of the bytes. It is off because it adds 0.5 ms and 0.3 cores at peak where the network keeps
-    // up (journal/write-path.md).
+    /// Compress parts also for a log of up to three servers; for a network that is slow or is billed by the byte
+    // It saves about 40% of the bytes. It is off because it adds latency where the network keeps
+    // up (journal/commit-rounds.md).
     #[arg(long, env = "LIVEJOIN_COMPRESS_PARTS")]
     pub compress_parts: bool,
 
@@ -89,17 +84,21 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
     let help = "Time from queuing a request's transactions to their acknowledgement";
     registry.register("livejoin_primary_commit_latency_seconds", help, commit_latency.clone());
     let mut primary = Primary::<Caller>::new(create_config(&options)?, metrics);
-    // One core is left to the state machine, and one to the sockets.
-    let bulk_thread_count =
-        std::thread::available_parallelism()?.get().saturating_sub(2).clamp(1, BULK_THREAD_COUNT_MAX);
+    let bulk_thread_count = ReplicaWorkers::choose_thread_count()?;
     primary.set_workers(ReplicaWorkers::start(bulk_thread_count)?);
+    if options.compress_parts {
+        primary.enable_compression();
+    }
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, primary, registry)?;
-    runtime.start_link_threads(LINK_THREAD_COUNT, options.compress_parts)?;
+    // Otherwise most parts are sent once and uncompressed, which costs less than the two wake-ups of a link thread.
+    if options.compress_parts || options.node.log_servers.len() > REPLICA_COUNT {
+        runtime.start_link_threads(LINK_THREAD_COUNT)?;
+    }
     let (encoding_sender, encoding) = watch::channel(None);
     runtime.add_routes(http::build_router(Arc::new(Service {
         primary: runtime.get_remote_handle(),
         encoding,
-        capacity: Arc::new(Semaphore::new(PENDING_BYTES_MAX)),
+        capacity: Capacity::new(),
         admin_token: options.node.admin_token.clone(),
     })));
 
@@ -176,7 +175,10 @@ fn deliver_completions(
                 (transactions, capacity)
             };
         // A connection waits for its oldest response, so in this order it wakes once and writes all of them together.
-        drop(completions.into_iter().rev().map(send_response).collect::<Vec<_>>());
+        let requests: Vec<_> = completions.into_iter().rev().map(send_response).collect();
+        // The connections write first.
+        tokio::task::yield_now().await;
+        drop(requests);
     });
 }
 
@@ -190,24 +192,26 @@ struct Caller {
 struct Service {
     primary: RemoteHandle<Primary<Caller>>,
     encoding: watch::Receiver<Option<Encoding>>,
-    capacity: Arc<Semaphore>,
+    capacity: Capacity,
     admin_token: Option<Secret>,
 }
 
 const STOPPED: ApiError = ApiError::Unavailable("this primary has stopped");
 
 impl Service {
-    async fn reserve_capacity(&self, json_bytes: usize) -> OwnedSemaphorePermit {
-        let permits = self.capacity.clone().acquire_many_owned((json_bytes + REQUEST_OVERHEAD_BYTES) as u32);
-        permits.await.expect("the semaphore is never closed")
-    }
-
     async fn prepare_transactions(&self, mut transactions: Vec<Transaction>, json_bytes: usize) -> Vec<Transaction> {
-        let Some(Encoding { schema, codec }) = self.encoding.borrow().clone() else { return transactions };
+        let encoding = self.encoding.clone();
         let prepare_all = move || {
-            for transaction in &mut transactions {
-                transaction.prepare_operations(&schema);
-                transaction.compress_rows(&codec);
+            let get_encoding = || encoding.borrow().clone();
+            // After a deploy the state machine would prepare them again, which can take longer than its lease.
+            while let Some(Encoding { schema, codec }) = get_encoding() {
+                for transaction in &mut transactions {
+                    transaction.prepare_operations(&schema);
+                    transaction.compress_rows(&codec);
+                }
+                if encoding.borrow().as_ref().is_some_and(|current| Arc::ptr_eq(&current.schema, &schema)) {
+                    break;
+                }
             }
             transactions
         };

@@ -89,16 +89,26 @@ async fn read_request(
             Ok(message @ (Message::Text(_) | Message::Binary(_))) => break message.into_data(),
             Ok(Message::Ping(_) | Message::Pong(_)) => {}
             Ok(Message::Close(_)) => return None,
-            Err(error) => return Some(Err(ApiError::MalformedRequest(format!("cannot read a message: {error}")))),
+            Err(error) => return Some(Err(convert_read_error(error))),
         }
     };
     let transactions = match split_transactions(&json) {
         Ok(transactions) => transactions,
         Err(error) => return Some(Err(error)),
     };
-    let capacity = service.reserve_capacity(json.len() + size_of_val(&transactions[..])).await;
+    let capacity = service.capacity.reserve_bytes(json.len() + size_of_val(&transactions[..])).await;
     let transactions = service.prepare_transactions(transactions, json.len()).await;
     Some(Ok(service.submit_request(Request::Commit { transactions, precondition }, capacity).await))
+}
+
+fn convert_read_error(error: axum::Error) -> ApiError {
+    let cause = error.into_inner();
+    match cause.downcast_ref() {
+        Some(tungstenite::Error::Capacity(_)) => {
+            ApiError::TooLarge { quantity: "the size of the message in bytes", limit: REQUEST_BYTES_MAX }
+        }
+        _ => ApiError::MalformedRequest(format!("cannot read a message: {cause}")),
+    }
 }
 
 fn split_transactions(json: &Bytes) -> Result<Vec<Transaction>, ApiError> {

@@ -5,20 +5,24 @@ mod json;
 mod prepare;
 mod write_set;
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{PartitionId, Schema, TableId};
-use livejoin_writer::{RowAccess, RowCodec, RowStore, SYSTEM_TABLE, prefetch_memory};
+use livejoin_writer::{RowAccess, RowCodec, RowStore, SYSTEM_TABLE, UpcomingChange, prefetch_memory};
 
 use crate::ApiError;
-use crate::idempotency::IdempotencyKey;
+use crate::idempotency::{IdempotencyKey, IdempotentRequest};
 pub(crate) use write_set::{NetChange, WriteSet};
 
-pub(crate) const OPERATION_COUNT_MAX: usize = 250_000;
+pub(crate) const OPERATION_COUNT_MAX: usize = 1_000_000;
 pub(crate) const ROW_BYTES_MAX: usize = 1 << 20;
-pub(crate) const TRANSACTION_BYTES_MAX: usize = 64 << 20;
+pub(crate) const TRANSACTION_BYTES_MAX: usize = 256 << 20;
+
+/// The executor's index of a smaller transaction's keys stays in the cache.
+const DISTINCT_KEY_CHECK_COUNT_MIN: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -34,14 +38,14 @@ pub enum Format {
 pub struct Transaction {
     format: Format,
     json: Bytes,
-    idempotency_key: Option<IdempotencyKey>,
+    idempotency_key: Option<IdempotentRequest>,
     prepared: Option<(Arc<Schema>, Result<Operations, ApiError>)>,
 }
 
 impl Transaction {
     /// `idempotency_key` takes precedence over a key in `json`.
     pub fn new(format: Format, json: Bytes, idempotency_key: Option<&[u8]>) -> Result<Self, ApiError> {
-        let idempotency_key = idempotency_key.map(IdempotencyKey::new).transpose()?;
+        let idempotency_key = idempotency_key.map(IdempotencyKey::new).transpose()?.map(IdempotentRequest::new);
         Ok(Self { idempotency_key, ..Self::from_json(format, json) })
     }
 
@@ -55,15 +59,16 @@ impl Transaction {
         if self.prepared.as_ref().is_none_or(|(prepared_schema, _)| !Arc::ptr_eq(prepared_schema, schema)) {
             let operations = match self.format {
                 Format::Operations => prepare::prepare_operations(schema, &self.json, &mut self.idempotency_key),
-                Format::Load => prepare::prepare_load(schema, &self.json),
+                Format::Load => prepare::prepare_load(schema, &self.json, &mut self.idempotency_key),
             };
+            let operations = operations.map(|it| Operations { has_distinct_keys: it.check_distinct_keys(), ..it });
             self.prepared = Some((schema.clone(), operations));
         }
     }
 
     /// Compresses the inserted rows of a prepared transaction, which also only saves the primary the work.
     pub fn compress_rows(&mut self, codec: &Arc<RowCodec>) {
-        let Some((_, Ok(Operations { bytes, list, codec: used_codec }))) = &mut self.prepared else { return };
+        let Some((_, Ok(Operations { bytes, list, codec: used_codec, .. }))) = &mut self.prepared else { return };
         for operation in list {
             if let Action::Insert { row, compressed_row, .. } = &mut operation.action {
                 let compressed = codec.compress_row(operation.table, &bytes[row.clone()]);
@@ -88,8 +93,23 @@ impl Transaction {
     /// Lists the first keys that executing the transaction will look up, as far as it is prepared.
     pub(crate) fn iterate_accesses(&self) -> impl Iterator<Item = RowAccess<'_>> {
         let get_access = |key| RowAccess { table: SYSTEM_TABLE, key, insert_partition: None };
-        let idempotency_key = self.idempotency_key.as_ref().map(|key| get_access(&key.0[..]));
+        let idempotency_key = self.idempotency_key.as_ref().map(|request| get_access(&request.key.0[..]));
         idempotency_key.into_iter().chain(self.get_operations().into_iter().flat_map(|it| it.iterate_accesses(0)))
+    }
+
+    /// Lists the changes of the first batch of operations.
+    pub(crate) fn iterate_changes(&self) -> impl Iterator<Item = UpcomingChange<'_>> {
+        self.get_operations().into_iter().flat_map(|operations| {
+            operations.get_batch(0).iter().map(|Operation { table, key, action, .. }| UpcomingChange {
+                table: *table,
+                key: &operations.bytes[key.clone()],
+                inserted_row: if let Action::Insert { row, .. } = action {
+                    Some(&operations.bytes[row.clone()])
+                } else {
+                    None
+                },
+            })
+        })
     }
 
     pub(crate) fn get_prepared(&mut self, schema: &Arc<Schema>) -> PreparedTransaction<'_> {
@@ -100,7 +120,7 @@ impl Transaction {
 }
 
 pub(crate) struct PreparedTransaction<'a> {
-    pub idempotency_key: Option<IdempotencyKey>,
+    pub idempotency_key: Option<IdempotentRequest>,
     pub operations: &'a Result<Operations, ApiError>,
 }
 
@@ -111,11 +131,24 @@ pub(crate) struct Operations {
     list: Vec<Operation>,
     /// The codec of the compressed rows.
     codec: Option<Arc<RowCodec>>,
+    /// Whether it is known that no two operations touch one key, so that the executor need not index the keys.
+    has_distinct_keys: bool,
 }
 
 impl Operations {
     pub fn get_count(&self) -> usize {
         self.list.len()
+    }
+
+    fn check_distinct_keys(&self) -> bool {
+        if self.list.len() < DISTINCT_KEY_CHECK_COUNT_MIN {
+            return false;
+        }
+        let mut keys = HashSet::with_capacity(self.list.len());
+        self.list.iter().all(|Operation { table, key, action, .. }| {
+            !matches!(action, Action::Update { may_move_row: true, .. })
+                && keys.insert((table, &self.bytes[key.clone()]))
+        })
     }
 
     /// Returns the `RowStore::PREFETCH_ROW_COUNT` operations from `first_index` on, or fewer.

@@ -9,17 +9,20 @@ use super::json::{Fields, LoadJson, OperationJson, OperationKind, TransactionJso
 use super::{Action, OPERATION_COUNT_MAX, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
 use crate::ApiError;
 use crate::error::check_limit;
-use crate::idempotency::IdempotencyKey;
+use crate::idempotency::{IdempotencyKey, IdempotentRequest};
 
-/// Sets `idempotency_key` from `json` if it is `None`, also if an operation is invalid.
+/// Completes `request` from `json`, also if an operation is invalid.
 pub(super) fn prepare_operations(
     schema: &Schema,
     json: &[u8],
-    idempotency_key: &mut Option<IdempotencyKey>,
+    request: &mut Option<IdempotentRequest>,
 ) -> Result<Operations, ApiError> {
     let transaction: TransactionJson<'_> = serde_json::from_str(decode_utf8(json)?)?;
-    if let (None, Some(key)) = (*idempotency_key, &transaction.idempotency_key) {
-        *idempotency_key = Some(IdempotencyKey::new(key.0.as_bytes())?);
+    if let (None, Some(key)) = (*request, &transaction.idempotency_key) {
+        *request = Some(IdempotentRequest::new(IdempotencyKey::new(key.0.as_bytes())?));
+    }
+    if let Some(request) = request {
+        request.operations_hash = transaction.compute_operations_hash();
     }
     let mut encoder = Encoder::new(schema, transaction.operations.len(), json.len())?;
     for (index, operation) in transaction.operations.iter().enumerate() {
@@ -28,8 +31,15 @@ pub(super) fn prepare_operations(
     Ok(encoder.operations)
 }
 
-pub(super) fn prepare_load(schema: &Schema, json: &[u8]) -> Result<Operations, ApiError> {
+pub(super) fn prepare_load(
+    schema: &Schema,
+    json: &[u8],
+    request: &mut Option<IdempotentRequest>,
+) -> Result<Operations, ApiError> {
     let load: LoadJson<'_> = serde_json::from_str(decode_utf8(json)?)?;
+    if let Some(request) = request {
+        request.operations_hash = load.compute_operations_hash();
+    }
     let (table_index, table) = find_table(schema, &load.table.0)?;
     let columns = load.columns.iter().map(|name| find_column(schema, table, &name.0)).collect::<Result<Vec<_>, _>>()?;
     let mut encoder = Encoder::new(schema, load.rows.len(), json.len())?;
@@ -77,12 +87,14 @@ impl<'a> Encoder<'a> {
             bytes: Vec::with_capacity(json_bytes * 7 / 4),
             list: Vec::with_capacity(operation_count),
             codec: None,
+            has_distinct_keys: false,
         };
         Ok(Self { schema, operations, values: Vec::new(), arena: Bump::new(), key: Vec::new() })
     }
 
     fn add_operation(&mut self, operation: &OperationJson<'a>) -> Result<(), ApiError> {
         let (table_index, table) = find_table(self.schema, &operation.table.0)?;
+        operation.check_members()?;
         let (key, action) = match operation.op {
             OperationKind::Insert => {
                 self.set_fields(table, "row", &operation.row)?;

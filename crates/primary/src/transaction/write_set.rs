@@ -1,14 +1,15 @@
 //! Executes a transaction's operations without changing the row store, so that a failed one needs no rollback.
 //!
 //! Keys and inserted rows stay in the prepared transaction, and a stored row is read only if an operation needs its
-//! values.
+//! values. A large transaction computes each updated row twice, to validate it and to apply it, since keeping the rows
+//! in between takes new memory, which costs several times as much.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
 use livejoin_data::{EncodedValue, PartitionId, Row, Schema, StreamId, Table, TableId, append_json_row};
-use livejoin_writer::RowStore;
+use livejoin_writer::{RowAccess, RowStore, prefetch_memory};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Action, Operation, Operations, ROW_BYTES_MAX, TRANSACTION_BYTES_MAX, append_range};
@@ -16,7 +17,7 @@ use crate::ApiError;
 use crate::error::check_limit;
 
 /// Bounds the rows that a transaction reads and its intermediate rows, and with them its share of the undo log.
-const TOUCHED_BYTES_MAX: usize = 256 << 20;
+const TOUCHED_BYTES_MAX: usize = 1 << 30;
 
 /// Buffers that a larger transaction has grown are freed, since clearing the index costs time by capacity.
 const RETAINED_ENTRY_COUNT_MAX: usize = 1024;
@@ -57,6 +58,10 @@ enum State {
     Stored,
     Absent,
     Written(NewRow),
+    /// Updated, but the row is not kept. `restore_updated_rows` computes it again.
+    Validated {
+        row_bytes: u32,
+    },
 }
 
 struct Entry {
@@ -128,6 +133,9 @@ impl WriteSet {
             }
             self.execute_operation(Inputs { schema, store, operations }, operation)
                 .map_err(|error| error.add_operation_index(index))?;
+            if operations.has_distinct_keys && matches!(operation.action, Action::Update { .. }) {
+                self.discard_updated_row(index);
+            }
             let touched_bytes = self.stored_bytes + self.bytes.len() + operations.bytes.len();
             check_limit("the size of the touched rows in bytes", touched_bytes, TOUCHED_BYTES_MAX)?;
         }
@@ -136,10 +144,58 @@ impl WriteSet {
         }
         let count_bytes = |entry: &Entry| match entry.state {
             State::Written(NewRow { row, .. }) => 2 * entry.key.get_length() + row.get_length(),
+            State::Validated { row_bytes } => 2 * entry.key.get_length() + row_bytes as usize,
             State::Stored | State::Absent => 2 * entry.key.get_length(),
         };
         let written_bytes = self.entries.iter().map(count_bytes).sum();
         check_limit("the size of the transaction in bytes", written_bytes, TRANSACTION_BYTES_MAX)
+    }
+
+    /// With distinct keys, each operation has the entry of its own index, and only updates use `bytes`.
+    fn discard_updated_row(&mut self, index: usize) {
+        let entry = &mut self.entries[index];
+        let State::Written(NewRow { row, .. }) = entry.state else { unreachable!("an update writes its row") };
+        entry.state = State::Validated { row_bytes: row.get_length() as u32 };
+        entry.stored_row = None;
+        self.bytes.clear();
+    }
+
+    /// Must precede `visit_changes` for `keys`, and follow it for all earlier keys. Their stored rows must be unchanged.
+    pub fn restore_updated_rows(
+        &mut self,
+        schema: &Schema,
+        store: &RowStore,
+        operations: &Operations,
+        keys: Range<usize>,
+    ) {
+        if !operations.has_distinct_keys {
+            return;
+        }
+        self.bytes.clear();
+        for index in keys {
+            let Operation { table_index, action, .. } = &operations.list[index];
+            if let Action::Update { assignments, .. } = action {
+                let (inputs, assignments) =
+                    (Inputs { schema, store, operations }, &operations.bytes[assignments.clone()]);
+                self.update_row(inputs, &schema.tables[*table_index], index, assignments, false)
+                    .expect("the update was validated");
+            }
+        }
+    }
+
+    /// Starts to load what `restore_updated_rows` and applying the changes of `keys` will read.
+    pub fn prefetch_changes(&self, store: &RowStore, operations: &Operations, keys: Range<usize>) {
+        let get_bytes = |span: Span| span.get_bytes(&self.bytes, operations);
+        let mut accesses = Vec::with_capacity(keys.len());
+        for entry in &self.entries[keys] {
+            let mut insert_partition = None;
+            if let State::Written(NewRow { partition, row, compressed_row }) = entry.state {
+                [row].into_iter().chain(compressed_row).for_each(|span| prefetch_memory(get_bytes(span)));
+                insert_partition = Some(partition);
+            }
+            accesses.push(RowAccess { table: entry.table, key: get_bytes(entry.key), insert_partition });
+        }
+        store.prefetch_rows(accesses.into_iter());
     }
 
     fn reset_buffers(&mut self, operations: &Operations) {
@@ -151,7 +207,9 @@ impl WriteSet {
         self.entries.clear();
         self.index.clear();
         self.entries.reserve(operations.list.len());
-        self.index.reserve(operations.list.len(), |&index| self.entries[index as usize].hash);
+        if !operations.has_distinct_keys {
+            self.index.reserve(operations.list.len(), |&index| self.entries[index as usize].hash);
+        }
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -172,6 +230,7 @@ impl WriteSet {
             let (key, get_stream) = (get_bytes(entry.key), |partition| StreamId { table: entry.table, partition });
             let new_row = match entry.state {
                 State::Stored => continue,
+                State::Validated { .. } => unreachable!("the updated rows were restored"),
                 State::Absent => None,
                 State::Written(new_row) => Some(new_row),
             };
@@ -271,7 +330,9 @@ impl WriteSet {
         let (stored_partition, index) = (stored.map(|(partition, _)| partition), self.entries.len());
         let state = if stored.is_some() { State::Stored } else { State::Absent };
         self.entries.push(Entry { table, key, hash, stored_partition, stored_row: None, state });
-        self.index.insert_unique(hash, index as u32, |&index| self.entries[index as usize].hash);
+        if !inputs.operations.has_distinct_keys {
+            self.index.insert_unique(hash, index as u32, |&index| self.entries[index as usize].hash);
+        }
         index
     }
 

@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use livejoin_test_network::{Conditions, Network, get_address};
 
 pub const SERVER_COUNT: usize = 3;
-const PRIMARY_COUNT: usize = 2;
+pub const PRIMARY_COUNT: usize = 2;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const SCHEMA_SQL: &str = "
@@ -276,7 +276,7 @@ fn list_rows(primary: &Primary, table_name: &str) -> Value {
     let mut rows = Vec::new();
     for stream in schema.list_streams(table) {
         for key in store.iterate_keys(stream) {
-            let (stored, mut json) = (store.get_row(table.id, key).unwrap(), Vec::new());
+            let (stored, mut json) = (store.get_row(table.id, &key).unwrap(), Vec::new());
             assert_eq!(schema.get_stream(table, Row::new(&stored.row)), stream);
             append_json_row(&mut json, Row::new(&stored.row));
             rows.push(json);

@@ -4,6 +4,11 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
 
+fn create_deploy(schema_sql: &str, allowed_drops: &[&str]) -> Request {
+    let allowed_drops = allowed_drops.iter().map(|name| name.to_string()).collect();
+    Request::Deploy { source: create_application(schema_sql, "deployed"), allowed_drops }
+}
+
 fn get_query_name(cluster: &mut Cluster) -> String {
     cluster.execute_request(Request::GetStatus).unwrap();
     let primary_index = cluster.wait_for_active();
@@ -21,7 +26,7 @@ fn add_a_column_and_drop_a_table() {
     transaction.prepare_operations(cluster.primaries[primary_index].get_schema().unwrap());
 
     let issues_sql = SCHEMA_SQL.split_inclusive(';').next().unwrap().replace("DEFAULT 2", "DEFAULT 2, points integer");
-    let deploy = |schema_sql: &str| Request::Deploy(create_application(schema_sql, "deployed"));
+    let deploy = |schema_sql: &str| create_deploy(schema_sql, &["labels", "issues.points"]);
     assert_eq!(cluster.execute_request(deploy(&issues_sql)), Ok(Version::new(1, 2)));
     // The transaction was prepared for the former schema, in which it was invalid.
     let request = Request::Commit { transactions: vec![transaction], precondition: Precondition::default() };
@@ -37,7 +42,7 @@ fn add_a_column_and_drop_a_table() {
 #[test]
 fn change_nothing_after_an_invalid_deploy() {
     let mut cluster = Cluster::start(2);
-    let error = cluster.execute_request(Request::Deploy(create_application("CREATE TABLE", "invalid"))).unwrap_err();
+    let error = cluster.execute_request(create_deploy("CREATE TABLE", &[])).unwrap_err();
     assert_eq!((error.get_status(), error.get_code()), (400, "invalid_application"));
     assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::INITIAL));
     assert_eq!(get_query_name(&mut cluster), "original");
@@ -46,7 +51,7 @@ fn change_nothing_after_an_invalid_deploy() {
 #[test]
 fn deploy_the_directory_only_if_it_was_edited() {
     let mut cluster = Cluster::start(3);
-    cluster.execute_request(Request::Deploy(create_application(SCHEMA_SQL, "deployed"))).unwrap();
+    cluster.execute_request(create_deploy(SCHEMA_SQL, &[])).unwrap();
     cluster.restart_primaries();
     assert_eq!(get_query_name(&mut cluster), "deployed");
     for query_name in ["edited", "original"] {
@@ -66,4 +71,26 @@ fn keep_an_edit_when_a_standby_with_the_former_directory_takes_over() {
     cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
     assert_ne!(cluster.wait_for_active(), primary_index);
     assert_eq!(get_query_name(&mut cluster), "edited");
+}
+
+#[test]
+fn keep_stored_tables_and_columns_unless_the_request_names_them() {
+    let mut cluster = Cluster::start(5);
+    let newer_sql =
+        SCHEMA_SQL.replace("DEFAULT 2", "DEFAULT 2, points integer") + "; CREATE TABLE tags (id int PRIMARY KEY)";
+    cluster.execute_request(create_deploy(&newer_sql, &[])).unwrap();
+    let insert_tag = json!({"op": "insert", "table": "tags", "row": {"id": 7}});
+    cluster.commit_operations(&[create_insert(1, 1), create_update(1, json!({"points": 3})), insert_tag]).unwrap();
+
+    for (allowed_drops, expected_options) in
+        [(&[][..], "--drop=issues.points --drop=tags"), (&["tags", "issues"], "--drop=issues.points")]
+    {
+        let error = cluster.execute_request(create_deploy(SCHEMA_SQL, allowed_drops)).unwrap_err();
+        assert!(error.to_string().ends_with(expected_options), "{error}");
+    }
+    cluster.config.application = create_application(SCHEMA_SQL, "older");
+    cluster.restart_primaries();
+    assert_eq!(get_query_name(&mut cluster), "deployed");
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2, 3]]));
+    assert_eq!(cluster.read_rows("tags"), json!([[7]]));
 }

@@ -103,7 +103,10 @@ fn release_the_epoch_while_reloading_after_a_rewind() {
     let elapsed = cluster.wait_until(|cluster| cluster.find_active().is_some());
     assert!(elapsed < TAKEOVER_TIME_MAX, "{elapsed:?}");
     assert_eq!(cluster.primaries[restarted_index].get_replica().get_unloaded_stream_count(), 1);
-    cluster.commit_operations(&[create_insert(2, 4)]).unwrap();
+    let version = cluster.commit_operations(&[create_insert(2, 4)]).unwrap();
+    // Another server than the one that feeds the standby may have acknowledged the commit.
+    let get_head = |cluster: &Cluster| cluster.primaries[restarted_index].get_replica().get_followed_head();
+    cluster.wait_until(|cluster| get_head(cluster).is_some_and(|head| head.version == version));
     cluster.are_loads_withheld = false;
     cluster.close_primary_links(restarted_index);
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 4, null, 2]]));

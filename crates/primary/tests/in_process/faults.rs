@@ -7,7 +7,9 @@ use livejoin_progress::Version;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_delete, create_insert, create_update, get_outcome};
+use crate::cluster::{
+    Cluster, PRIMARY_COUNT, SERVER_COUNT, create_commit, create_delete, create_insert, create_update, get_outcome,
+};
 
 fn create_request(operations: &[Value]) -> Request {
     create_commit(&json!({"operations": operations}), Precondition::default())
@@ -48,6 +50,26 @@ fn answer_nothing_from_uncommitted_state() {
     let pipelined = create_commit(&json!({"operations": []}), Precondition { timeline: None, generation });
     let request_id = cluster.submit_request(primary_index, pipelined);
     assert_eq!(cluster.wait_for_response(request_id).unwrap_err().get_status(), 503);
+}
+
+/// A log server with a full disk exits, and a paused one answers as little.
+#[test]
+fn name_the_log_as_the_cause_while_no_log_server_answers() {
+    let mut cluster = Cluster::start(2);
+    let list_causes = |cluster: &Cluster| -> Vec<&str> {
+        cluster.primaries.iter().filter_map(|primary| primary.get_generation().err()).collect()
+    };
+    cluster.wait_until(|cluster| list_causes(cluster) == ["this primary is a standby"]);
+    let blames_log = |cluster: &Cluster| {
+        list_causes(cluster).iter().filter(|cause| cause.contains("disks are not full")).count() == PRIMARY_COUNT
+    };
+    let primary_index = cluster.wait_for_active();
+    cluster.is_server_paused = [true; SERVER_COUNT];
+    cluster.submit_request(primary_index, create_request(&[create_insert(1, 1)]));
+    cluster.wait_until(blames_log);
+    (0..PRIMARY_COUNT).for_each(|index| cluster.restart_primary(index));
+    cluster.run_for(Duration::from_secs(1));
+    assert!(blames_log(&cluster), "{:?}", list_causes(&cluster));
 }
 
 #[test]

@@ -75,10 +75,45 @@ fn load_rows_up_to_the_operation_limit() {
         let request = Request::Commit { transactions, precondition: Precondition::default() };
         cluster.execute_request(request).map_err(|error| error.get_status())
     };
-    assert_eq!(load_rows(250_001), Err(413));
+    assert_eq!(load_rows(1_000_001), Err(413));
     assert_eq!(load_rows(100_000), Ok(Version::new(1, 1)));
     assert_eq!(load_rows(1), Err(409));
     assert_eq!(cluster.read_rows("issues").as_array().unwrap().len(), 100_000);
+}
+
+#[test]
+fn refuse_a_repeated_key_in_a_large_transaction() {
+    let mut cluster = Cluster::start(4);
+    let rows: Vec<[u64; 2]> = (0..20_000).chain([7]).map(|id| [1, id]).collect();
+    let json = json!({"table": "issues", "columns": ["team_id", "id"], "rows": rows}).to_string();
+    let transactions = vec![Transaction::from_json(Format::Load, json.into())];
+    let outcome = cluster.execute_request(Request::Commit { transactions, precondition: Precondition::default() });
+    assert_eq!(outcome.map_err(|error| error.get_code()), Err("duplicate_key"));
+}
+
+#[test]
+fn apply_or_reject_a_large_transaction_with_updates_as_a_whole() {
+    const ROW_COUNT: u64 = 20_000;
+    let mut cluster = Cluster::start(4);
+    let inserts: Vec<_> = (0..ROW_COUNT).map(|id| create_insert(id, id % 3)).collect();
+    assert_eq!(cluster.commit_operations(&inserts), Ok(Version::new(1, 1)));
+    let old_rows = cluster.read_rows("issues");
+    let get_title = |id: u64| id.is_multiple_of(2).then(|| format!("title {id}"));
+    let create_operation = |id: u64| match id % 5 {
+        0 => create_delete(id),
+        _ => create_update(id, json!({"title": get_title(id)})),
+    };
+    let mut operations: Vec<_> = (0..ROW_COUNT).map(create_operation).collect();
+    operations.push(create_update(ROW_COUNT, json!({"title": "missing"})));
+    assert_eq!(cluster.commit_operations(&operations).map_err(|error| error.get_status()), Err(409));
+    assert_eq!(cluster.read_rows("issues"), old_rows);
+
+    operations[ROW_COUNT as usize] = create_insert(ROW_COUNT, 0);
+    assert_eq!(cluster.commit_operations(&operations), Ok(Version::new(1, 2)));
+    let updated_rows = (0..ROW_COUNT).filter(|id| id % 5 != 0).map(|id| json!([id, id % 3, get_title(id), 2]));
+    let mut expected: Vec<_> = updated_rows.chain([json!([ROW_COUNT, 0, null, 2])]).collect();
+    expected.sort_by_cached_key(ToString::to_string);
+    assert_eq!(cluster.read_rows("issues"), json!(expected));
 }
 
 #[test]
@@ -98,9 +133,9 @@ fn pace_records_by_the_commit_interval() {
     assert_eq!(cluster.metrics[primary_index].committed_record_index.get(), 32);
 }
 
-/// A hop takes 10 ms on average in simulated time. A path through the writer would take six of them.
+/// A hop takes 10 ms on average in simulated time. The leader's own answer would take four.
 #[test]
-fn commit_in_five_hops() {
+fn commit_in_three_hops() {
     let mut cluster = Cluster::start(7);
     let primary_index = cluster.wait_for_active();
     cluster.network.conditions.delay_max = Duration::from_millis(20);
@@ -111,7 +146,7 @@ fn commit_in_five_hops() {
         cluster.wait_until(|cluster| cluster.responses.contains_key(&request_id))
     };
     let mean_latency = (1..=300).map(measure_commit).sum::<Duration>() / 300;
-    assert!(mean_latency < Duration::from_millis(55), "{mean_latency:?}");
+    assert!(mean_latency < Duration::from_millis(33), "{mean_latency:?}");
 }
 
 #[test]
@@ -131,4 +166,28 @@ fn replay_an_idempotency_key_across_restarts_until_it_expires() {
     for primary in &cluster.primaries {
         assert_eq!(primary.get_replica().get_store().get_row_count(SYSTEM_TABLE), 1);
     }
+}
+
+#[test]
+fn refuse_a_reused_key_and_members_that_would_be_ignored() {
+    let mut cluster = Cluster::start(8);
+    let mut commit_json = |json: &'static str| {
+        let transactions = vec![Transaction::from_json(Format::Operations, json.into())];
+        let request = Request::Commit { transactions, precondition: Precondition::default() };
+        cluster.execute_request(request).map_err(|error| error.get_code())
+    };
+    #[rustfmt::skip]
+    let cases = [
+        (r#"{"idempotency_key":"a","operations":[{"op":"insert","table":"issues","row":{"id":1,"team_id":2}}]}"#, Ok(1)),
+        (r#"{"operations": [{"table": "issues", "op": "insert", "row": {"team_id": 2, "id": 1}}], "idempotency_key": "a"}"#, Ok(1)),
+        (r#"{"idempotency_key":"a","operations":[]}"#, Ok(1)),
+        (r#"{"idempotency_key":"a","operations":[{"op":"insert","table":"issues","row":{"id":2,"team_id":1}}]}"#, Err("idempotency_key_reused")),
+        (r#"{"idempotencyKey":"b","operations":[]}"#, Err("malformed_request")),
+        (r#"{"operations":[{"op":"delete","table":"issues","key":{"id":1},"where":{"team_id":3}}]}"#, Err("malformed_request")),
+        (r#"{"operations":[{"op":"delete","table":"issues","key":{"id":1},"set":{"team_id":3}}]}"#, Err("malformed_request")),
+    ];
+    for (json, expected_position) in cases {
+        assert_eq!(commit_json(json).map(|version| version.position), expected_position, "{json}");
+    }
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 2, null, 2]]));
 }

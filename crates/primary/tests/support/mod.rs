@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use livejoin_cluster::block_on_local;
+use livejoin_runtime::block_on_local;
 use reqwest::{Client, RequestBuilder};
 use tempfile::TempDir;
 use tokio::net::TcpStream;

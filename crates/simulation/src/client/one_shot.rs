@@ -49,10 +49,10 @@ impl OneShotClient {
     /// The minimum version is that of the newest commit, as for a client that reads its own write.
     fn start_query(&mut self, cluster: &mut Cluster, rules: &Rules<'_>) {
         let (node, random) = (cluster.choose_node(Role::Gateway), &mut cluster.network.random);
-        let view = View::generate(View::generate_user_id(random), cluster.config.team_count, random);
+        let view = View::generate(View::generate_user_id(random), &cluster.config, random);
         let commit_id = rules.history.get_head().commit.saturating_sub(random.random_range(0..3));
         let minimum_version = rules.history.commits[commit_id].version;
-        let (query, params) = (view.get_name().to_owned(), view.encode_parameters());
+        let (query, params) = (view.query.get_name().to_owned(), view.encode_parameters().into());
         let request = QueryRequest { query, params, minimum_version: Some(minimum_version) };
         let start_count = cluster.hosts[node].start_count;
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };

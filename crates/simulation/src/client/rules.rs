@@ -9,7 +9,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::ResetReason;
 
-use crate::model::{History, RecordId, ResultRow, View};
+use crate::model::{Deployment, History, Query, RecordId, ResultRow, View};
 
 pub struct Rules<'a> {
     pub history: &'a History,
@@ -123,8 +123,11 @@ impl Rules<'_> {
             ),
             Some(reason) => {
                 let is_allowed = match reason {
-                    ResetReason::Rewind => interval.is_discarded() && interval.has_touched_stream(self.partition_count),
-                    ResetReason::QueryChanged => interval.has_changed_query(),
+                    ResetReason::Rewind => {
+                        interval.is_discarded()
+                            && (interval.has_touched_stream(self.partition_count) || interval.has_later_routing())
+                    }
+                    ResetReason::QueryChanged => interval.has_changed_query() || interval.has_switched_routing(),
                     ResetReason::Expired => interval.get_superseded_time() + self.resume_window <= self.now,
                     ResetReason::FrontierViolation => self.has_late_message,
                     ResetReason::UnknownHistory => false,
@@ -181,21 +184,44 @@ impl<'a> Interval<'a> {
         history.find_records(*old_version).iter().all(is_query_changed) || self.is_discarded() && is_result_discarded()
     }
 
+    /// A PostgreSQL source may write a commit's changes at later positions, so any stream may be touched there. So may
+    /// the clock.
     fn has_touched_stream(&self, partition_count: u32) -> bool {
-        self.list_forks().any(|(position, previous)| {
-            let commits = self.history.list_commit_ancestors(self.history.records[previous].commit);
-            let discarded = commits.take_while(|(_, commit)| commit.version.position > position);
-            let mut changes = discarded.flat_map(|(_, commit)| &commit.changes);
-            changes.any(|&(table, team_id)| self.transition.view.reads_stream(table, team_id, partition_count))
-        })
+        self.history.is_postgres
+            || self.transition.view.query == Query::Overdue
+            || self.list_forks().any(|(position, previous)| {
+                let commits = self.history.list_commit_ancestors(self.history.records[previous].commit);
+                let discarded = commits.take_while(|(_, commit)| commit.version.position > position);
+                let mut changes = discarded.flat_map(|(_, commit)| &commit.changes);
+                changes.any(|&(table, team_id)| self.transition.view.reads_stream(table, team_id, partition_count))
+            })
+    }
+
+    /// Returns whether the view may read a routing that lacks the rows at the surviving position.
+    fn has_later_routing(&self) -> bool {
+        let deployment = self.history.records[self.new_record].deployment;
+        self.transition.view.get_routing_position(deployment) > self.surviving_position
     }
 
     fn has_changed_query(&self) -> bool {
-        let Transition { view, old_version, .. } = *self.transition;
-        let definition = view.get_definition(self.history.records[self.new_record].deployment);
+        let view = self.transition.view;
+        let describe_query =
+            |deployment: Deployment| (view.get_definition(deployment), view.list_table_ids(deployment));
+        let description = describe_query(self.history.records[self.new_record].deployment);
+        self.list_deployments().any(|deployment| describe_query(deployment) != description)
+    }
+
+    /// Returns whether the view has switched to a routing that lacks the rows of the old version.
+    fn has_switched_routing(&self) -> bool {
+        let positions = self.list_deployments().map(|deployment| self.transition.view.get_routing_position(deployment));
+        let positions: Vec<u64> = positions.collect();
+        positions.array_windows().any(|&[newer, older]| newer != older && newer > self.surviving_position)
+    }
+
+    /// Returns the deployment at each record from the new version back to the old one.
+    fn list_deployments(&self) -> impl Iterator<Item = Deployment> {
         let records = self.history.list_record_ancestors(self.new_record);
-        let mut records = records.take_while(|record| record.point.version >= old_version);
-        records.any(|record| view.get_definition(record.deployment) != definition)
+        records.take_while(|record| record.point.version >= self.transition.old_version).map(|record| record.deployment)
     }
 
     /// Returns when the log first moved past the old version, or past its surviving position if it was discarded.
@@ -215,7 +241,7 @@ mod tests {
     use livejoin_protocol::writer::{WriterRequest, WriterResponse};
 
     use super::*;
-    use crate::model::{Query, Variant};
+    use crate::model::Variant;
 
     fn commit_record(history: &mut History, version: (u32, u64), variant: Variant) {
         let (previous, version) = (history.get_head().point, Version::from(version));

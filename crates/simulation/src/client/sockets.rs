@@ -58,7 +58,7 @@ impl Sockets {
 impl ClientTransport for Sockets {
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability {
         let socket = self.get_socket_mut(connection);
-        socket.messages.extend(messages.iter().map(<[u8]>::to_vec));
+        socket.messages.extend(messages.iter().map(|message| message.to_vec()));
         socket.is_blocked |= socket.is_full;
         if socket.is_blocked { Writability::Blocked } else { Writability::Writable }
     }

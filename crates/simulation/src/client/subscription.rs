@@ -26,7 +26,7 @@ impl Subscription {
     }
 
     pub fn create_request(&self, id: u64) -> SubscriptionRequest {
-        let (query, params) = (self.view.get_name().to_owned(), self.view.encode_parameters());
+        let (query, params) = (self.view.query.get_name().to_owned(), self.view.encode_parameters().into());
         SubscriptionRequest { id, query, params, resume: self.token.clone() }
     }
 

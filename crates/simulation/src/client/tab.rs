@@ -6,7 +6,7 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_gateway::{ConnectionId, Gateway, Termination};
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, ResumeToken, ServerMessage, SubscriptionResult};
+use livejoin_protocol::client::{ClientMessage, ResumeToken, ServerMessage, StaleCause, SubscriptionResult};
 use livejoin_protocol::view::ResetReason;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -28,6 +28,9 @@ pub struct TabStatistics {
     pub received_result_count: u64,
     pub resume_count: u64,
     pub connection_count: u64,
+    pub suspension_count: u64,
+    /// The `stale` messages.
+    pub stale_count: u64,
     /// By reason.
     pub reset_counts: BTreeMap<String, u64>,
     /// By code.
@@ -41,6 +44,7 @@ struct Connection {
     version: Option<Version>,
     /// The versions of the unanswered `sync` messages.
     syncs: BTreeSet<Version>,
+    stale_cause: Option<StaleCause>,
 }
 
 pub struct Tab {
@@ -51,6 +55,8 @@ pub struct Tab {
     pub offline_until: Duration,
     /// The only gateway that the tab connects to. Without one, each attempt picks a random gateway.
     pub gateway_node: Option<usize>,
+    /// Without a value, the connections alternate.
+    pub accepts_suspension: Option<bool>,
     user_id: i64,
     connection: Option<Connection>,
     subscriptions: BTreeMap<u64, Subscription>,
@@ -67,6 +73,7 @@ impl Tab {
             stalled_until: Duration::ZERO,
             offline_until: Duration::ZERO,
             gateway_node: None,
+            accepts_suspension: Some(false),
             user_id,
             connection: None,
             subscriptions: BTreeMap::new(),
@@ -80,6 +87,10 @@ impl Tab {
         self.connection.as_ref()?.version
     }
 
+    pub fn get_stale_cause(&self) -> Option<StaleCause> {
+        self.connection.as_ref()?.stale_cause
+    }
+
     pub fn subscribe(&mut self, views: impl IntoIterator<Item = View>) {
         let first_id = self.next_subscription_id;
         for view in views {
@@ -91,10 +102,10 @@ impl Tab {
     }
 
     pub fn subscribe_at_random(&mut self, cluster: &mut Cluster) {
-        let (random, team_count) = (&mut cluster.network.random, cluster.config.team_count);
+        let (random, config) = (&mut cluster.network.random, &cluster.config);
         let count = random.random_range(1..=3).min(SUBSCRIPTION_COUNT_MAX.saturating_sub(self.subscriptions.len()));
         let user_id = self.user_id;
-        self.subscribe((0..count).map(|_| View::generate(user_id, team_count, random)));
+        self.subscribe((0..count).map(|_| View::generate(user_id, config, random)));
     }
 
     pub fn request_sync(&mut self, version: Version) {
@@ -128,7 +139,8 @@ impl Tab {
         };
         let mut syncs = connection.syncs.iter().filter(|version| Some(**version) > connection.version);
         let sync_error = || syncs.next().map(|version| format!("the sync to {version} is not answered"));
-        let error = self.subscriptions.values().find_map(find_error).or_else(sync_error)?;
+        let stale_error = || connection.stale_cause.map(|cause| format!("the connection is stale: {cause:?}"));
+        let error = self.subscriptions.values().find_map(find_error).or_else(sync_error).or_else(stale_error)?;
         Some(format!("at {:?} on node {}, {error}", connection.version, connection.socket.node))
     }
 
@@ -190,11 +202,17 @@ impl Tab {
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };
         let Ok(id) = gateway.open_connection(&endpoint) else { return };
         tracing::debug!(node, ?id, "connected");
-        self.connection =
-            Some(Connection { socket: SocketAddress { node, start_count, id }, version: None, syncs: BTreeSet::new() });
+        self.connection = Some(Connection {
+            socket: SocketAddress { node, start_count, id },
+            version: None,
+            syncs: BTreeSet::new(),
+            stale_cause: None,
+        });
         self.statistics.connection_count += 1;
         let reset_differences = (self.user_id as u64 + self.statistics.connection_count).is_multiple_of(2);
-        self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id), reset_differences }];
+        let is_suspension_turn = (self.user_id as u64 + self.statistics.connection_count / 2).is_multiple_of(2);
+        let suspension = self.accepts_suspension.unwrap_or(is_suspension_turn);
+        self.outbox = vec![ClientMessage::Hello { token: sign_token(self.user_id), reset_differences, suspension }];
         self.request_subscriptions(0);
         self.send_messages(cluster);
     }
@@ -250,6 +268,16 @@ impl Tab {
                     None => assert!(self.unsubscribed_ids.contains(&id), "error {code} for ended subscription {id}"),
                 }
                 *self.statistics.error_counts.entry(code).or_default() += 1;
+            }
+            ServerMessage::Stale(staleness) => {
+                let old_cause = connection.stale_cause.replace(staleness.cause);
+                assert_ne!(old_cause, connection.stale_cause, "duplicate: the cause of `stale` has not changed");
+                self.statistics.stale_count += 1;
+            }
+            ServerMessage::Current => assert!(connection.stale_cause.take().is_some(), "duplicate: `current`"),
+            ServerMessage::Suspended { id, .. } => {
+                self.subscriptions.entry(id).and_modify(|subscription| subscription.is_active = false);
+                self.statistics.suspension_count += 1;
             }
             message => panic!("unjustified error: {message:?}"),
         }

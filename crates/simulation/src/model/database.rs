@@ -43,7 +43,17 @@ pub enum Column {
 const COLUMN_NAMES: [&str; 10] =
     ["id", "team_id", "weight", "name", "user_id", "assignee_id", "priority", "estimate", "issue_id", "score"];
 
+impl Column {
+    pub fn get_name(self) -> &'static str {
+        COLUMN_NAMES[self as usize]
+    }
+}
+
 impl Table {
+    /// Above every discriminant.
+    pub const COUNT: usize = Self::Comments as usize + 1;
+    pub const ALL: [Self; 6] =
+        [Self::Receipts, Self::Priorities, Self::Users, Self::Members, Self::Issues, Self::Comments];
     pub const PARTITIONED: [Self; 4] = [Self::Users, Self::Members, Self::Issues, Self::Comments];
 
     pub fn get_stream(self, team_id: i64, partition_count: u32) -> StreamId {
@@ -52,6 +62,15 @@ impl Table {
             false => PartitionId(0),
         };
         StreamId { table: TableId(self as u32), partition }
+    }
+
+    pub fn get_name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
+    pub fn list_all_columns(self) -> Vec<Column> {
+        let estimate = (self == Self::Issues).then_some(Column::Estimate);
+        [Column::Id].into_iter().chain(self.list_columns().iter().copied()).chain(estimate).collect()
     }
 
     /// Omits `Id` and `Estimate`.
@@ -79,9 +98,21 @@ impl Row {
         self.values[column as usize]
     }
 
+    /// Returns PostgreSQL's text form of a value.
+    pub fn format_value(&self, column: Column) -> Option<String> {
+        self.get_value(column).map(|value| if column == Column::Name { format_name(value) } else { value.to_string() })
+    }
+
     pub fn get_estimate(&self, deployment: Deployment) -> Option<i64> {
         self.get_value(Column::Estimate).filter(|_| self.estimate_generation == deployment.estimate_generation)
     }
+}
+
+#[derive(Clone, Copy)]
+pub struct RowChange {
+    pub table: Table,
+    pub old_row: Option<Row>,
+    pub new_row: Option<Row>,
 }
 
 pub fn format_name(value: i64) -> String {
@@ -119,7 +150,7 @@ impl Operation {
             (COLUMN_NAMES[column as usize].to_owned(), value)
         };
         let mut values: Map<_, _> = self.assignments.iter().map(encode_assignment).collect();
-        let table = format!("{:?}", self.table).to_lowercase();
+        let table = self.table.get_name();
         match self.action {
             Action::Insert => {
                 values.insert("id".to_owned(), json!(self.id));
@@ -134,7 +165,9 @@ impl Operation {
 /// A clone shares every table until it is changed.
 #[derive(Clone, Default)]
 pub struct Database {
-    tables: [Rc<BTreeMap<i64, Row>>; Table::Comments as usize + 1],
+    tables: [Rc<BTreeMap<i64, Row>>; Table::COUNT],
+    /// The value of `now()`.
+    pub unix_time_us: Option<i64>,
 }
 
 impl Database {
@@ -150,28 +183,46 @@ impl Database {
         deployment: Deployment,
     ) -> Option<(Self, Vec<(Table, i64)>)> {
         let (mut database, mut changes) = (self.clone(), Vec::new());
-        for Operation { action, table, id, assignments } in operations {
-            let rows = Rc::make_mut(&mut database.tables[*table as usize]);
-            let old_row = rows.remove(id);
-            if old_row.is_some() == (*action == Action::Insert) {
-                return None;
-            }
-            let mut row = old_row.unwrap_or_default();
-            row.values[Column::Id as usize] = Some(*id);
-            for &(column, value) in assignments {
-                row.values[column as usize] = value;
-                if column == Column::Estimate {
-                    row.estimate_generation =
-                        deployment.variant.has_estimates().then_some(deployment.estimate_generation)?;
-                }
-            }
-            if *action != Action::Delete && rows.insert(row.get_value(Column::Id)?, row).is_some() {
-                return None;
-            }
+        for operation in operations {
+            let RowChange { table, old_row, new_row } = database.apply_operation(operation, deployment)?;
             changes
-                .extend(old_row.iter().chain([&row]).map(|row| (*table, row.get_value(Column::TeamId).unwrap_or(0))));
+                .extend(old_row.iter().chain(&new_row).map(|row| (table, row.get_value(Column::TeamId).unwrap_or(0))));
         }
         Some((database, changes))
+    }
+
+    /// Returns `None`, and changes nothing, if `operation` is invalid.
+    pub fn apply_operation(&mut self, operation: &Operation, deployment: Deployment) -> Option<RowChange> {
+        let Operation { action, table, id, assignments } = operation;
+        let rows = Rc::make_mut(&mut self.tables[*table as usize]);
+        let old_row = rows.get(id).copied();
+        if old_row.is_some() == (*action == Action::Insert) {
+            return None;
+        }
+        let mut row = old_row.unwrap_or_default();
+        row.values[Column::Id as usize] = Some(*id);
+        for &(column, value) in assignments {
+            row.values[column as usize] = value;
+            if column == Column::Estimate {
+                row.estimate_generation =
+                    deployment.variant.has_estimates().then_some(deployment.estimate_generation)?;
+            }
+        }
+        let new_id = row.get_value(Column::Id).filter(|new_id| new_id == id || !rows.contains_key(new_id))?;
+        let new_row = (*action != Action::Delete).then_some(row);
+        rows.remove(id);
+        rows.extend(new_row.map(|row| (new_id, row)));
+        Some(RowChange { table: *table, old_row, new_row })
+    }
+
+    pub fn clear_table(&mut self, table: Table) {
+        self.tables[table as usize] = Rc::default();
+    }
+
+    pub fn increment_column(&mut self, table: Table, column: Column) {
+        for row in Rc::make_mut(&mut self.tables[table as usize]).values_mut() {
+            row.values[column as usize] = row.get_value(column).map(|value| value + 1);
+        }
     }
 }
 

@@ -3,18 +3,23 @@
 //! Writers' messages tell which records exist and which transaction is at each position; the model applies those
 //! transactions itself. A record counts as committed as soon as any log server says so to anyone. From then on every
 //! such statement must agree with it, or a committed record was lost.
+//!
+//! With a PostgreSQL source, the state at each record is instead that of the modeled server at the record's LSN.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
-use livejoin_data::{ChangeReader, Row};
+use livejoin_data::{CLOCK_STREAM, ChangeReader, Row};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{Batch, FeedStart, ReaderResponse};
 use livejoin_protocol::record::{Part, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{WriterRequest, WriterResponse};
 
-use super::{Database, Deployment, Operation, Table, Variant};
+use super::ticks::{Tick, decode_ticks};
+use super::{Database, Deployment, Operation, Table};
+use crate::postgres::{POSTGRES_EPOCH_UNIX_US, UpstreamCommit};
 
 /// An index into `History::records`.
 pub type RecordId = usize;
@@ -28,7 +33,19 @@ pub struct Commit {
     pub database: Database,
     /// The table and the team of every changed row.
     pub changes: Vec<(Table, i64)>,
-    previous: Option<CommitId>,
+    pub upstream_commit: Option<Rc<UpstreamCommit>>,
+    pub(super) previous: Option<CommitId>,
+}
+
+/// What a record of a PostgreSQL source must show.
+#[derive(Clone)]
+pub struct UpstreamState {
+    /// The server's newest commit at the record's position.
+    pub commit: Rc<UpstreamCommit>,
+    /// A position is an LSN plus this.
+    pub lsn_offset: u64,
+    /// Whether the record deploys a snapshot. Any other must continue the server's history that the log has.
+    pub is_snapshot: bool,
 }
 
 pub struct CommittedRecord {
@@ -51,8 +68,13 @@ pub struct History {
     pub chain: Vec<RecordId>,
     /// Whether the log was ever restored from a backup. Only then can two records have the same version.
     pub has_lost_records: bool,
+    pub is_postgres: bool,
+    /// By the hash of a proposed record. A record without an entry shows the same state as its predecessor.
+    pub upstream_states: BTreeMap<u64, UpstreamState>,
     /// The transaction at each position of the parts of `receipts`, by checksum.
     receipts: BTreeMap<u64, Vec<(u64, usize)>>,
+    /// The changes in the parts of the clock, by checksum.
+    ticks: BTreeMap<u64, Vec<Tick>>,
     /// By hash, with their id once they are committed.
     proposed_records: BTreeMap<u64, (Record, Option<RecordId>)>,
     record_ids: BTreeMap<Version, Vec<RecordId>>,
@@ -73,11 +95,21 @@ impl Default for History {
         };
         Self {
             transactions: Vec::new(),
-            commits: vec![Commit { version, transaction_id: None, database, changes: Vec::new(), previous: None }],
+            commits: vec![Commit {
+                version,
+                transaction_id: None,
+                database,
+                changes: Vec::new(),
+                upstream_commit: None,
+                previous: None,
+            }],
             records: vec![origin],
             chain: vec![0],
             has_lost_records: false,
+            is_postgres: false,
+            upstream_states: BTreeMap::new(),
             receipts: BTreeMap::new(),
+            ticks: BTreeMap::new(),
             proposed_records: BTreeMap::new(),
             record_ids: BTreeMap::new(),
             applied_times: Vec::new(),
@@ -124,17 +156,28 @@ impl History {
         commit.expect("the first commit is at position 0").0
     }
 
+    /// Goes back to the records of a backup. The later indexes will belong to other records.
+    pub fn restore_chain(&mut self, chain: Vec<RecordId>) {
+        self.applied_times.truncate(chain.len());
+        self.chain = chain;
+        self.has_lost_records = true;
+    }
+
     pub fn observe_applied_index(&mut self, record_index: usize, now: Duration) {
         self.applied_times.resize(self.applied_times.len().max(record_index + 1), now);
     }
 
     pub fn observe_message(&mut self, message: &Message, now: Duration) {
         match message {
-            Message::WriterRequest(WriterRequest::StoreParts { parts, .. }) => {
-                parts.iter().for_each(|part| self.observe_part(part));
+            Message::WriterRequest(WriterRequest::StoreParts { batches, .. }) => {
+                batches.iter().flat_map(|batch| batch.iterate_parts()).for_each(|part| self.observe_part(&part));
+            }
+            Message::WriterRequest(WriterRequest::AppendWithParts { record, parts }) => {
+                parts.iterate_parts().for_each(|part| self.observe_part(&part));
+                self.observe_proposal(record);
             }
             Message::WriterRequest(WriterRequest::Append(record) | WriterRequest::AppendWhenStored(record)) => {
-                self.proposed_records.entry(record.compute_point().hash).or_insert_with(|| (record.clone(), None));
+                self.observe_proposal(record);
             }
             Message::WriterResponse(WriterResponse::Committed { head })
             | Message::ReaderResponse(ReaderResponse::HeadConfirmed { head, .. }) => self.observe_commit(*head, now),
@@ -149,8 +192,15 @@ impl History {
         }
     }
 
+    fn observe_proposal(&mut self, record: &Record) {
+        self.proposed_records.entry(record.compute_point().hash).or_insert_with(|| (record.clone(), None));
+    }
+
     fn observe_part(&mut self, part: &Part) {
-        if part.stream == Table::Receipts.get_stream(0, 1) {
+        if part.stream == CLOCK_STREAM {
+            self.ticks.insert(part.compute_id().checksum, decode_ticks(part));
+        }
+        if !self.is_postgres && part.stream == Table::Receipts.get_stream(0, 1) {
             let get_receipt = |change: livejoin_data::Change<'_>| {
                 (change.position, Row::new(change.key).get(0).as_integer().expect("an id is an integer") as usize)
             };
@@ -178,18 +228,31 @@ impl History {
     /// Applies `record` to the head, and returns its id.
     fn apply_record(&mut self, record: &Record, now: Duration) -> RecordId {
         let CommittedRecord { mut commit, mut deployment, .. } = *self.get_head();
+        let entries = if let RecordBody::Commits(entries) = &record.body { &entries[..] } else { &[] };
+        let clock_entries = entries.iter().filter(|entry| entry.stream == CLOCK_STREAM);
+        let ticks = &mut clock_entries.flat_map(|entry| &self.ticks[&entry.checksum]).copied().collect();
         match &record.body {
             RecordBody::Fork => commit = self.find_commit_at(commit, record.version.position),
-            RecordBody::Deploy(application) => deployment = deployment.deploy_variant(Variant::decode(application)),
+            body if self.is_postgres => {
+                if let RecordBody::Deploy(application) = body {
+                    deployment = Deployment::decode_upstream(application);
+                }
+                if let Some(state) = self.upstream_states.get(&record.compute_point().hash).cloned() {
+                    commit = self.apply_upstream_state(commit, record.version, &state, ticks, deployment);
+                }
+            }
+            RecordBody::Deploy(application) => deployment = deployment.deploy_application(application),
             RecordBody::Commits(entries) => {
                 let receipts = entries.iter().filter_map(|entry| self.receipts.get(&entry.checksum)).flatten();
                 for (position, transaction_id) in receipts.copied().collect::<Vec<_>>() {
                     let version = Version::new(record.version.timeline, position);
                     assert!(record.previous.version < version && version <= record.version, "{version} in {record:?}");
+                    commit = self.apply_ticks(commit, ticks, version);
                     commit = self.apply_transaction(commit, version, transaction_id, deployment);
                 }
             }
         }
+        commit = self.apply_ticks(commit, ticks, record.version);
         let (point, is_fork, id) = (record.compute_point(), record.body == RecordBody::Fork, self.records.len());
         tracing::debug!(?now, index = point.index, version = %point.version, ?deployment, "committed");
         let previous = Some(self.get_head_id());
@@ -197,6 +260,44 @@ impl History {
         self.records.push(CommittedRecord { point, is_fork, commit, deployment, committed_at, previous });
         self.record_ids.entry(point.version).or_default().push(id);
         id
+    }
+
+    /// Adds the server's commits between `previous` and `state`, which is that of the record at `version`.
+    fn apply_upstream_state(
+        &mut self,
+        mut previous: CommitId,
+        version: Version,
+        state: &UpstreamState,
+        ticks: &mut VecDeque<Tick>,
+        deployment: Deployment,
+    ) -> CommitId {
+        let mut new_commits = vec![(version.position, &state.commit)];
+        if !state.is_snapshot {
+            let applied = self.commits[previous].upstream_commit.as_ref().expect("a stream follows a snapshot");
+            let unapplied = state.commit.list_ancestors().take_while(|commit| !Rc::ptr_eq(commit, applied));
+            new_commits = unapplied.map(|commit| (commit.end_lsn + state.lsn_offset, commit)).collect();
+            let is_continuous = new_commits.last().is_none_or(|(_, oldest)| oldest.previous.is_some());
+            assert!(is_continuous, "missing reload: {version} continues a history that the server has lost");
+        }
+        for (position, commit) in new_commits.into_iter().rev() {
+            previous = self.apply_ticks(previous, ticks, Version::new(version.timeline, position));
+            let mut database = commit.database.clone();
+            database.unix_time_us = self.commits[previous].database.unix_time_us;
+            // The stream omits a commit without changes.
+            let is_time_behind =
+                !commit.changes.is_empty() && database.unix_time_us < Some(POSTGRES_EPOCH_UNIX_US + commit.time_us);
+            assert!(!(is_time_behind && deployment.variant.has_overdue()), "time order: {version} precedes its commit");
+            self.commits.push(Commit {
+                version: Version::new(version.timeline, position),
+                transaction_id: None,
+                database,
+                changes: Vec::new(),
+                upstream_commit: Some(commit.clone()),
+                previous: Some(previous),
+            });
+            previous = self.commits.len() - 1;
+        }
+        previous
     }
 
     fn apply_transaction(
@@ -214,7 +315,14 @@ impl History {
         else {
             panic!("invalid transaction committed: {operations:?} at {version}");
         };
-        self.commits.push(Commit { version, transaction_id: Some(id), database, changes, previous: Some(previous) });
+        self.commits.push(Commit {
+            version,
+            transaction_id: Some(id),
+            database,
+            changes,
+            upstream_commit: None,
+            previous: Some(previous),
+        });
         self.commits.len() - 1
     }
 }

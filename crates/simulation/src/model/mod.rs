@@ -6,8 +6,9 @@ mod application;
 mod database;
 mod history;
 mod queries;
+mod ticks;
 
 pub use application::{Deployment, Variant};
-pub use database::{Column, Database, Operation, Table, generate_transaction};
-pub use history::{History, RecordId};
+pub use database::{Column, Database, Operation, Row, RowChange, Table, generate_transaction};
+pub use history::{History, RecordId, UpstreamState};
 pub use queries::{Query, ResultRow, View};

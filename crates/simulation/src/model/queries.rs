@@ -1,15 +1,15 @@
 //! The application's queries, evaluated from scratch by nested loops.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use serde_json::{Value, json};
 
 use super::database::Column::{AssigneeId, Id, IssueId, Name, Priority, Score, TeamId, UserId, Weight};
-use super::database::{Row, USER_COUNT, format_name};
+use super::database::{Column, Row, USER_COUNT, format_name};
 use super::{Database, Deployment, Table};
-use crate::config::choose_value;
+use crate::config::{SimulationConfig, choose_value};
 
 pub type ResultRow = Vec<Value>;
 
@@ -18,7 +18,11 @@ pub enum Query {
     /// Joins three streams, with an aggregate and a limit. Deploys change it.
     Board,
     IssueCounts,
-    /// Joins a stream with an unpartitioned table.
+    /// Window functions: the first rows per group, with their numbers and a total.
+    RankedIssues,
+    /// A recursive query over a graph with cycles.
+    LinkedIssues,
+    /// Joins a stream with an unpartitioned table, which a writer may route through the issues.
     Weights,
     /// Reads every partition of a table.
     TeamScores,
@@ -29,6 +33,40 @@ pub enum Query {
     /// Fails while a score is zero. Deploys remove it.
     Ratios,
     Constant,
+    /// Compares with a bound that repeats every 10 s of the log's time. Deploys add and remove it.
+    Overdue,
+    /// Routes comments by the team of their issue, whatever their own. Deploys change its columns.
+    Threads,
+    /// Routes issues and their comments by a column other than the partition column.
+    Triage,
+    /// Routes through two levels of parents. Deploys remove it.
+    Inbox,
+    /// Routes issues and their comments to every team that has commented on them.
+    Related,
+}
+
+impl Query {
+    pub const ROUTED: [Self; 5] = [Self::Threads, Self::Triage, Self::Inbox, Self::Related, Self::Weights];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Board => "board",
+            Self::IssueCounts => "issue_counts",
+            Self::RankedIssues => "ranked_issues",
+            Self::LinkedIssues => "linked_issues",
+            Self::Weights => "weights",
+            Self::TeamScores => "team_scores",
+            Self::Roster => "roster",
+            Self::PrivateComments => "private_comments",
+            Self::Ratios => "ratios",
+            Self::Constant => "constant",
+            Self::Overdue => "overdue",
+            Self::Threads => "threads",
+            Self::Triage => "triage",
+            Self::Inbox => "inbox",
+            Self::Related => "related",
+        }
+    }
 }
 
 /// A query, its parameter, and the user that its guard checks.
@@ -44,59 +82,89 @@ impl View {
         random.random_range(0..USER_COUNT)
     }
 
-    pub fn generate(user_id: i64, team_count: i64, random: &mut impl Rng) -> Self {
+    pub fn generate(user_id: i64, config: &SimulationConfig, random: &mut impl Rng) -> Self {
         use Query::{Board, Constant, IssueCounts, PrivateComments, Ratios, Roster, TeamScores, Weights};
-        let queries =
-            [Board, Board, Board, IssueCounts, Weights, TeamScores, Roster, PrivateComments, Ratios, Constant];
-        Self { query: choose_value(random, &queries), team_id: random.random_range(0..team_count), user_id }
-    }
-
-    pub fn get_name(self) -> &'static str {
-        ["board", "issue_counts", "weights", "team_scores", "roster", "private_comments", "ratios", "constant"]
-            [self.query as usize]
+        let queries: &[Query] = match config.has_routed_views && random.random_bool(0.4) {
+            true => &Query::ROUTED,
+            false if config.has_routed_views && random.random_bool(0.2) => &[Query::Overdue],
+            false => {
+                &[Board, Board, Board, IssueCounts, Weights, TeamScores, Roster, PrivateComments, Ratios, Constant]
+            }
+        };
+        let mut query = choose_value(random, queries);
+        if query == Board && config.has_routed_views {
+            query = choose_value(random, &[Board, Board, Query::RankedIssues, Query::LinkedIssues]);
+        }
+        Self { query, team_id: random.random_range(0..config.team_count), user_id }
     }
 
     pub fn encode_parameters(self) -> Value {
-        if matches!(self.query, Query::TeamScores | Query::Constant) {
-            json!({})
-        } else {
-            json!({"team_id": self.team_id})
+        match self.query {
+            Query::TeamScores | Query::Constant => json!({}),
+            Query::Triage => json!({"priority": self.team_id}),
+            _ => json!({"team_id": self.team_id}),
         }
     }
 
+    /// Returns the newest position from which a routing that the view reads is complete, or 0 if it reads none.
+    pub fn get_routing_position(self, deployment: Deployment) -> u64 {
+        let index = Query::ROUTED.iter().position(|&query| query == self.query);
+        index.map_or(0, |index| deployment.routing_positions[index])
+    }
+
     pub fn is_ordered(self) -> bool {
-        matches!(self.query, Query::Board | Query::TeamScores | Query::Roster)
+        matches!(
+            self.query,
+            Query::Board | Query::TeamScores | Query::Roster | Query::RankedIssues | Query::LinkedIssues
+        )
     }
 
     pub fn list_tables(self) -> &'static [Table] {
         match self.query {
-            Query::Board => &[Table::Issues, Table::Users, Table::Comments],
-            Query::IssueCounts => &[Table::Issues],
+            Query::Threads | Query::Triage | Query::Related => &[Table::Issues, Table::Comments],
+            Query::Board | Query::Inbox => &[Table::Issues, Table::Users, Table::Comments],
+            Query::IssueCounts | Query::RankedIssues | Query::LinkedIssues => &[Table::Issues],
             Query::Weights => &[Table::Issues, Table::Priorities],
-            Query::TeamScores | Query::PrivateComments | Query::Ratios => &[Table::Comments],
+            Query::TeamScores | Query::PrivateComments | Query::Ratios | Query::Overdue => &[Table::Comments],
             Query::Roster => &[Table::Users],
             Query::Constant => &[],
         }
     }
 
-    /// Returns whether the query reads the stream that holds the rows of `team_id` in `table`.
+    /// Returns whether the query may read a change of the stream that holds the rows of `team_id` in `table`.
     pub fn reads_stream(self, table: Table, team_id: i64, partition_count: u32) -> bool {
         let is_own_stream =
             table.get_stream(team_id, partition_count) == table.get_stream(self.team_id, partition_count);
-        self.list_tables().contains(&table) && (is_own_stream || self.query == Query::TeamScores)
+        let reads_other_teams =
+            self.query == Query::TeamScores || Query::ROUTED.contains(&self.query) && self.query != Query::Weights;
+        self.list_tables().contains(&table) && (is_own_stream || reads_other_teams)
     }
 
     /// Returns a value that differs between two deployments exactly if the query does, or `None` if it is not defined.
     pub fn get_definition(self, deployment: Deployment) -> Option<(usize, u32)> {
-        let Deployment { variant, estimate_generation } = deployment;
+        let Deployment { variant, estimate_generation, .. } = deployment;
         match self.query {
             Query::Board => {
                 Some((variant.get_board_limit(), if variant.has_estimates() { estimate_generation } else { 0 }))
             }
             Query::Roster => Some((variant.has_roster_guard().into(), 0)),
+            Query::Overdue => variant.has_overdue().then_some((0, 0)),
             Query::Ratios => variant.has_ratios().then_some((0, 0)),
+            Query::Threads => Some((variant.has_comment_teams().into(), 0)),
+            Query::Inbox => variant.has_inbox().then_some((0, 0)),
             _ => Some((0, 0)),
         }
+    }
+
+    /// Returns the ids of the tables that the query or a guard of it may read.
+    pub fn list_table_ids(self, deployment: Deployment) -> Vec<u32> {
+        let guard_table = matches!(self.query, Query::PrivateComments | Query::Roster).then_some(Table::Members);
+        self.list_tables()
+            .iter()
+            .copied()
+            .chain(guard_table)
+            .map(|table| deployment.table_ids[table as usize])
+            .collect()
     }
 
     pub fn is_allowed(self, database: &Database, deployment: Deployment) -> bool {
@@ -111,7 +179,7 @@ impl View {
     }
 
     /// Returns the result, normalized by `sort_unordered_rows`, or `None` if the query fails.
-    pub fn evaluate_query(self, database: &Database, deployment: Deployment) -> Option<Vec<ResultRow>> {
+    pub fn evaluate_query<'a>(self, database: &'a Database, deployment: Deployment) -> Option<Vec<ResultRow>> {
         let list_rows = |table| self.list_team_rows(database, table);
         let create_row = |values: [Option<i64>; 2]| values.map(|value| json!(value)).to_vec();
         let mut rows: Vec<ResultRow> = match self.query {
@@ -120,6 +188,8 @@ impl View {
                 let counts = sum_by_key(list_rows(Table::Issues).map(|issue| (issue.get_value(Priority), Some(1))));
                 counts.into_iter().map(create_row).collect()
             }
+            Query::RankedIssues => rank_issues(&Vec::from_iter(list_rows(Table::Issues))),
+            Query::LinkedIssues => link_issues(&Vec::from_iter(list_rows(Table::Issues))),
             Query::Weights => {
                 let join_weight = |issue: &Row| {
                     let mut priorities = database.list_rows(Table::Priorities);
@@ -150,6 +220,44 @@ impl View {
                 list_rows(Table::Comments).map(compute_ratio).collect::<Option<_>>()?
             }
             Query::Constant => vec![vec![json!(1)]],
+            Query::Overdue => {
+                let bound = database.unix_time_us.map(|time| time / 250_000 % 40);
+                let comments = list_rows(Table::Comments).filter(|row| row.get_value(Score) < bound);
+                comments.map(|row| create_row([row.get_value(Id), row.get_value(Score)])).collect()
+            }
+            Query::Threads => {
+                let column = if deployment.variant.has_comment_teams() { TeamId } else { Score };
+                let list_thread = |issue| {
+                    let comments = list_children(database, issue, Table::Comments, IssueId);
+                    comments.map(move |comment| create_row([issue.get_value(Id), comment.get_value(column)]))
+                };
+                list_rows(Table::Issues).flat_map(list_thread).collect()
+            }
+            Query::Triage => {
+                let count_comments = |issue| list_children(database, issue, Table::Comments, IssueId).count() as i64;
+                let issues =
+                    database.list_rows(Table::Issues).filter(|it| it.get_value(Priority) == Some(self.team_id));
+                issues.map(|issue| create_row([issue.get_value(Id), Some(count_comments(issue))])).collect()
+            }
+            Query::Related => {
+                let list_related = |own: &'a Row| {
+                    let issues =
+                        database.list_rows(Table::Issues).filter(|it| it.get_value(Id) == own.get_value(IssueId));
+                    issues.flat_map(move |issue| {
+                        let comments = list_children(database, issue, Table::Comments, IssueId);
+                        comments.map(move |comment| create_row([issue.get_value(Priority), comment.get_value(Score)]))
+                    })
+                };
+                list_rows(Table::Comments).flat_map(list_related).collect()
+            }
+            Query::Inbox => {
+                let list_inbox = |user| {
+                    let issues = list_children(database, user, Table::Issues, AssigneeId);
+                    let comments = issues.flat_map(|issue| list_children(database, issue, Table::Comments, IssueId));
+                    comments.map(move |comment| create_row([user.get_value(Id), comment.get_value(Score)]))
+                };
+                list_rows(Table::Users).flat_map(list_inbox).collect()
+            }
         };
         self.sort_unordered_rows(&mut rows);
         Some(rows)
@@ -177,6 +285,41 @@ impl View {
         };
         issues.into_iter().take(deployment.variant.get_board_limit()).map(create_row).collect()
     }
+}
+
+/// `issues` are in the order of their ids.
+fn rank_issues(issues: &[&Row]) -> Vec<ResultRow> {
+    let get_sort_key = |issue: &Row| (issue.get_value(Priority), issue.get_value(Id));
+    let create_row = |issue: &&Row| {
+        let group = issues.iter().filter(|other| other.get_value(AssigneeId) == issue.get_value(AssigneeId));
+        let position = group.filter(|other| get_sort_key(other) <= get_sort_key(issue)).count();
+        (position <= 2).then(|| vec![json!(issue.get_value(Id)), json!(position), json!(issues.len())])
+    };
+    issues.iter().filter_map(create_row).collect()
+}
+
+/// `issues` are in the order of their ids.
+fn link_issues(issues: &[&Row]) -> Vec<ResultRow> {
+    let mut priorities = BTreeSet::from([Some(0)]);
+    loop {
+        let linked = issues.iter().filter(|issue| priorities.contains(&issue.get_value(Priority)));
+        let ids: Vec<i64> = linked.filter_map(|issue| issue.get_value(Id)).collect();
+        let priority_count = priorities.len();
+        priorities.extend(ids.iter().map(|id| Some(id % 8)));
+        if priorities.len() == priority_count {
+            return ids.into_iter().map(|id| vec![json!(id)]).collect();
+        }
+    }
+}
+
+fn list_children<'a>(
+    database: &'a Database,
+    parent: &Row,
+    table: Table,
+    column: Column,
+) -> impl Iterator<Item = &'a Row> {
+    let parent_id = parent.get_value(Id);
+    database.list_rows(table).filter(move |row| row.get_value(column) == parent_id)
 }
 
 fn sum_by_key(entries: impl Iterator<Item = (Option<i64>, Option<i64>)>) -> Vec<[Option<i64>; 2]> {

@@ -1,13 +1,14 @@
 //! Calls of aggregate functions.
 
-use livejoin_data::{AggregateCall, resolve_aggregate};
+use livejoin_data::{AggregateCall, Collation, DataType};
 use sqlparser::ast::{Expr, OrderByExpr};
 
-use super::attach_location;
 use super::expression::ExpressionBinder;
 use super::syntax::derive_column_name;
+use super::whole_row::resolve_row_aggregate;
+use super::{Binder, attach_location};
 use crate::error::{Result, bail};
-use crate::plan::{Aggregate, Scalar, SortKey};
+use crate::plan::{Aggregate, Scalar, SortKey, Variable};
 use crate::relation::{Block, VariableSet};
 use crate::scalar::{self, ScalarExt};
 
@@ -37,10 +38,10 @@ impl ExpressionBinder<'_, '_> {
         let mut inner = ExpressionBinder::new(self.binder, self.scope, "the arguments of another aggregate");
         let filter = syntax.filter.map(|filter| inner.bind_boolean(filter, "FILTER")).transpose()?;
         inner.guards.extend(filter.clone());
-        let arguments = inner.bind_expressions(syntax.arguments.iter().copied())?;
+        let (arguments, is_row) = inner.bind_aggregate_arguments(syntax)?;
         // Binding a subquery again would give other variables, which DISTINCT could not match with the argument.
         let bind_sort_value = |element: &OrderByExpr| match syntax.arguments.first() {
-            Some(&argument) if *argument == element.expr => Ok(arguments[0].clone()),
+            Some(&argument) if *argument == element.expr && !is_row => Ok(arguments[0].clone()),
             _ => inner.bind_expression(&element.expr),
         };
         let sort_values: Vec<Scalar> = syntax.order_by.iter().map(bind_sort_value).collect::<Result<_>>()?;
@@ -51,7 +52,9 @@ impl ExpressionBinder<'_, '_> {
 
         let binder = &mut *self.binder;
         references.retain(|variable| {
-            variable.get_index() >= binder.variables.parameter_count && !subquery_columns.contains(variable)
+            variable.get_index() >= binder.variables.parameter_count
+                && !subquery_columns.contains(variable)
+                && !binder.clock.defines_variable(*variable)
         });
         if !references.is_empty() && references.is_disjoint(&local_columns) {
             bail!(location, "an aggregate that reads only columns of an outer query is not supported");
@@ -59,8 +62,8 @@ impl ExpressionBinder<'_, '_> {
         if syntax.is_distinct && sort_values.iter().any(|value| Some(value) != arguments.first()) {
             bail!(location, "in an aggregate with DISTINCT, ORDER BY expressions must equal the argument");
         }
-        let AggregateCall { function, argument, data_type } =
-            resolve_aggregate(syntax.name, arguments).map_err(attach_location(location))?;
+        let AggregateCall { function, mut argument, data_type } =
+            resolve_row_aggregate(syntax.name, arguments, is_row, location)?;
         argument.iter().for_each(|argument| binder.record_parameter_types(argument));
         if let Some(argument) =
             argument.as_ref().filter(|argument| syntax.is_distinct && !argument.data_type.is_comparable())
@@ -78,7 +81,7 @@ impl ExpressionBinder<'_, '_> {
             _ if !function.depends_on_order() || !sort_columns.is_empty() => Vec::new(),
             Some(argument) if syntax.is_distinct => {
                 let column = define_sort_column(syntax.name, argument.clone());
-                vec![SortKey { column, is_descending: false, is_nulls_first: false }]
+                vec![binder.build_ascending_key(column, "DISTINCT", location)?]
             }
             _ => aggregation.input_order.clone(),
         };
@@ -96,8 +99,16 @@ impl ExpressionBinder<'_, '_> {
             usize::MAX
         });
 
-        let output = binder.variables.create_variable(syntax.name, data_type);
-        let aggregate = Aggregate { output, function, argument, is_distinct: syntax.is_distinct, filter, order };
+        if let Some(argument) = &mut argument {
+            binder.settings.bind_aggregate_argument(&function, argument).map_err(attach_location(location))?;
+        }
+        let collation = argument.as_ref().map_or(Ok(Collation::C), |argument| {
+            binder.collations.resolve_aggregate_collation(&function, argument, syntax.is_distinct)
+        });
+        let collation = collation.map_err(attach_location(location))?;
+        let output = binder.define_aggregate_output(syntax.name, data_type, argument.as_ref());
+        let aggregate =
+            Aggregate { output, function, argument, is_distinct: syntax.is_distinct, filter, collation, order };
         let mut existing_aggregates = aggregation.aggregates.iter();
         let existing =
             existing_aggregates.find(|other| **other == Aggregate { output: other.output, ..aggregate.clone() });
@@ -109,8 +120,24 @@ impl ExpressionBinder<'_, '_> {
     }
 }
 
+impl Binder<'_> {
+    /// A result that has a collation has that of `argument`.
+    pub(super) fn define_aggregate_output(
+        &mut self,
+        name: &str,
+        data_type: DataType,
+        argument: Option<&Scalar>,
+    ) -> Variable {
+        let argument = argument.filter(|_| data_type.is_collatable());
+        let derivation = argument.map(|argument| self.collations.derive_collation(argument)).unwrap_or_default();
+        let output = self.variables.create_variable(name, data_type);
+        self.collations.set_derivation(output, derivation);
+        output
+    }
+}
+
 /// A sort key is computed below the aggregate, so one that can fail must repeat the aggregate's `FILTER`.
-fn guard_value(value: Scalar, filter: Option<&Scalar>) -> Scalar {
+pub(super) fn guard_value(value: Scalar, filter: Option<&Scalar>) -> Scalar {
     match filter {
         Some(filter) if value.can_fail() => scalar::build_conditional(filter.clone(), value),
         _ => value,

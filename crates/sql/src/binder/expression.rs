@@ -8,20 +8,22 @@ use sqlparser::ast::{
     self, AccessExpr, CastKind, CeilFloorKind, DateTimeField, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, Ident, Subscript, Value,
 };
-use sqlparser::tokenizer::{Location, Token};
+use sqlparser::tokenizer::Location;
 
 use super::aggregate::{AggregateSyntax, Aggregation};
 use super::scope::{Scope, get_name};
 use super::syntax::{
-    as_special_call, get_trim_function, list_arguments, locate_expression, read_object_name, strip_parentheses,
+    as_special_call, get_trim_function, locate_expression, read_name_parts, read_object_name, strip_parentheses,
 };
+use super::whole_row::{convert_wildcards, create_whole_row_error, list_row_arguments};
+use super::window::{WindowCalls, is_window_function};
 use super::{Binder, attach_location};
 use crate::error::{Result, SqlError, bail};
 use crate::limits::EXPRESSION_SIZE_MAX;
 use crate::plan::Scalar;
 use crate::relation::Item;
 use crate::scalar::{self, ScalarExt};
-use crate::tokens::{Cursor, tokenize_text};
+use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
 use crate::type_name::read_type_name;
 
 pub(super) struct ExpressionBinder<'b, 'a> {
@@ -31,6 +33,8 @@ pub(super) struct ExpressionBinder<'b, 'a> {
     pub clause: &'static str,
     /// `None` where aggregates are not allowed.
     pub aggregation: Option<Aggregation>,
+    /// `None` where window functions are not allowed.
+    pub window_calls: Option<WindowCalls>,
     /// The subqueries of the expressions bound so far. The caller adds them to its block.
     pub items: Vec<Item>,
     /// Conditions that are all true whenever the current subexpression is evaluated.
@@ -39,7 +43,7 @@ pub(super) struct ExpressionBinder<'b, 'a> {
 
 impl<'b, 'a> ExpressionBinder<'b, 'a> {
     pub fn new(binder: &'b mut Binder<'a>, scope: Scope<'b>, clause: &'static str) -> Self {
-        Self { binder, scope, clause, aggregation: None, items: Vec::new(), guards: Vec::new() }
+        Self { binder, scope, clause, aggregation: None, window_calls: None, items: Vec::new(), guards: Vec::new() }
     }
 
     pub fn get_location(&self, expression: &Expr) -> Location {
@@ -58,10 +62,14 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         let location = self.get_location(expression);
         let outer_location = self.binder.enter_level(location)?;
         let guard_count = self.guards.len();
+        let time_call_count = self.binder.clock.count_unresolved_calls();
         let value = self.bind_operand(expression)?;
         if value.count_nodes() > EXPRESSION_SIZE_MAX {
             bail!(location, "the expression exceeds the limit of {EXPRESSION_SIZE_MAX} operators and operands");
         }
+        let mut value = self.binder.assign_collations(value, location)?;
+        self.binder.settings.bind_expression(&mut value).map_err(attach_location(location))?;
+        self.binder.clock.extract_bounds(&mut value, time_call_count, &mut self.binder.variables);
         self.guards.truncate(guard_count);
         self.binder.leave_level(outer_location);
         Ok(value)
@@ -83,6 +91,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         match expression {
             Expr::Identifier(identifier) => self.bind_column(&[identifier]),
             Expr::CompoundIdentifier(identifiers) => self.bind_column(&Vec::from_iter(identifiers)),
+            Expr::QualifiedWildcard(..) => Err(create_whole_row_error(location)),
             Expr::CompoundFieldAccess { root, access_chain } => self.bind_subscripts(root, access_chain),
             Expr::Value(literal) => self.bind_literal(&literal.value),
             Expr::TypedString(typed) => {
@@ -132,12 +141,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
                     &Vec::from_iter([&**expr].into_iter().chain(characters)),
                 )
             }
-            Expr::Collate { expr, collation } => match read_object_name(collation, location)?.as_str() {
-                "C" | "POSIX" | "default" => self.bind_expression(expr),
-                name => {
-                    bail!(location, "collation \"{name}\" is not supported; text is compared under collation \"C\"")
-                }
-            },
+            Expr::Collate { expr, collation } => self.bind_collate(expr, &read_object_name(collation, location)?),
             Expr::Subquery(query) => self.bind_scalar_subquery(query),
             Expr::Exists { subquery, negated: false } => self.bind_exists(subquery),
             _ => self.bind_operator(expression),
@@ -150,11 +154,12 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             [name]
                 if self.scope.find_column(name)?.is_none() && self.scope.find_relation(&get_name(name)).is_some() =>
             {
-                bail!(location, "the whole row of \"{name}\" is not supported as a value; use json_build_object")
+                return Err(create_whole_row_error(location));
             }
-            [name] => self.scope.resolve_column(None, name)?,
-            [relation, name] | [_, relation, name] => self.scope.resolve_column(Some(relation), name)?,
-            _ => bail!(location, "a column reference has at most 3 parts, not {}", identifiers.len()),
+            [ref qualifier @ .., name] if qualifier.len() <= 3 => {
+                self.scope.resolve_column(qualifier, name, self.binder.schema)?
+            }
+            _ => bail!(location, "a column reference has at most 4 parts, not {}", identifiers.len()),
         };
         self.binder.read_column(variable, location)
     }
@@ -208,8 +213,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
 
     fn resolve_type(&self, data_type: &ast::DataType) -> Result<DataType> {
         let parse_type = || {
-            let mut tokens = tokenize_text(&data_type.to_string())?;
-            tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+            let tokens = tokenize_without_whitespace(&data_type.to_string())?;
             let mut cursor = Cursor::new(&tokens);
             let data_type = read_type_name(&mut cursor, self.binder.user_types)?;
             cursor.expect_end("the end of the type name").map(|()| data_type)
@@ -225,7 +229,17 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             }
             _ => self.bind_expression(operand)?,
         };
+        let value =
+            self.binder.collations.prepare_cast(value, data_type).map_err(attach_location(self.binder.location))?;
         self.check_resolved(resolve_cast(value, data_type))
+    }
+
+    fn bind_collate(&mut self, operand: &Expr, name: &str) -> Result<Scalar> {
+        let mut value = self.bind_expression(operand)?;
+        if value.data_type == DataType::Unknown {
+            value = self.check_resolved(resolve_cast(value, &DataType::Text))?;
+        }
+        self.binder.collations.bind_collate(value, name).map_err(attach_location(self.binder.location))
     }
 
     fn bind_case(
@@ -255,9 +269,15 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
     }
 
     fn bind_call(&mut self, name: &str, arguments: &[&Expr]) -> Result<Scalar> {
+        if let Some(time) = arguments.is_empty().then(|| self.bind_time_function(name)).flatten() {
+            return time;
+        }
+        if matches!(name, "row_to_json" | "pg_catalog.row_to_json") {
+            return self.bind_row_to_json(arguments);
+        }
         let mut values = Vec::new();
         for argument in arguments {
-            let value = self.bind_expression(argument)?;
+            let value = self.bind_argument(name, argument)?;
             if name == "coalesce" {
                 self.guards.push(Scalar::new_is_null(value.clone()));
             }
@@ -270,9 +290,16 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         let location = self.binder.location;
         let ast::Function { name, uses_odbc_syntax, parameters, args, within_group, filter, null_treatment, over } =
             function;
-        let name = read_object_name(name, location)?;
-        if over.is_some() {
-            bail!(location, "window functions are not supported; for a limit per group, use a LATERAL subquery");
+        let parts = read_name_parts(name, location)?;
+        if parts.len() > 1 && parts[0] != "pg_catalog" && self.binder.schema.names.is_some() {
+            bail!(location, "function {} is not supported; built-in functions are in pg_catalog", parts.join("."));
+        }
+        let name = join_name(&parts);
+        if let Some(rewrite) = super::clock::find_time_rewrite(&name, args) {
+            bail!(location, "this call of function {name} is not supported; {rewrite}");
+        }
+        if over.is_none() && within_group.is_empty() && is_window_function(&name) {
+            bail!(location, "window function {name} needs an OVER clause");
         }
         if !within_group.is_empty()
             || null_treatment.is_some()
@@ -287,6 +314,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             FunctionArguments::None => return self.bind_call(&name, &[]),
             FunctionArguments::List(list) => list,
         };
+        let wildcards = convert_wildcards(&list.args);
         let arguments = match list.args.as_slice() {
             [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]
                 if name == "count" && list.duplicate_treatment.is_none() =>
@@ -294,7 +322,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
                 Vec::new()
             }
             [] if name == "count" => bail!(location, "count needs an argument; to count rows, use count(*)"),
-            arguments if let Some(expressions) = list_arguments(arguments) => expressions,
+            arguments if let Some(expressions) = list_row_arguments(arguments, &wildcards) => expressions,
             _ => bail!(location, "named arguments and * are not supported in a call of function {name}"),
         };
         let order_by = match list.clauses.as_slice() {
@@ -303,14 +331,12 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             _ => bail!(location, "only ORDER BY is supported after the arguments of function {name}"),
         };
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
-        if is_aggregate(&name) {
-            return self.bind_aggregate(&AggregateSyntax {
-                name: &name,
-                arguments,
-                is_distinct,
-                filter: filter.as_deref(),
-                order_by,
-            });
+        if over.is_some() || is_aggregate(&name) {
+            let syntax = AggregateSyntax { name: &name, arguments, is_distinct, filter: filter.as_deref(), order_by };
+            return match over {
+                Some(window) => self.bind_window_call(&syntax, window),
+                None => self.bind_aggregate(&syntax),
+            };
         }
         if is_distinct || filter.is_some() || !order_by.is_empty() {
             bail!(location, "DISTINCT, FILTER and ORDER BY need a supported aggregate function, and {name} is not one");

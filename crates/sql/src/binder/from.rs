@@ -5,10 +5,12 @@ use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, Tabl
 use sqlparser::tokenizer::Location;
 
 use super::query::BoundQuery;
-use super::scope::{NamedColumn, Namespace, Scope, find_column, get_name};
-use super::syntax::{list_name_parts, locate_expression, locate_query, read_object_name};
+use super::scope::{NamedColumn, NamedRelation, Namespace, Scope, find_column, get_name};
+use super::syntax::{list_name_parts, locate_expression, locate_query, read_name_parts};
+use super::whole_row::RowSource;
 use super::{Binder, attach_location};
 use crate::error::{Result, bail, format_suggestion};
+use crate::names::find_table_key;
 use crate::plan::{Scalar, SortKey, Variable};
 use crate::relation::{Block, Item, TableReference};
 
@@ -16,7 +18,7 @@ use crate::relation::{Block, Item, TableReference};
 pub(super) struct BoundFrom {
     pub block: Block,
     pub namespace: Namespace,
-    /// The `ORDER BY` of a sole derived table. As in PostgreSQL, an aggregate without its own order follows it.
+    /// The order that the rows inherit from derived tables. A query or an aggregate without its own order follows it.
     pub order: Vec<SortKey>,
 }
 
@@ -42,9 +44,9 @@ impl Binder<'_> {
         let mut from = BoundFrom::default();
         for element in elements {
             let next = self.bind_joins(element, scope, scope.nest_namespace(&from.namespace))?;
+            from.order = self.combine_orders(&from, &next, false);
             from.namespace = merge_namespaces(from.namespace, next.namespace, self.location)?;
             from.block.append(next.block);
-            from.order = if elements.len() == 1 { next.order } else { Vec::new() };
         }
         Ok(from)
     }
@@ -96,6 +98,10 @@ impl Binder<'_> {
         let using_names = list_using_names(constraint, &left.namespace, &right.namespace, location)?;
         let resolve_sides = |name| Ok([resolve_using(&left.namespace, name)?, resolve_using(&right.namespace, name)?]);
         let using_pairs: Vec<[Variable; 2]> = using_names.iter().map(resolve_sides).collect::<Result<_>>()?;
+        let order = match outer_side {
+            OuterSide::Right => self.combine_orders(&right, &left, true),
+            _ => self.combine_orders(&left, &right, outer_side == OuterSide::Left),
+        };
         let mut namespace = merge_namespaces(left.namespace, right.namespace, location)?;
         let (mut block, mut other) =
             if outer_side == OuterSide::Right { (right.block, left.block) } else { (left.block, right.block) };
@@ -105,7 +111,8 @@ impl Binder<'_> {
         let mut merged_values = Vec::new();
         for pair in &using_pairs {
             let operands = vec![self.read_column(pair[0], location)?, self.read_column(pair[1], location)?];
-            other.add_predicate(resolve_operator("=", operands.clone()).map_err(attach_location(location))?);
+            let equality = resolve_operator("=", operands.clone()).map_err(attach_location(location))?;
+            other.add_predicate(self.assign_collations(equality, location)?);
             merged_values.push(merge_using_column(operands, outer_side).map_err(attach_location(location))?);
         }
         if outer_side == OuterSide::Neither {
@@ -120,7 +127,7 @@ impl Binder<'_> {
             let variable = self.define_column(&mut block, &name, value);
             namespace.columns.insert(0, NamedColumn { name, variable });
         }
-        Ok(BoundFrom { block, namespace, order: Vec::new() })
+        Ok(BoundFrom { block, namespace, order })
     }
 
     fn bind_factor(&mut self, factor: &TableFactor, scope: Scope<'_>, lateral_scope: Scope<'_>) -> Result<BoundFrom> {
@@ -152,8 +159,13 @@ impl Binder<'_> {
             }
             _ => bail!(location, "only tables, subqueries and joins are supported in FROM, without TABLESAMPLE"),
         };
+        let is_join = matches!(factor, TableFactor::NestedJoin { .. });
+        let source = (!is_join).then(|| self.define_row_source(&mut from, location));
         if let Some(alias) = alias {
             apply_alias(&mut from.namespace, alias)?;
+        }
+        if let Some((relation, source)) = from.namespace.relations.first_mut().zip(source) {
+            relation.source = source;
         }
         self.location = location;
         Ok(from)
@@ -166,14 +178,16 @@ impl Binder<'_> {
         scope: Scope<'_>,
     ) -> Result<BoundFrom> {
         let location = self.location;
-        let name = read_object_name(object_name, location)?;
+        let parts = read_name_parts(object_name, location)?;
+        let name = parts.join(".");
         if let Some((table, scope)) = scope.find_common_table(&name).filter(|_| object_name.0.len() == 1) {
             return self.bind_common_table(table, scope);
         }
-        if let Some(table) = self.schema.find_unsupported(&name, None) {
+        let table_key = find_table_key(self.schema, &parts);
+        if let Some(table) = table_key.as_ref().and_then(|key| self.schema.find_unsupported(key, None)) {
             bail!(location, "{table}");
         }
-        let Some(table) = self.schema.find_table(&name) else {
+        let Some(table) = table_key.as_ref().and_then(|key| self.schema.find_table(key)) else {
             let suggestion = format_suggestion(&name, self.schema.tables.iter().map(|table| table.name.as_str()));
             bail!(location, "table \"{name}\" does not exist{suggestion}");
         };
@@ -185,6 +199,7 @@ impl Binder<'_> {
             let variable =
                 self.variables.create_variable(format!("{relation_name}.{}", column.name), column.data_type.clone());
             self.non_null_variables.extend((!column.is_nullable).then_some(variable));
+            self.collations.define_table_column(variable, column);
             reference.columns.push((index, variable));
             columns.push(NamedColumn { name: column.name.clone(), variable });
         }
@@ -198,15 +213,20 @@ impl Binder<'_> {
             }
         }
         self.table_references.push(reference.clone());
-        let namespace = Namespace { relations: vec![(relation_name, columns.clone())], columns };
+        let key = reference.list_primary_key(self.schema).pop_first().expect("a stored table has a primary key");
+        let source = RowSource::Table { fields: columns.clone(), key };
+        let relation = NamedRelation { name: relation_name, table_key, columns: columns.clone(), source };
+        let namespace = Namespace { relations: vec![relation], columns };
         Ok(BoundFrom { block: Item::Table(reference).into(), namespace, order: Vec::new() })
     }
 
     /// Binds a `WITH` query again for each use, so that each use gets its own predicates and lookups.
     pub(super) fn bind_common_table(&mut self, table: &ast::Cte, scope: Scope<'_>) -> Result<BoundFrom> {
         self.used_common_tables.insert(table.alias.name.span.start);
-        let query = self.bind_query(&table.query, scope)?;
-        let mut from = BoundFrom::from(query);
+        let mut from = match scope.is_recursive {
+            true => self.bind_recursive_table(table, scope)?,
+            false => self.bind_query(&table.query, scope)?.into(),
+        };
         apply_alias(&mut from.namespace, &table.alias)?;
         Ok(from)
     }
@@ -236,13 +256,18 @@ fn apply_alias(namespace: &mut Namespace, alias: &ast::TableAlias) -> Result<()>
     for (column, column_alias) in namespace.columns.iter_mut().zip(&alias.columns) {
         column.name = get_name(&column_alias.name);
     }
-    namespace.relations = vec![(name, namespace.columns.clone())];
+    namespace.relations =
+        vec![NamedRelation { name, table_key: None, columns: namespace.columns.clone(), source: RowSource::default() }];
     Ok(())
 }
 
 fn merge_namespaces(mut left: Namespace, right: Namespace, location: Location) -> Result<Namespace> {
-    if let Some((name, _)) =
-        right.relations.iter().find(|(name, _)| left.relations.iter().any(|(other, _)| other == name))
+    // As in PostgreSQL, different tables of the same name need no alias.
+    let is_conflict = |first: &NamedRelation, second: &NamedRelation| {
+        first.name == second.name && first.table_key.as_ref().zip(second.table_key.as_ref()).is_none_or(|(a, b)| a == b)
+    };
+    if let Some(NamedRelation { name, .. }) =
+        right.relations.iter().find(|relation| left.relations.iter().any(|other| is_conflict(relation, other)))
     {
         bail!(location, "table name \"{name}\" is specified more than once; add an alias");
     }

@@ -4,25 +4,42 @@
 //! `:status IS NULL OR status = :status` needs no cast. The rest become text, and the second pass uses these types.
 
 mod aggregate;
+mod clock;
+mod collation;
+mod derivation;
 mod expression;
 mod from;
 mod operator;
+mod order;
 mod query;
+mod recursion;
+mod refused_syntax;
 mod scope;
 mod select;
+mod settings;
 mod subquery;
 mod syntax;
+mod whole_row;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use livejoin_data::{
-    DataType, Schema, TypeError, UnsupportedObject, Value, coerce_implicitly, find_common_type, resolve_default,
+    Collation, DataType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
+    find_common_type, resolve_default,
 };
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+pub(crate) use self::clock::ClockUses;
+pub(crate) use self::collation::COLLATION_MISMATCH_TEXT;
+use self::collation::{CollationResolver, remove_markers};
 use self::expression::ExpressionBinder;
+use self::recursion::OpenCommonTable;
+use self::refused_syntax::check_refused_syntax;
 use self::scope::Scope;
+use self::settings::{bind_block_settings, check_syntax_settings};
+use self::whole_row::WholeRows;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
 use crate::parser::parse_tokens;
@@ -37,6 +54,13 @@ pub(crate) struct BoundStatement {
     pub block: Block,
     pub columns: Vec<(String, Variable)>,
     pub order: Option<Vec<SortKey>>,
+    /// A hash of the time zone rules that the statement reads, if any.
+    pub settings_checksum: Option<u64>,
+    /// The collations that the result depends on, except `C`.
+    pub collations: BTreeSet<Collation>,
+    pub clock: ClockUses,
+    /// Those of the whole rows that the statement converts to JSON.
+    pub field_names: Vec<String>,
 }
 
 pub(crate) fn bind_statement(
@@ -48,24 +72,44 @@ pub(crate) fn bind_statement(
     if !cursor.starts_with_any(&["select", "with", "values"]) && cursor.peek_token() != &Token::LParen {
         return Err(cursor.create_syntax_error("a SELECT statement"));
     }
+    check_syntax_settings(tokens, &schema.settings)?;
+    check_refused_syntax(tokens)?;
     let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
     let mut binder = Binder::new(schema, user_types, collect_parameters(tokens)?, cursor.get_location());
     binder.bind_query(&statement, Scope::ROOT)?;
 
+    let query_locations = binder.whole_rows.query_locations;
     let mut parameters = binder.variables.infos;
     parameters.truncate(binder.variables.parameter_count);
     for parameter in parameters.iter_mut().filter(|parameter| parameter.data_type == DataType::Unknown) {
         parameter.data_type = DataType::Text;
     }
     let mut binder = Binder::new(schema, user_types, parameters, cursor.get_location());
-    let query = binder.bind_query(&statement, Scope::ROOT)?;
+    binder.whole_rows.query_locations = query_locations;
+    let mut query = binder.bind_query(&statement, Scope::ROOT)?;
+    remove_markers(&mut query.block);
+    bind_block_settings(&mut query.block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
+    binder.clock.extract_block_bounds(&mut query.block, &mut binder.variables);
+    for parameter in &binder.variables.infos[..binder.variables.parameter_count] {
+        binder.settings.bind_parameter(&parameter.data_type);
+    }
+    let settings_checksum = binder.settings.compute_checksum();
 
     let mut names = BTreeSet::new();
     if let Some(column) = query.columns.iter().find(|column| !names.insert(&column.name)) {
         bail!(column.location, "result column name \"{}\" is used more than once; rename one with AS", column.name);
     }
     let columns = query.columns.into_iter().map(|column| (column.name, column.variable)).collect();
-    Ok(BoundStatement { variables: binder.variables, block: query.block, columns, order: query.order })
+    Ok(BoundStatement {
+        variables: binder.variables,
+        block: query.block,
+        columns,
+        order: query.order,
+        settings_checksum,
+        collations: binder.collations.used_collations,
+        clock: binder.clock,
+        field_names: binder.whole_rows.field_names,
+    })
 }
 
 /// Returns the value of a column's default, or `None` if only the primary database can evaluate it.
@@ -78,9 +122,8 @@ pub(crate) fn evaluate_default(
     let expression = parse_tokens(tokens, |parser| parser.parse_expr())?;
     let schema = Schema::default();
     let mut binder = Binder::new(&schema, user_types, Vec::new(), location);
-    let Ok(default) = ExpressionBinder::new(&mut binder, Scope::ROOT, "DEFAULT").bind_expression(&expression) else {
-        return Ok(None);
-    };
+    let default = ExpressionBinder::new(&mut binder, Scope::ROOT, "DEFAULT").bind_expression(&expression);
+    let (Ok(default), None) = (default, binder.clock.now) else { return Ok(None) };
     resolve_default(default, data_type).map(Some).map_err(attach_location(location))
 }
 
@@ -112,7 +155,11 @@ fn unify_types(construct: &str, values: Vec<Scalar>) -> Result<Vec<Scalar>, Type
 struct Binder<'a> {
     schema: &'a Schema,
     user_types: &'a UserTypes,
+    settings: SettingsBinder,
     variables: Variables,
+    collations: CollationResolver<'a>,
+    clock: ClockUses,
+    whole_rows: WholeRows,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
     table_references: Vec<TableReference>,
@@ -120,6 +167,8 @@ struct Binder<'a> {
     unsupported_columns: BTreeMap<Variable, &'a UnsupportedObject>,
     /// The `WITH` queries that were bound, by the location of their names.
     used_common_tables: BTreeSet<Location>,
+    /// The queries of `WITH RECURSIVE` whose definitions enclose the current construct, outermost first.
+    open_common_tables: Vec<OpenCommonTable>,
     /// The start of the innermost construct that has a location, for errors in those that have none.
     location: Location,
     depth: usize,
@@ -131,11 +180,16 @@ impl<'a> Binder<'a> {
         Self {
             schema,
             user_types,
+            settings: SettingsBinder::new(schema.settings.clone()),
             variables: Variables { parameter_count: parameters.len(), infos: parameters },
+            collations: CollationResolver::new(&schema.collations),
+            clock: ClockUses::default(),
+            whole_rows: WholeRows::default(),
             non_null_variables: VariableSet::new(),
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),
             used_common_tables: BTreeSet::new(),
+            open_common_tables: Vec::new(),
             location,
             depth: 0,
             relation_count: 0,
@@ -167,7 +221,10 @@ impl<'a> Binder<'a> {
     fn count_relation(&mut self, location: Location) -> Result<()> {
         self.relation_count += 1;
         if self.relation_count > RELATION_COUNT_MAX {
-            bail!(location, "the query exceeds the limit of {RELATION_COUNT_MAX} table references and SELECT blocks");
+            bail!(
+                location,
+                "the query exceeds the limit of {RELATION_COUNT_MAX} table references, SELECT blocks and windows"
+            );
         }
         Ok(())
     }
@@ -203,8 +260,25 @@ impl<'a> Binder<'a> {
             expression.data_type = DataType::Text;
         }
         let variable = self.variables.create_variable(name, expression.data_type.clone());
+        self.collations.set_derivation(variable, self.collations.derive_collation(&expression));
         block.items.push(Item::Map(variable, expression));
         variable
+    }
+
+    /// Returns `expression` with the collation of each call, or refuses a call that cannot be reproduced.
+    fn assign_collations(&mut self, mut expression: Scalar, location: Location) -> Result<Scalar> {
+        self.collations.assign_collations(&mut expression).map_err(attach_location(location))?;
+        Ok(expression)
+    }
+
+    /// Returns the key that sorts `column` in ascending order.
+    fn build_ascending_key(&mut self, column: Variable, clause: &str, location: Location) -> Result<SortKey> {
+        self.check_comparable(column, clause, location)?;
+        let derivation = self.collations.get_derivation(column);
+        let collation = (self.collations)
+            .resolve_order(&derivation, &self.variables.get_info(column).data_type, clause)
+            .map_err(attach_location(location))?;
+        Ok(SortKey { column, is_descending: false, is_nulls_first: false, collation })
     }
 
     /// Checks that `variable` can be grouped or sorted by `clause`.
@@ -213,6 +287,8 @@ impl<'a> Binder<'a> {
         if !data_type.is_comparable() {
             bail!(location, "{clause} cannot compare values of type {data_type}; use jsonb");
         }
-        Ok(())
+        self.collations
+            .check_equality(&self.collations.get_derivation(variable), clause)
+            .map_err(attach_location(location))
     }
 }

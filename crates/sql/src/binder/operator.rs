@@ -30,8 +30,8 @@ impl ExpressionBinder<'_, '_> {
                 self.check_resolved(Scalar::new_number(&text))
             }
             Expr::UnaryOp { op, expr } => self.apply_operator(&op.to_string(), &[expr]),
-            Expr::IsNull(operand) => self.apply_operator("IS NULL", &[operand]),
-            Expr::IsNotNull(operand) => self.apply_operator("IS NOT NULL", &[operand]),
+            Expr::IsNull(operand) => self.bind_null_test(operand, true),
+            Expr::IsNotNull(operand) => self.bind_null_test(operand, false),
             Expr::IsTrue(operand) => self.apply_operator("IS TRUE", &[operand]),
             Expr::IsNotTrue(operand) => self.apply_operator("IS NOT TRUE", &[operand]),
             Expr::IsFalse(operand) => self.apply_operator("IS FALSE", &[operand]),
@@ -94,6 +94,7 @@ impl ExpressionBinder<'_, '_> {
     fn bind_between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Scalar> {
         let operand = self.bind_row(operand)?;
         let lower_test = compare_rows(">=", operand.clone(), self.bind_row(low)?, self.binder.location)?;
+        self.binder.record_parameter_types(&lower_test);
         let upper_test = compare_rows("<=", operand, self.bind_row(high)?, self.binder.location)?;
         self.check_resolved(Ok(Scalar::new_and(vec![lower_test, upper_test])))
     }

@@ -38,11 +38,12 @@ impl Binder<'_> {
         self.bind_nested(locate_query(query).unwrap_or(self.location), |binder| {
             check_query_clauses(query, binder.location)?;
             let common_tables = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
-            let scope = scope.nest_common_tables(common_tables);
+            let scope = scope.nest_common_tables(common_tables, query.with.as_ref().is_some_and(|with| with.recursive));
             let location = binder.location;
             let bound = binder.bind_body(&query.body, get_order_by(query, location)?, scope)?;
             binder.location = location;
-            let bound = binder.bind_window(bound, query, scope)?;
+            let bound = binder.bind_limit(bound, query, scope)?;
+            bound.columns.iter().for_each(|column| binder.collations.make_implicit(column.variable));
             // An unused definition is still checked.
             for table in common_tables.iter().rev() {
                 if !binder.used_common_tables.contains(&table.alias.name.span.start)
@@ -55,7 +56,12 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_body(&mut self, body: &SetExpr, order_by: &[OrderByExpr], scope: Scope<'_>) -> Result<BoundQuery> {
+    pub(super) fn bind_body(
+        &mut self,
+        body: &SetExpr,
+        order_by: &[OrderByExpr],
+        scope: Scope<'_>,
+    ) -> Result<BoundQuery> {
         let location = locate_body(body).unwrap_or(self.location);
         let mut query = match body {
             SetExpr::Select(select) => return self.bind_select(select, order_by, scope),
@@ -82,21 +88,24 @@ impl Binder<'_> {
     }
 
     pub(super) fn build_sort_key(
-        &self,
+        &mut self,
         element: &OrderByExpr,
         column: Variable,
         location: Location,
     ) -> Result<SortKey> {
-        self.check_comparable(column, "ORDER BY", location)?;
+        let key = self.build_ascending_key(column, "ORDER BY", location)?;
         if element.with_fill.is_some() || matches!(element.options.sort, Some(OrderBySort::Using(_))) {
             bail!(location, "ORDER BY supports only ASC, DESC, NULLS FIRST and NULLS LAST");
         }
         let is_descending = element.options.sort == Some(OrderBySort::Desc);
-        Ok(SortKey { column, is_descending, is_nulls_first: element.options.nulls_first.unwrap_or(is_descending) })
+        Ok(SortKey { is_descending, is_nulls_first: element.options.nulls_first.unwrap_or(is_descending), ..key })
     }
 
     /// Binds a chain of unions as one operator. `UNION` also absorbs the `UNION ALL` operations on its left.
     fn bind_union(&mut self, mut body: &SetExpr, scope: Scope<'_>) -> Result<BoundQuery> {
+        if let Some(query) = self.bind_recursive_union(body, scope)? {
+            return Ok(query);
+        }
         let is_distinct = !matches!(body, SetExpr::SetOperation { set_quantifier: SetQuantifier::All, .. });
         let mut operands = Vec::new();
         while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
@@ -113,7 +122,7 @@ impl Binder<'_> {
         operands.push(body);
         let branches =
             operands.into_iter().rev().map(|operand| self.bind_body(operand, &[], scope)).collect::<Result<_>>()?;
-        let query = self.combine_branches("UNION", branches)?;
+        let query = self.combine_branches("UNION", branches, !is_distinct)?;
         if is_distinct { self.remove_duplicates(query, "UNION") } else { Ok(query) }
     }
 
@@ -130,7 +139,7 @@ impl Binder<'_> {
             }
             branches.push(query);
         }
-        self.combine_branches("VALUES", branches)
+        self.combine_branches("VALUES", branches, true)
     }
 
     pub(super) fn define_output(
@@ -144,7 +153,12 @@ impl Binder<'_> {
         OutputColumn { variable: self.define_column(block, &name, value), name, location, untyped_value }
     }
 
-    fn combine_branches(&mut self, construct: &str, mut branches: Vec<BoundQuery>) -> Result<BoundQuery> {
+    pub(super) fn combine_branches(
+        &mut self,
+        construct: &str,
+        mut branches: Vec<BoundQuery>,
+        keeps_order: bool,
+    ) -> Result<BoundQuery> {
         let mut columns = branches.first().map(|branch| branch.columns.clone()).unwrap_or_default();
         if let Some(branch) = branches.iter().find(|branch| branch.columns.len() != columns.len()) {
             let location = branch.columns.first().map_or(self.location, |column| column.location);
@@ -159,18 +173,24 @@ impl Binder<'_> {
                 let OutputColumn { variable, untyped_value, .. } = &branch.columns[index];
                 untyped_value.clone().unwrap_or_else(|| self.variables.build_reference(*variable))
             };
-            let values = unify_branches(construct, branches.iter().map(get_value).collect())
-                .map_err(attach_location(column.location))?;
+            let values: Vec<Scalar> = branches.iter().map(get_value).collect();
+            let derivation =
+                self.collations.merge_branches(construct, &values).map_err(attach_location(column.location))?;
+            let values = unify_branches(construct, values).map_err(attach_location(column.location))?;
             column.variable = self.variables.create_variable(&column.name, values[0].data_type.clone());
+            self.collations.set_derivation(column.variable, derivation);
             column.untyped_value = None;
             for (branch, value) in branches.iter_mut().zip(values) {
                 self.record_parameter_types(&value);
                 branch.columns[index].variable = self.define_column(&mut branch.block, &column.name, value);
             }
         }
-        let branches = branches.into_iter().map(|branch| (branch.block, list_variables(&branch.columns))).collect();
-        let block = Item::UnionAll { branches, outputs: list_variables(&columns) }.into();
-        Ok(BoundQuery { block, columns, order: None })
+        let mut outputs = list_variables(&columns);
+        let mut branch_columns: Vec<_> = branches.iter().map(|branch| list_variables(&branch.columns)).collect();
+        let order = (keeps_order && branches.len() > 1)
+            .then(|| self.order_branches(&mut branches, &mut branch_columns, &mut outputs));
+        let branches = branches.into_iter().map(|branch| branch.block).zip(branch_columns).collect();
+        Ok(BoundQuery { block: Item::UnionAll { branches, outputs }.into(), columns, order })
     }
 
     pub(super) fn remove_duplicates(&mut self, mut query: BoundQuery, construct: &str) -> Result<BoundQuery> {
@@ -188,7 +208,7 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    fn bind_window(&mut self, mut bound: BoundQuery, query: &ast::Query, scope: Scope<'_>) -> Result<BoundQuery> {
+    fn bind_limit(&mut self, mut bound: BoundQuery, query: &ast::Query, scope: Scope<'_>) -> Result<BoundQuery> {
         let one = Expr::value(ast::Value::Number("1".to_owned(), false));
         let (mut limit, offset) = match &query.limit_clause {
             None => (None, None),
@@ -201,7 +221,10 @@ impl Binder<'_> {
         };
         if let Some(fetch) = &query.fetch {
             if fetch.with_ties || fetch.percent || limit.is_some() {
-                bail!(self.location, "FETCH is not supported with WITH TIES, PERCENT or LIMIT");
+                bail!(
+                    self.location,
+                    "FETCH is not supported with WITH TIES, PERCENT or LIMIT; for ties, test rank() in a subquery"
+                );
             }
             limit = Some(fetch.quantity.as_ref().unwrap_or(&one));
         }
@@ -260,7 +283,7 @@ fn get_order_by(query: &ast::Query, location: Location) -> Result<&[OrderByExpr]
     }
 }
 
-fn has_window(query: &ast::Query) -> bool {
+fn has_limit(query: &ast::Query) -> bool {
     query.limit_clause.is_some() || query.fetch.is_some()
 }
 
@@ -290,16 +313,13 @@ fn check_query_clauses(query: &ast::Query, location: Location) -> Result<()> {
         _ => None,
     })
     .skip(1);
-    if (query.order_by.is_some() || has_window(query)) && inner_queries.any(has_window) {
+    if (query.order_by.is_some() || has_limit(query)) && inner_queries.any(has_limit) {
         bail!(
             location,
             "a parenthesized query that has its own LIMIT or OFFSET takes no further clause; put it in FROM"
         );
     }
     let Some(with) = with else { return Ok(()) };
-    if with.recursive {
-        bail!(location, "WITH RECURSIVE is not supported");
-    }
     for (index, table) in with.cte_tables.iter().enumerate() {
         let (name, location) = (get_name(&table.alias.name), table.alias.name.span.start);
         if with.cte_tables[..index].iter().any(|other| get_name(&other.alias.name) == name) {

@@ -1,4 +1,4 @@
-//! One `SELECT`: its select list, `GROUP BY`, `HAVING`, `DISTINCT` and `ORDER BY`.
+//! One `SELECT`: its select list, `GROUP BY`, `HAVING`, windows, `DISTINCT` and `ORDER BY`.
 
 use sqlparser::ast::{
     self, Distinct, Expr, GroupByExpr, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind,
@@ -8,22 +8,26 @@ use sqlparser::tokenizer::Location;
 
 use super::Binder;
 use super::aggregate::Aggregation;
+use super::collation::find_uncollated_column;
 use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
+use super::order::inherit_order;
 use super::query::BoundQuery;
 use super::scope::{NamedColumn, Scope, get_name};
 use super::syntax::{derive_column_name, fold_number, list_name_parts, locate_expression, strip_parentheses};
+use super::window::WindowCalls;
 use crate::error::{Result, bail};
-use crate::plan::{Scalar, Variable};
+use crate::plan::{Scalar, SortKey, Variable};
 use crate::relation::{Block, Item, Reduce, VariableSet};
 use crate::scalar::ScalarExt;
 
-/// An expression that is evaluated after grouping: a selected column, a sort key, or the `HAVING` condition.
-struct Target {
-    name: String,
-    value: Scalar,
+/// An expression that is evaluated after grouping: a selected column, a sort key, an operand of a window function, or
+/// the `HAVING` condition.
+pub(super) struct Target {
+    pub name: String,
+    pub value: Scalar,
     /// The subqueries whose results `value` reads.
-    items: Vec<Item>,
+    pub items: Vec<Item>,
     /// The syntax of an expression with subqueries. Binding it again would give other variables.
     subquery_syntax: Option<Expr>,
     location: Location,
@@ -47,16 +51,24 @@ impl Binder<'_> {
         }
 
         let mut binder = ExpressionBinder::new(self, scope, "SELECT");
-        binder.aggregation = Some(Aggregation { input: block, aggregates: Vec::new(), input_order });
+        binder.aggregation =
+            Some(Aggregation { input: block, aggregates: Vec::new(), input_order: input_order.clone() });
+        binder.window_calls = Some(WindowCalls::from_definitions(&select.named_window, location)?);
         let mut targets = binder.bind_select_list(&select.projection)?;
         let selected_count = targets.len();
-        let bind_sort_target =
-            |element: &OrderByExpr| binder.bind_sort_target(&element.expr, &mut targets, selected_count);
-        let sort_indexes: Vec<usize> = order_by.iter().map(bind_sort_target).collect::<Result<_>>()?;
+        let mut bind_key = |expression, clause| binder.bind_key(expression, clause, &mut targets, selected_count);
+        let sort_indexes: Vec<usize> =
+            order_by.iter().map(|it| bind_key(&it.expr, "ORDER BY")).collect::<Result<_>>()?;
+        let distinct_on = if let Some(Distinct::On(expressions)) = &select.distinct { &expressions[..] } else { &[] };
+        let distinct_indexes: Vec<usize> =
+            distinct_on.iter().map(|it| bind_key(it, "DISTINCT ON")).collect::<Result<_>>()?;
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         if let Some(target) = targets.get(selected_count).filter(|_| is_distinct) {
             bail!(target.location, "for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
         }
+        let mut window_calls = binder.finish_window_calls()?;
+        let first_operand = targets.len();
+        targets.append(&mut window_calls.operands);
         if let Some(condition) = &select.having {
             let value = binder.bind_boolean(condition, "HAVING")?;
             targets.push(binder.finish_target(condition, String::new(), value));
@@ -68,22 +80,38 @@ impl Binder<'_> {
         } else {
             self.bind_grouping(group_by, aggregation, &mut targets, selected_count, scope)?
         };
+        let window_outputs = window_calls.list_outputs();
+        if !window_outputs.is_empty() && !block.list_free_variables().is_disjoint(&window_outputs) {
+            bail!(location, "window functions are not allowed in GROUP BY");
+        }
         if let Some(condition) = targets.pop_if(|_| select.having.is_some()) {
             block.items.extend(condition.items);
             block.add_predicate(condition.value);
         }
+        window_calls.operands = targets.split_off(first_operand);
+        let input_order = inherit_order(input_order, &block).unwrap_or_default();
+        let mut input_order = self.apply_window_calls(window_calls, &mut block, input_order, &mut targets)?;
         let define_target = |Target { name, value, items, location, .. }| {
             block.items.extend(items);
             self.define_output(&mut block, name, value, location)
         };
         let mut columns: Vec<_> = targets.into_iter().map(define_target).collect();
         let sort_keys = order_by.iter().zip(sort_indexes).map(|(element, index)| {
-            self.build_sort_key(element, columns[index].variable, locate_expression(&element.expr).unwrap_or(location))
+            let location = locate_expression(&element.expr).unwrap_or(location);
+            let key = self.build_sort_key(element, columns[index].variable, location)?;
+            // Only selected columns survive DISTINCT.
+            Ok(if is_distinct { key } else { SortKey { column: find_uncollated_column(&block, key.column), ..key } })
         });
-        let order = Some(sort_keys.collect::<Result<Vec<_>>>()?).filter(|order| !order.is_empty());
+        let mut order = sort_keys.collect::<Result<Vec<_>>>()?;
+        if !distinct_indexes.is_empty() {
+            let keys: Vec<_> = distinct_indexes.iter().map(|&index| &columns[index]).collect();
+            self.apply_distinct_on(&mut block, &keys, &mut order, std::mem::take(&mut input_order))?;
+        }
         columns.truncate(selected_count);
-        let query = BoundQuery { block, columns, order };
-        if is_distinct { self.remove_duplicates(query, "DISTINCT") } else { Ok(query) }
+        let query = BoundQuery { block, columns, order: None };
+        let mut query = if is_distinct { self.remove_duplicates(query, "DISTINCT")? } else { query };
+        query.order = if order.is_empty() { inherit_order(input_order, &query.block) } else { Some(order) };
+        Ok(query)
     }
 
     /// Returns the grouped block, and restates `targets` over its outputs.
@@ -174,7 +202,7 @@ impl Binder<'_> {
 }
 
 impl ExpressionBinder<'_, '_> {
-    fn finish_target(&mut self, expression: &Expr, name: String, value: Scalar) -> Target {
+    pub(super) fn finish_target(&mut self, expression: &Expr, name: String, value: Scalar) -> Target {
         let subquery_syntax = (!self.items.is_empty()).then(|| strip_parentheses(expression).clone());
         let (items, location) = (std::mem::take(&mut self.items), self.get_location(expression));
         Target { name, value, items, subquery_syntax, location }
@@ -191,9 +219,11 @@ impl ExpressionBinder<'_, '_> {
                     continue;
                 }
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
-                    if let Some(relation_name) = list_name_parts(name).last() =>
+                    if let qualifier @ [_, ..] = &Vec::from_iter(list_name_parts(name))[..] =>
                 {
-                    targets.extend(self.expand_wildcard(self.scope.resolve_relation(relation_name)?, options)?);
+                    targets.extend(
+                        self.expand_wildcard(self.scope.resolve_relation(qualifier, self.binder.schema)?, options)?,
+                    );
                     continue;
                 }
                 _ => bail!(self.binder.location, "the select list has an item that is not an expression with an alias"),
@@ -219,14 +249,20 @@ impl ExpressionBinder<'_, '_> {
         columns.iter().map(build_target).collect()
     }
 
-    /// Returns the index of the target to sort by, which is appended if no existing one has the same value.
-    fn bind_sort_target(
+    /// Returns the index of the target for a key of `clause`, which is appended if no existing one has the same value.
+    fn bind_key(
         &mut self,
         expression: &Expr,
+        clause: &str,
         targets: &mut Vec<Target>,
         selected_count: usize,
     ) -> Result<usize> {
-        if let Some(index) = find_target(expression, &targets[..selected_count], "ORDER BY")? {
+        if let Some(index) = find_target(expression, &targets[..selected_count], clause)? {
+            return Ok(index);
+        }
+        if let Some(index) =
+            targets.iter().position(|it| it.subquery_syntax.as_ref() == Some(strip_parentheses(expression)))
+        {
             return Ok(index);
         }
         let value = self.bind_expression(expression)?;
@@ -286,14 +322,13 @@ fn check_select_clauses(select: &ast::Select, location: Location) -> Result<&[Ex
     let ast::Select {
         select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _, projection: _, from: _,
         selection: _, having: _, distinct, select_modifiers, top, exclude, into, lateral_views, prewhere, connect_by,
-        group_by, cluster_by, distribute_by, sort_by, named_window, qualify, value_table_mode, flavor,
+        group_by, cluster_by, distribute_by, sort_by, named_window: _, qualify, value_table_mode, flavor,
     } = select;
-    if let Some(Distinct::On(_)) = distinct {
-        bail!(location, "DISTINCT ON is not supported; use a LATERAL subquery with ORDER BY and LIMIT 1");
+    if matches!(distinct, Some(Distinct::On(expressions)) if expressions.is_empty()) {
+        bail!(location, "DISTINCT ON needs at least one expression");
     }
     let unsupported_clauses = [
         ("SELECT INTO", into.is_some()),
-        ("WINDOW", !named_window.is_empty()),
         ("a SELECT modifier", select_modifiers.is_some() || value_table_mode.is_some()),
         ("TOP", top.is_some()),
         ("EXCLUDE", exclude.is_some()),

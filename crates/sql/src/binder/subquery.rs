@@ -1,6 +1,6 @@
 //! Conditions and subqueries. A subquery becomes an item of the enclosing block, and its expression reads the item.
 
-use livejoin_data::{AggregateCall, DataType, Datum, Function, resolve_aggregate, resolve_function};
+use livejoin_data::{AggregateCall, AggregateFunction, DataType, Datum, Function, resolve_aggregate, resolve_function};
 use sqlparser::ast::{self, BinaryOperator, Expr, GroupByExpr, InTarget, SelectItem, SetExpr};
 
 use super::expression::ExpressionBinder;
@@ -114,11 +114,17 @@ impl ExpressionBinder<'_, '_> {
         let location = self.binder.location;
         let query = self.binder.bind_query(query, self.scope)?;
         let element = self.binder.variables.build_reference(self.get_only_column(&query)?);
+        let collation = self
+            .binder
+            .collations
+            .resolve_aggregate_collation(&AggregateFunction::ArrayAgg, &element, false)
+            .map_err(attach_location(location))?;
         let AggregateCall { function, argument, data_type } =
             resolve_aggregate("array_agg", vec![element]).map_err(attach_location(location))?;
-        let output = self.binder.variables.create_variable("array", data_type);
+        let output = self.binder.define_aggregate_output("array", data_type, argument.as_ref());
         let order = query.order.unwrap_or_default();
-        let aggregates = vec![Aggregate { output, function, argument, is_distinct: false, filter: None, order }];
+        let aggregates =
+            vec![Aggregate { output, function, argument, is_distinct: false, filter: None, collation, order }];
         self.add_subquery(Item::Reduce(Reduce { input: query.block, group_key: Vec::new(), aggregates }).into());
         let operands = vec![self.binder.variables.build_reference(output), Scalar::new_string("{}")];
         resolve_function("coalesce", operands).map_err(attach_location(location))
@@ -176,7 +182,7 @@ impl ExpressionBinder<'_, '_> {
             );
         }
         self.binder.record_parameter_types(&comparison);
-        Ok(comparison)
+        self.binder.assign_collations(comparison, self.binder.location)
     }
 
     fn get_only_column(&self, query: &BoundQuery) -> Result<Variable> {
@@ -189,6 +195,7 @@ impl ExpressionBinder<'_, '_> {
     /// Returns per filter whether a row of `input` satisfies it. Only the booleans leave the subquery, so a change of
     /// a count that stays positive changes no outer row.
     fn test_rows<const N: usize>(&mut self, input: Block, filters: [Option<Scalar>; N]) -> [Scalar; N] {
+        let input = if filters.iter().all(Option::is_none) { input.take_one_row() } else { input };
         let variables = &mut self.binder.variables;
         let counts =
             filters.map(|filter| scalar::build_row_count(variables.create_variable("count", DataType::BigInt), filter));

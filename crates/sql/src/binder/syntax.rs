@@ -14,11 +14,15 @@ pub(super) fn list_name_parts(name: &ObjectName) -> impl Iterator<Item = &Ident>
 }
 
 pub(super) fn read_object_name(name: &ObjectName, location: Location) -> Result<String> {
+    Ok(join_name(&read_name_parts(name, location)?))
+}
+
+pub(super) fn read_name_parts(name: &ObjectName, location: Location) -> Result<Vec<String>> {
     let parts: Vec<String> = list_name_parts(name).map(get_name).collect();
     if parts.len() != name.0.len() {
         bail!(location, "\"{name}\" is not a name");
     }
-    Ok(join_name(&parts))
+    Ok(parts)
 }
 
 pub(super) fn strip_parentheses(mut expression: &Expr) -> &Expr {

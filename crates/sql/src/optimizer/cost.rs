@@ -4,10 +4,12 @@ use livejoin_data::DataType;
 
 use super::conditions::Conditions;
 use super::lower::{Lowering, is_pushable, rename_for_branch};
+use super::recursions::list_inherited_columns;
 use super::scan::{find_array_lookup, split_keyed_disjunction};
 use crate::plan::Scalar;
 use crate::relation::{Block, Item, TableReference, VariableSet};
 use crate::scalar::ScalarExt;
+use crate::window::list_common_partition_columns;
 
 const TABLE_ROW_COUNT: f64 = 1e6;
 /// A join column ranks above a parameter, so that a lookup wins a tie with a cross product.
@@ -45,7 +47,25 @@ impl Lowering<'_> {
                 };
                 branches.iter().map(estimate_branch).sum()
             }
-            Item::Map(..) | Item::Left { .. } | Item::Semi(_) | Item::Reduce(_) | Item::MaxOneRow(_) => 1.0,
+            // Only a condition on certain columns can enter these two, so they win a tie with a table.
+            Item::Windows { input, windows } => match list_common_partition_columns(windows) {
+                columns if columns.is_empty() => 1.0 + FILTER_SELECTIVITY,
+                columns => FILTER_SELECTIVITY * self.estimate_block(input, filter_pushable(&columns)),
+            },
+            Item::Recursion(recursion) => match list_inherited_columns(recursion) {
+                (columns, _) if columns.is_empty() => 1.0 + FILTER_SELECTIVITY,
+                (columns, base_columns) => {
+                    let predicates = filter_pushable(&columns.iter().copied().collect());
+                    let predicates = rename_for_branch(&predicates, &columns, &base_columns, self.variables);
+                    FILTER_SELECTIVITY * self.estimate_block(&recursion.base, predicates)
+                }
+            },
+            Item::PreviousRows(_)
+            | Item::Map(..)
+            | Item::Left { .. }
+            | Item::Semi(_)
+            | Item::Reduce(_)
+            | Item::MaxOneRow(_) => 1.0,
         }
     }
 

@@ -7,17 +7,25 @@ use livejoin_data::Schema;
 
 use super::conditions::{Conditions, KnownValues};
 use super::cost::are_all_keyed;
+use super::partial_aggregates::has_one_form_per_value;
 use super::scan::{find_array_lookup, split_keyed_disjunction};
 use super::uniqueness::{is_block_unique, is_item_unique, is_single_row_limit};
-use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
+use crate::plan::{JoinKind, Node, Operator, Scalar, Variable, Window};
 use crate::relation::{Block, Item, Reduce, TopK, VariableSet, Variables};
 use crate::scalar::{self, ScalarExt};
+use crate::window::list_common_partition_columns;
 
 pub(super) struct Lowering<'a> {
     pub schema: &'a Schema,
     pub variables: &'a mut Variables,
     pub known_values: KnownValues,
+    /// The first sort key of each window so far.
+    ordering_columns: VariableSet,
 }
+
+/// The table that orders a window wins a tie, since the window then reads only its first rows. Against a more selective
+/// table it loses: a rare match would make it read its whole key.
+const ORDERING_TABLE_WEIGHT: f64 = 0.999;
 
 /// When an item joins. Earlier stages can only reduce the rows that later ones see.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -34,7 +42,7 @@ enum Stage {
 
 impl<'a> Lowering<'a> {
     pub fn new(schema: &'a Schema, variables: &'a mut Variables) -> Self {
-        Self { schema, variables, known_values: KnownValues::new() }
+        Self { schema, variables, known_values: KnownValues::new(), ordering_columns: VariableSet::new() }
     }
 
     pub fn lower_block(&mut self, block: Block) -> Node {
@@ -43,8 +51,14 @@ impl<'a> Lowering<'a> {
         let mut unbound = outputs.clone();
         let mut conditions = Conditions::new(&block.items, block.predicates);
         let mut items = block.items;
+        let mut source = build_node(Operator::SingleRow, true);
+        if let Some(Item::PreviousRows(columns)) = items.extract_if(.., |it| matches!(it, Item::PreviousRows(_))).next()
+        {
+            unbound.retain(|variable| !columns.contains(variable));
+            source = build_node(Operator::PreviousRows { columns }, false);
+        }
         let gate = conditions.take_ready(&unbound, &self.known_values, self.variables);
-        let mut node = build_filter(build_node(Operator::SingleRow, true), gate);
+        let mut node = build_filter(source, gate);
         while !items.is_empty() {
             let item = items.remove(self.select_next_item(&items, &conditions, &outputs, &unbound));
             unbound = &unbound - &item.list_outputs();
@@ -74,17 +88,22 @@ impl<'a> Lowering<'a> {
             if !free_variables.is_disjoint(unbound) {
                 continue;
             }
-            let is_subordinate = item.is_never_empty()
-                || matches!(item, Item::MaxOneRow(_))
+            // A single row that depends on no other item can supply a key or a bound.
+            let is_single_row = is_item_unique(self.schema, item, &VariableSet::new());
+            let is_subordinate = matches!(item, Item::Map(..))
+                || (item.is_never_empty() && !is_single_row)
                 || !free_variables.is_disjoint(block_outputs);
             let stage = if !is_required {
                 Stage::Extending
             } else if is_subordinate && item.can_fail() {
                 Stage::RequiredFallible
-            } else if item.is_never_empty() && !is_item_unique(self.schema, item, &VariableSet::new()) {
+            } else if item.is_never_empty() && !is_single_row {
                 Stage::Required
             } else {
-                Stage::Selective(self.estimate_candidate(item, conditions, unbound))
+                let is_ordering = matches!(item, Item::Table(reference) if !reference.list_outputs().is_disjoint(&self.ordering_columns));
+                let weight = if is_ordering { ORDERING_TABLE_WEIGHT } else { 1.0 };
+                let row_count = self.estimate_candidate(item, conditions, unbound);
+                Stage::Selective(if row_count > 2.0 { row_count * weight } else { row_count })
             };
             if stage <= best.0 {
                 best = (stage, Some(index));
@@ -124,6 +143,13 @@ impl<'a> Lowering<'a> {
                 let right = build_node(Operator::MaxOneRow { input: Box::new(self.lower_block(input)) }, true);
                 build_join(JoinKind::Inner, left, right)
             }
+            Item::Windows { input, windows } => {
+                build_join(JoinKind::Inner, left, self.lower_windows(input, windows, &outputs, &mut predicates))
+            }
+            Item::Recursion(recursion) => {
+                build_join(JoinKind::Inner, left, self.lower_recursion(*recursion, &outputs, &mut predicates))
+            }
+            Item::PreviousRows(_) => unreachable!("the previous rows are the source of their block"),
             Item::Semi(_) => unreachable!("the rewrite pass replaces every semi-join"),
         };
         // A window or a grouping may already have equated its columns with the same parameter.
@@ -153,6 +179,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn lower_top_k(&mut self, TopK { input, order, limit, offset }: TopK) -> Node {
+        self.ordering_columns.extend(order.first().map(|key| key.column));
         let input = self.lower_block(input);
         let is_limit_positive = limit.as_ref().and_then(Scalar::as_integer_literal).is_some_and(|limit| limit > 0);
         if input.has_at_most_one_row && offset.is_none() && is_limit_positive {
@@ -160,6 +187,25 @@ impl<'a> Lowering<'a> {
         }
         let has_at_most_one_row = input.has_at_most_one_row || is_single_row_limit(limit.as_ref());
         build_node(Operator::TopK { input: Box::new(input), order, limit, offset }, has_at_most_one_row)
+    }
+
+    /// Takes the predicates that select whole partitions out of `predicates`, and applies them below the windows.
+    fn lower_windows(
+        &mut self,
+        mut input: Block,
+        windows: Vec<Window>,
+        outputs: &VariableSet,
+        predicates: &mut Vec<Scalar>,
+    ) -> Node {
+        let columns = list_common_partition_columns(&windows);
+        let is_pushed = |predicate: &mut Scalar| is_key_condition(predicate, outputs, &columns, self.variables);
+        input.predicates.extend(predicates.extract_if(.., is_pushed));
+        let limited_windows = windows.iter().filter(|window| window.limit.is_some());
+        self.ordering_columns.extend(limited_windows.filter_map(|window| Some(window.order.first()?.column)));
+        windows.into_iter().fold(self.lower_block(input), |input, window| {
+            let has_at_most_one_row = input.has_at_most_one_row;
+            build_node(Operator::Window { input: Box::new(input), window }, has_at_most_one_row)
+        })
     }
 
     fn lower_union(
@@ -183,7 +229,7 @@ impl<'a> Lowering<'a> {
     }
 }
 
-fn is_key(predicate: &Scalar, outputs: &VariableSet) -> bool {
+pub(super) fn is_key(predicate: &Scalar, outputs: &VariableSet) -> bool {
     predicate.as_lookup(outputs).is_some()
         || find_array_lookup(predicate, outputs).is_some()
         || split_keyed_disjunction(predicate, outputs).is_some()
@@ -193,6 +239,19 @@ fn is_key(predicate: &Scalar, outputs: &VariableSet) -> bool {
 pub(super) fn is_pushable(predicate: &Scalar, outputs: &VariableSet, columns: &VariableSet) -> bool {
     (&predicate.list_variables() & outputs).is_subset(columns)
         && (!predicate.can_fail() || predicate.as_lookup(outputs).is_some())
+}
+
+/// Returns whether `predicate` is pushable, and has one result for all rows that are equal in `columns`.
+pub(super) fn is_key_condition(
+    predicate: &Scalar,
+    outputs: &VariableSet,
+    columns: &VariableSet,
+    variables: &Variables,
+) -> bool {
+    let has_one_form = |column: &Variable| has_one_form_per_value(&variables.get_info(*column).data_type);
+    is_pushable(predicate, outputs, columns)
+        && (predicate.as_lookup(outputs).is_some()
+            || predicate.list_variables().intersection(columns).all(has_one_form))
 }
 
 /// Restates `predicates` over a union's `outputs` in terms of one branch's `columns`.

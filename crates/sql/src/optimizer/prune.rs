@@ -2,6 +2,7 @@
 //!
 //! Like PostgreSQL, a plan does not evaluate an unused expression or subquery, and so raises none of its errors.
 
+use super::recursions::prune_recursion;
 use crate::plan::{Aggregate, JoinKind, Node, Operator, Scalar, Variable};
 use crate::relation::VariableSet;
 use crate::scalar::ScalarExt;
@@ -14,13 +15,22 @@ pub(super) fn prune_node(mut node: Node, required: &VariableSet) -> Node {
     let prune_input = |input: &mut Node, required: &VariableSet| *input = prune_node(take_node(input), required);
     match &mut node.operator {
         Operator::Scan(scan) => scan.columns.retain(|(_, variable)| required_below.contains(variable)),
-        Operator::SingleRow | Operator::Elements { .. } => {}
+        Operator::SingleRow
+        | Operator::Elements { .. }
+        | Operator::PreviousRows { .. }
+        | Operator::TimeWindow { .. } => {}
+        Operator::Recursion(recursion) => prune_recursion(recursion, required),
+        Operator::Window { input, window } if window.calls.is_empty() && window.limit.is_none() => {
+            return prune_node(take_node(input), required);
+        }
         Operator::Map { input, columns } if columns.is_empty() => return prune_node(take_node(input), required),
         Operator::Reduce { group_key, aggregates, .. } if group_key.is_empty() && aggregates.is_empty() => {
             node.operator = Operator::SingleRow;
         }
         Operator::Filter { input, .. }
+        | Operator::Window { input, .. }
         | Operator::Map { input, .. }
+        | Operator::CompareTime { input, .. }
         | Operator::Reduce { input, .. }
         | Operator::TopK { input, .. }
         | Operator::MaxOneRow { input } => prune_input(input, &required_below),
@@ -55,7 +65,7 @@ pub(super) fn prune_node(mut node: Node, required: &VariableSet) -> Node {
     node
 }
 
-fn take_node(node: &mut Node) -> Node {
+pub(super) fn take_node(node: &mut Node) -> Node {
     std::mem::replace(node, super::lower::build_node(Operator::SingleRow, true))
 }
 
@@ -63,6 +73,7 @@ fn remove_unused_definitions(operator: &mut Operator, required: &VariableSet) {
     match operator {
         Operator::Map { columns, .. } => columns.retain(|(variable, _)| required.contains(variable)),
         Operator::Reduce { aggregates, .. } => aggregates.retain(|aggregate| required.contains(&aggregate.output)),
+        Operator::Window { window, .. } => window.calls.retain(|call| required.contains(&call.output)),
         Operator::UnionAll { branches, outputs } => {
             for (_, columns) in branches {
                 let mut outputs = outputs.iter();
@@ -78,6 +89,8 @@ fn remove_unused_definitions(operator: &mut Operator, required: &VariableSet) {
 fn list_references(operator: &Operator) -> VariableSet {
     let (scalars, columns): (Vec<&Scalar>, Vec<Variable>) = match operator {
         Operator::Scan(scan) => (scan.key.iter().map(|(_, value)| value).chain(&scan.filter).collect(), Vec::new()),
+        Operator::TimeWindow { bounds } => (Vec::new(), bounds.iter().flat_map(|it| it.parameters.clone()).collect()),
+        Operator::CompareTime { comparison, .. } => (Vec::new(), comparison.list_references()),
         Operator::Elements { array, .. } => (vec![array], Vec::new()),
         Operator::Filter { predicate, .. } => (vec![predicate], Vec::new()),
         Operator::Map { columns, .. } => (columns.iter().map(|(_, expression)| expression).collect(), Vec::new()),
@@ -91,7 +104,15 @@ fn list_references(operator: &Operator) -> VariableSet {
         Operator::TopK { order, limit, offset, .. } => {
             (limit.iter().chain(offset).collect(), order.iter().map(|key| key.column).collect())
         }
-        Operator::SingleRow | Operator::Join { .. } | Operator::UnionAll { .. } | Operator::MaxOneRow { .. } => {
+        Operator::Window { window, .. } => {
+            (window.limit.iter().map(|limit| &limit.count).collect(), Vec::from_iter(window.list_operands()))
+        }
+        Operator::Recursion(_)
+        | Operator::PreviousRows { .. }
+        | Operator::SingleRow
+        | Operator::Join { .. }
+        | Operator::UnionAll { .. }
+        | Operator::MaxOneRow { .. } => {
             return VariableSet::new();
         }
     };
@@ -103,9 +124,16 @@ fn list_definitions(operator: &Operator) -> Vec<Variable> {
     match operator {
         Operator::Scan(scan) => scan.columns.iter().map(|(_, variable)| *variable).collect(),
         Operator::Elements { output, .. } => vec![*output],
+        Operator::TimeWindow { bounds } => bounds.iter().flat_map(|bound| [bound.low, bound.high]).collect(),
+        Operator::CompareTime { comparison, .. } => vec![comparison.output],
         Operator::Map { columns, .. } => columns.iter().map(|(variable, _)| *variable).collect(),
         Operator::Reduce { aggregates, .. } => aggregates.iter().map(|aggregate| aggregate.output).collect(),
         Operator::UnionAll { outputs, .. } => outputs.clone(),
+        Operator::Window { window, .. } => window.list_outputs().collect(),
+        Operator::Recursion(recursion) => {
+            recursion.columns.iter().map(|it| it.output).chain([recursion.depth]).collect()
+        }
+        Operator::PreviousRows { columns } => columns.clone(),
         _ => Vec::new(),
     }
 }

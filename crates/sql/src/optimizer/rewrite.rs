@@ -22,7 +22,11 @@ impl Rewriter<'_> {
             }
             result.append(match item {
                 Item::Semi(input) => self.group_by_correlation(input, Vec::new()),
-                Item::Reduce(reduce) if !reduce.group_key.is_empty() => self.push_down_aggregates(reduce),
+                Item::Reduce(reduce) if !reduce.group_key.is_empty() => {
+                    self.push_down_aggregates(&reduce).unwrap_or_else(|| self.aggregate_before_joins(reduce))
+                }
+                // A subquery per outer row mostly aggregates few rows.
+                Item::Reduce(reduce) if self.is_uncorrelated(&reduce.input) => self.aggregate_before_joins(reduce),
                 Item::TopK(top_k) => self.push_down_top_k(top_k),
                 Item::MaxOneRow(input) if is_block_unique(self.schema, &input, &VariableSet::new()) => input,
                 item => item.into(),
@@ -35,6 +39,10 @@ impl Rewriter<'_> {
         }
         derive_view_equalities(&mut result, self.variables);
         result
+    }
+
+    fn is_uncorrelated(&self, block: &Block) -> bool {
+        block.list_free_variables().iter().all(|variable| variable.get_index() < self.variables.parameter_count)
     }
 
     /// Returns a block with one row of `aggregates` if `input` has a row, and no row otherwise.
@@ -52,14 +60,22 @@ impl Rewriter<'_> {
             })
             .collect();
         if !group_key.is_empty() {
-            let mut block =
-                self.push_down_aggregates(Reduce { input, group_key: Vec::from_iter(group_key), aggregates });
+            let reduce = Reduce { input, group_key: Vec::from_iter(group_key), aggregates };
+            let mut block = self.push_down_aggregates(&reduce).unwrap_or_else(|| {
+                // The test for a row stops at the first one, which a grouping below it would prevent.
+                if reduce.aggregates.is_empty() {
+                    Item::Reduce(reduce).into()
+                } else {
+                    self.aggregate_before_joins(reduce)
+                }
+            });
             block.predicates.extend(equalities);
             return block;
         }
         if aggregates.is_empty() && is_block_unique(self.schema, &input, &VariableSet::new()) {
             return input;
         }
+        let input = if aggregates.is_empty() { input.take_one_row() } else { input };
         let row_count = self.variables.create_variable("count", DataType::BigInt);
         aggregates.push(scalar::build_row_count(row_count, None));
         let items = vec![Item::Reduce(Reduce { input, group_key: Vec::new(), aggregates })];
@@ -68,16 +84,21 @@ impl Rewriter<'_> {
 
     /// Splits a grouped join into the items whose rows correspond one to one with the groups, and the rest, which is
     /// aggregated per such row. Without a rest and without aggregates, the grouping disappears.
-    fn push_down_aggregates(&mut self, reduce: Reduce) -> Block {
-        let Some((mut groups, mut rest)) = self.split_by_group_key(&reduce) else { return Item::Reduce(reduce).into() };
-        let aggregates = reduce.aggregates;
+    fn push_down_aggregates(&mut self, reduce: &Reduce) -> Option<Block> {
+        let (mut groups, mut rest) = self.split_by_group_key(reduce)?;
+        let mut aggregates = reduce.aggregates.clone();
+        // These sort keys are constant within a group, and the rest may be joined before the items that define them.
+        let group_outputs = groups.list_outputs();
+        for aggregate in &mut aggregates {
+            aggregate.order.retain(|key| !group_outputs.contains(&key.column));
+        }
         if !rest.predicates.is_empty() || !rest.items.iter().all(Item::is_never_empty) {
             groups.append(self.group_by_correlation(rest, aggregates));
         } else if !aggregates.is_empty() {
             remove_ignored_null_row(&mut rest, &aggregates);
             groups.items.push(Item::Reduce(Reduce { input: rest, group_key: Vec::new(), aggregates }));
         }
-        groups
+        Some(groups)
     }
 
     fn split_by_group_key(&self, reduce: &Reduce) -> Option<(Block, Block)> {
@@ -102,24 +123,29 @@ impl Rewriter<'_> {
 
     /// Moves the items that have exactly one row, and that the window does not depend on, above it.
     fn push_down_top_k(&self, mut top_k: TopK) -> Block {
+        let mut items = self.take_extending_items(&mut top_k.input, top_k.order.iter().map(|key| key.column).collect());
+        items.insert(0, Item::TopK(top_k));
+        Block { items, predicates: Vec::new() }
+    }
+
+    /// Removes the items that have exactly one row, and on which neither `required` nor the rest of `block` depends.
+    pub(super) fn take_extending_items(&self, block: &mut Block, mut required: VariableSet) -> Vec<Item> {
         let mut moved_items = Vec::new();
-        let mut required: VariableSet = top_k.input.predicates.iter().flat_map(Scalar::list_variables).collect();
-        required.extend(top_k.order.iter().map(|key| key.column));
+        required.extend(block.predicates.iter().flat_map(Scalar::list_variables));
         // An item precedes the items that read its columns.
-        for index in (0..top_k.input.items.len()).rev() {
-            let item = &top_k.input.items[index];
+        for index in (0..block.items.len()).rev() {
+            let item = &block.items[index];
             if item.is_never_empty()
                 && item.list_outputs().is_disjoint(&required)
                 && is_item_unique(self.schema, item, &VariableSet::new())
             {
-                moved_items.push(top_k.input.items.remove(index));
+                moved_items.push(block.items.remove(index));
             } else {
                 required.extend(item.list_free_variables());
             }
         }
-        moved_items.push(Item::TopK(top_k));
         moved_items.reverse();
-        Block { items: moved_items, predicates: Vec::new() }
+        moved_items
     }
 }
 
@@ -133,18 +159,20 @@ fn find_null_rejected_item(block: &Block) -> Option<usize> {
     })
 }
 
-/// Replaces a sole outer join by its input if no aggregate can observe its row of NULLs.
-fn remove_ignored_null_row(block: &mut Block, aggregates: &[Aggregate]) {
-    let [Item::Left { input, gate: None }, maps @ ..] = block.items.as_mut_slice() else { return };
+/// Replaces a sole outer join by its input if no aggregate can observe its row of NULLs. Returns whether it did.
+pub(super) fn remove_ignored_null_row(block: &mut Block, aggregates: &[Aggregate]) -> bool {
+    let [Item::Left { input, gate: None }, maps @ ..] = block.items.as_mut_slice() else { return false };
     let outputs = input.list_outputs();
     let is_ignored = |aggregate: &Aggregate| {
         aggregate.filter.as_ref().is_some_and(|filter| filter.is_null_rejecting(&outputs))
             || scalar::is_null_input_ignored(aggregate)
                 && aggregate.argument.as_ref().is_some_and(|argument| argument.is_null_propagating(&outputs))
     };
-    if maps.iter().all(|item| matches!(item, Item::Map(..))) && aggregates.iter().all(is_ignored) {
+    let is_removable = maps.iter().all(|item| matches!(item, Item::Map(..))) && aggregates.iter().all(is_ignored);
+    if is_removable {
         let mut input = std::mem::take(input);
         input.items.extend(block.items.drain(1..));
         *block = input;
     }
+    is_removable
 }

@@ -62,8 +62,7 @@ impl Lowering<'_> {
             predicates.extend_from_slice(common);
             let mut branch = reference.clone();
             for (_, variable) in &mut branch.columns {
-                let info = self.variables.get_info(*variable).clone();
-                *variable = self.variables.create_variable(info.name, info.data_type);
+                *variable = self.variables.copy_variable(*variable);
             }
             let columns: Vec<Variable> = branch.columns.iter().map(|(_, variable)| *variable).collect();
             let predicates = rename_for_branch(&predicates, &outputs, &columns, self.variables);
@@ -97,7 +96,8 @@ impl Lowering<'_> {
         });
         key.sort_by_key(|(index, _)| *index);
         let TableReference { table, alias, columns } = reference;
-        let scan = Scan { table, alias, is_confined: false, key, columns, filter: scalar::join_predicates(predicates) };
+        let filter = scalar::join_predicates(predicates);
+        let scan = Scan { table, alias, is_confined: false, route: None, key, columns, filter };
         build_node(Operator::Scan(scan), is_primary_key_lookup)
     }
 }
@@ -114,12 +114,19 @@ pub(super) fn find_array_lookup<'a>(predicate: &'a Scalar, outputs: &VariableSet
 }
 
 /// Matches a disjunction in which every alternative equates one of `outputs` with a parameter or an outer column.
+/// An alternative may instead require both sides of another one's equality to be NULL.
 pub(super) fn split_keyed_disjunction<'a>(predicate: &'a Scalar, outputs: &VariableSet) -> Option<&'a [Scalar]> {
+    let alternatives = predicate.as_disjunction()?;
+    let is_null_match = |conjuncts: &[Scalar]| {
+        let has_null_test = |value: &Scalar| conjuncts.contains(&Scalar::new_is_null(value.clone()));
+        let mut equalities = alternatives.iter().filter(|it| it.as_lookup(outputs).is_some());
+        equalities.any(|it| it.as_equality().is_some_and(|(left, right)| has_null_test(left) && has_null_test(right)))
+    };
     let has_key = |alternative: &Scalar| {
         let conjuncts = scalar::split_conjunction(alternative.clone());
         conjuncts.iter().any(|conjunct| conjunct.as_lookup(outputs).is_some_and(|(_, value)| !is_literal(value)))
+            || is_null_match(&conjuncts)
     };
-    let alternatives = predicate.as_disjunction()?;
     (alternatives.len() <= ALTERNATIVE_COUNT_MAX && !predicate.can_fail() && alternatives.iter().all(has_key))
         .then_some(alternatives)
 }

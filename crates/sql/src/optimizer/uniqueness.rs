@@ -4,7 +4,7 @@
 
 use livejoin_data::Schema;
 
-use crate::plan::Scalar;
+use crate::plan::{RankLimit, Ranking, Scalar, Window};
 use crate::relation::{Block, Item, VariableSet};
 use crate::scalar::ScalarExt;
 
@@ -69,7 +69,15 @@ pub(super) fn is_item_unique(schema: &Schema, item: &Item, fixed: &VariableSet) 
             }
         }
         Item::TopK(top_k) => is_single_row_limit(top_k.limit.as_ref()) || is_block_unique(schema, &top_k.input, fixed),
-        Item::UnionAll { .. } => false,
+        Item::Windows { input, windows } => {
+            let has_one_row = |window: &Window| {
+                window.partition.iter().all(|column| fixed.contains(column))
+                    && matches!(&window.limit, Some(RankLimit { ranking: Ranking::RowNumber, count })
+                        if is_single_row_limit(Some(count)))
+            };
+            windows.iter().any(has_one_row) || is_block_unique(schema, input, fixed)
+        }
+        Item::UnionAll { .. } | Item::Recursion(_) | Item::PreviousRows(_) => false,
     }
 }
 

@@ -10,15 +10,18 @@ use super::table::{ColumnDefinition, TableDefinition};
 use crate::error::{Result, bail};
 use crate::source::Partitioning;
 
-pub(crate) fn build_schema(
-    file: &SchemaFile,
-    partitioning: Option<&Partitioning>,
-    previous: &Schema,
-) -> Result<Schema> {
-    let partition_count = partitioning.map_or(1, |partitioning| partitioning.count);
-    let partition_column_name = partitioning.map(|partitioning| partitioning.column.as_str());
+pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previous: &Schema) -> Result<Schema> {
+    let partition_count = partitioning.count;
+    let partition_column_name = partitioning.column.as_deref();
     let unsupported = list_unsupported(file, previous)?;
-    let mut schema = Schema { tables: Vec::new(), next_table_id: previous.next_table_id, partition_count, unsupported };
+    let mut schema = Schema {
+        tables: Vec::new(),
+        next_table_id: previous.next_table_id,
+        partition_count,
+        unsupported,
+        names: Some(file.get_names().clone()),
+        ..Schema::default()
+    };
     for definition in &file.tables {
         let table = if let Some(old_table) = previous.find_table(&definition.name) {
             let table =
@@ -67,7 +70,16 @@ fn build_table(
     {
         bail!(definition.location, "column \"{name}\" of type {data_type} cannot be the partition column");
     }
-    Ok(Table { id, name: definition.name.clone(), columns, primary_key, partition_column })
+    Ok(Table {
+        id,
+        name: definition.name.clone(),
+        columns,
+        primary_key,
+        partition_column,
+        wait_reason: None,
+        original_id: None,
+        has_unreadable_values: false,
+    })
 }
 
 fn merge_columns(definition: &TableDefinition, old_table: &Table) -> Result<Vec<Column>> {

@@ -5,18 +5,22 @@
 //! not understood is refused. A table or column that cannot be stored is left out, and refused only where it is used.
 
 mod evolution;
+mod names;
 mod table;
+mod unenforced;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{DataType, EnumType, UnsupportedObject};
+use livejoin_data::{Collations, DataType, EnumType, Names, UnsupportedObject};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
-use self::table::{INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
+use self::names::DeclaredNames;
+use self::table::{ColumnType, INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::{Cursor, tokenize_text};
-use crate::type_name::UserTypes;
+use crate::type_name::{UserTypes, index_user_types};
 
 #[rustfmt::skip]
 const SKIPPED_COMMANDS: &[&str] = &[
@@ -37,9 +41,13 @@ const SKIPPED_OBJECT_KINDS: &[&str] = &[
 pub(crate) struct SchemaFile {
     tables: Vec<TableDefinition>,
     unsupported: Vec<(Location, UnsupportedObject)>,
+    declared_names: DeclaredNames,
+    types_by_key: BTreeMap<String, DataType>,
     user_types: UserTypes,
-    /// PostgreSQL partitions, whose rows are read through their parent table.
-    partition_names: Vec<String>,
+    /// The tables that enable row level security, directly or on a partition, with the statement's location.
+    pub row_security_tables: BTreeMap<String, Location>,
+    /// The parent of each PostgreSQL partition, through which the partition's rows are read.
+    partition_parents: BTreeMap<String, String>,
     /// Accepted declarations whose effect a reader could wrongly rely on.
     pub warnings: Vec<SqlError>,
 }
@@ -50,15 +58,28 @@ impl SchemaFile {
         let mut file = Self::default();
         let mut cursor = Cursor::new(&tokens);
         while !cursor.is_empty() {
-            file.apply_statement(read_statement(&mut cursor))?;
+            let statement = read_statement(&mut cursor);
+            file.apply_statement(statement)?;
+            file.warnings.extend(unenforced::list_unenforced_clauses(statement)?);
         }
-        file.tables.retain(|table| !file.partition_names.contains(&table.name));
+        file.tables.retain(|table| !file.partition_parents.contains_key(&table.name));
+        while let Some((name, parent)) = file.partition_parents.iter().find(|(name, parent)| {
+            file.row_security_tables.contains_key(*name) && !file.row_security_tables.contains_key(*parent)
+        }) {
+            file.row_security_tables.insert(parent.clone(), file.row_security_tables[name]);
+        }
+        file.warnings.extend(file.tables.iter().flat_map(unenforced::list_computed_defaults));
         Ok(file)
     }
 
     /// Moves the tables and columns that cannot be stored to `unsupported`.
     pub fn separate_unsupported(&mut self, partition_column: Option<&str>) {
-        let parent_names: Vec<_> = self.tables.iter().flat_map(|table| table.parent_names.clone()).collect();
+        let parent_names: Vec<_> = self
+            .tables
+            .iter()
+            .flat_map(|table| &table.parent_names)
+            .map(|parts| self.declared_names.resolve_table(parts))
+            .collect();
         for mut table in std::mem::take(&mut self.tables) {
             let unsupported_partition_column =
                 table.unsupported_columns.iter().find(|column| Some(&*column.name) == partition_column);
@@ -86,12 +107,35 @@ impl SchemaFile {
         self.tables.iter().flat_map(|table| &table.columns).map(|definition| definition.column.name.as_str())
     }
 
+    pub fn get_names(&self) -> &Names {
+        &self.declared_names.names
+    }
+
+    fn read_table_key(&self, cursor: &mut Cursor<'_>) -> Result<String> {
+        Ok(self.declared_names.resolve_table(&cursor.read_name_parts()?))
+    }
+
+    fn index_types(&mut self) {
+        self.user_types = index_user_types(&self.get_names().types, &self.types_by_key);
+    }
+
     fn find_table(&self, name: &str) -> Option<usize> {
         self.tables.iter().position(|table| table.name == name)
     }
 
     fn apply_statement(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
-        if cursor.is_empty() || cursor.consume_any(SKIPPED_COMMANDS) {
+        if cursor.consume_any(&[
+            "set search_path",
+            "set session search_path",
+            "set local search_path",
+            "reset search_path",
+        ]) {
+            // Skips `TO` or `=`.
+            cursor.read_token();
+            self.declared_names.set_search_path(cursor)?;
+            self.index_types();
+            Ok(())
+        } else if cursor.is_empty() || cursor.consume_any(SKIPPED_COMMANDS) {
             Ok(())
         } else if cursor.consume_keywords("create") {
             cursor.consume_any(&["or replace", "unlogged"]);
@@ -99,7 +143,7 @@ impl SchemaFile {
         } else if cursor.consume_keywords("alter table") {
             self.alter_table(cursor)
         } else if cursor.consume_any(&["alter type", "alter domain"]) {
-            let name = cursor.read_qualified_name()?;
+            let name = cursor.read_name_parts()?.join(".");
             if self.user_types.contains_key(&name) && !cursor.starts_with_any(&["owner to", "add constraint"]) {
                 bail!(cursor.get_location(), "altering type \"{name}\" is not supported; edit its definition");
             }
@@ -119,12 +163,15 @@ impl SchemaFile {
         } else if cursor.consume_keywords("type") {
             self.create_type(cursor)
         } else if cursor.consume_keywords("domain") {
-            let name = cursor.read_qualified_name()?;
+            let name = self.declared_names.declare_type(&mut cursor)?;
             cursor.consume_keywords("as");
             // A domain over an unsupported type or collation is reported where a column uses it.
-            if let Ok(base_type) = read_column_type(&mut cursor, &self.user_types) {
-                self.user_types.insert(name, base_type);
+            if let Ok(ColumnType { data_type: base_type, collation }) = read_column_type(&mut cursor, &self.user_types)
+                && collation.is_none_or(|name| Collations::is_c_name(&name))
+            {
+                self.types_by_key.insert(name, base_type);
             }
+            self.index_types();
             Ok(())
         } else {
             skip_object(cursor)
@@ -134,11 +181,15 @@ impl SchemaFile {
     fn create_table(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
         let is_optional = cursor.consume_keywords("if not exists");
         let location = cursor.get_location();
-        let name = cursor.read_qualified_name()?;
+        let name = self.declared_names.declare_table(&mut cursor)?;
         match self.find_table(&name) {
             Some(_) if is_optional => return Ok(()),
             Some(_) => bail!(location, "table \"{name}\" is already defined"),
-            None if cursor.consume_keywords("partition of") => return Ok(()),
+            None if cursor.consume_keywords("partition of") => {
+                let parent_name = self.read_table_key(&mut cursor)?;
+                self.partition_parents.insert(name, parent_name);
+                return Ok(());
+            }
             None => {}
         }
         self.tables.push(TableDefinition::parse(name, location, cursor, &self.user_types)?);
@@ -147,8 +198,9 @@ impl SchemaFile {
 
     fn create_type(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
         let location = cursor.get_location();
-        let name = cursor.read_qualified_name()?;
+        let name = self.declared_names.declare_type(&mut cursor)?;
         if !cursor.consume_keywords("as enum") {
+            self.index_types();
             return Ok(());
         }
         let mut labels = Vec::new();
@@ -164,9 +216,10 @@ impl SchemaFile {
             element.expect_end("\",\" or \")\"")?;
         }
         let enum_type = DataType::Enum(Arc::new(EnumType { name: name.clone(), labels }));
-        if self.user_types.insert(name.clone(), enum_type).is_some() {
+        if self.types_by_key.insert(name.clone(), enum_type).is_some() {
             bail!(location, "type \"{name}\" is already defined");
         }
+        self.index_types();
         cursor.expect_end("\";\"")
     }
 
@@ -174,8 +227,13 @@ impl SchemaFile {
         let is_optional = cursor.consume_keywords("if exists");
         cursor.consume_keywords("only");
         let location = cursor.get_location();
-        let name = cursor.read_qualified_name()?;
+        let name = self.read_table_key(&mut cursor)?;
         for mut action in cursor.read_elements() {
+            if action.starts_with_any(&["enable row level security"]) {
+                self.row_security_tables.insert(name.clone(), action.get_location());
+            } else if action.starts_with_any(&["disable row level security"]) {
+                self.row_security_tables.remove(&name);
+            }
             let Some(index) = self.find_table(&name) else {
                 // `pg_dump` also alters sequences and views this way, and with `--clean`, tables that come later.
                 if !is_optional && action.starts_with_any(&["add"]) {
@@ -184,11 +242,8 @@ impl SchemaFile {
                 continue;
             };
             if action.consume_keywords("attach partition") {
-                let partition_name = action.read_qualified_name()?;
-                self.partition_names.push(partition_name);
-            } else if action.starts_with_any(&["enable row level security"]) {
-                let message = format!("row level security of table \"{name}\" is not applied; use a guard query");
-                self.warnings.push(SqlError::new(action.get_location(), message));
+                let partition_name = self.read_table_key(&mut action)?;
+                self.partition_parents.insert(partition_name, name.clone());
             } else {
                 self.tables[index].apply_action(action, &self.user_types)?;
             }
@@ -201,7 +256,7 @@ impl SchemaFile {
         if cursor.consume_any(&["table if exists", "table"]) {
             for mut element in cursor.read_elements() {
                 let location = element.get_location();
-                let name = element.read_qualified_name()?;
+                let name = self.read_table_key(&mut element)?;
                 if self.find_table(&name).is_some() {
                     bail!(location, "dropping table \"{name}\" is not supported; remove its definition");
                 }

@@ -1,6 +1,6 @@
 //! `CREATE TABLE` and the actions of `ALTER TABLE`.
 
-use livejoin_data::{Column, DataType};
+use livejoin_data::{Collations, Column, DataType};
 use sqlparser::tokenizer::{Location, Token};
 
 use crate::binder::evaluate_default;
@@ -38,8 +38,8 @@ pub(super) struct TableDefinition {
     pub unsupported_columns: Vec<UnsupportedColumn>,
     /// Why the whole table cannot be stored.
     pub unsupported_cause: Option<String>,
-    /// The tables of `INHERITS`.
-    pub parent_names: Vec<String>,
+    /// The parts of the names after `INHERITS`.
+    pub parent_names: Vec<Vec<String>>,
 }
 
 pub(super) struct UnsupportedColumn {
@@ -71,8 +71,7 @@ impl TableDefinition {
         }
         let elements = cursor.read_list()?;
         if cursor.consume_keywords("inherits") {
-            table.parent_names =
-                cursor.read_list()?.iter_mut().map(Cursor::read_qualified_name).collect::<Result<_>>()?;
+            table.parent_names = cursor.read_list()?.iter_mut().map(Cursor::read_name_parts).collect::<Result<_>>()?;
             table.unsupported_cause = Some(INHERITANCE_CAUSE.to_owned());
             return Ok(table);
         }
@@ -205,8 +204,8 @@ impl TableDefinition {
             return Err(cursor.create_syntax_error("a type"));
         }
         match read_column_type(&mut cursor, user_types) {
-            Ok(data_type) => {
-                let column = Column { is_nullable: !is_serial, ..Column::new(name, data_type) };
+            Ok(ColumnType { data_type, collation }) => {
+                let column = Column { is_nullable: !is_serial, collation, ..Column::new(name, data_type) };
                 let mut definition = ColumnDefinition { column, location, has_computed_default: is_serial };
                 while !cursor.is_empty() {
                     definition.read_clause(&mut cursor, user_types)?;
@@ -262,20 +261,24 @@ fn find_clause<'a>(mut cursor: Cursor<'a>, keywords: &str) -> Option<Cursor<'a>>
     cursor.consume_keywords(keywords).then_some(cursor)
 }
 
-/// Fails if livejoin does not implement the type, or the collation among the column's clauses.
-pub(super) fn read_column_type(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
+pub(super) struct ColumnType {
+    pub data_type: DataType,
+    /// From the column's `COLLATE` clause. `None` for the default.
+    pub collation: Option<String>,
+}
+
+/// Fails if livejoin does not implement the type.
+pub(super) fn read_column_type(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<ColumnType> {
     let data_type = read_type_name(cursor, user_types)?;
     if data_type == DataType::Interval && cursor.starts_with_any(&["year", "month", "day", "hour", "minute", "second"])
     {
         bail!(cursor.get_location(), "type interval with fields is not supported");
     }
-    if let Some(mut clause) = find_clause(*cursor, "collate") {
-        let (location, name) = (clause.get_location(), clause.read_qualified_name()?);
-        if !matches!(name.trim_start_matches("pg_catalog."), "C" | "POSIX" | "default") {
-            bail!(location, "collation \"{name}\" is not supported; text is compared under collation \"C\"");
-        }
+    let collation = find_clause(*cursor, "collate").map(|mut clause| clause.read_qualified_name()).transpose()?;
+    if collation.is_some() && !data_type.is_collatable() {
+        bail!(cursor.get_location(), "collations are not supported by type {data_type}");
     }
-    Ok(data_type)
+    Ok(ColumnType { data_type, collation: collation.filter(|name| name != Collations::DEFAULT_NAME) })
 }
 
 fn is_table_constraint(cursor: &Cursor<'_>) -> bool {

@@ -11,3 +11,5 @@ CREATE TABLE comments (
 );
 CREATE TABLE members (team_id bigint, project_id bigint, user_id bigint, PRIMARY KEY (project_id, user_id));
 CREATE TABLE "Audit Log" ("Id" uuid PRIMARY KEY, "order" json);
+CREATE TABLE attachments (id uuid PRIMARY KEY, comment_id bigint, name text);
+CREATE TABLE grants (project_id bigint, user_id bigint, role text, PRIMARY KEY (role, project_id, user_id));

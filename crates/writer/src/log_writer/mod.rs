@@ -5,7 +5,9 @@
 //!
 //! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
 
+mod attestor;
 mod group;
+mod leader_monitor;
 mod metrics;
 mod pipeline;
 mod servers;
@@ -19,11 +21,14 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::record::{LogState, RecordBody};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, NO_EPOCH, RefusalCause, WriterRequest, WriterResponse};
+use livejoin_protocol::record::{LogState, REPLICA_COUNT, RecordBody};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse};
 
+use self::attestor::Attestor;
+pub use self::attestor::UpstreamProgress;
+use self::leader_monitor::LeaderMonitor;
 pub use self::metrics::WriterMetrics;
-use self::servers::Server;
+use self::servers::{Server, choose_leader};
 use self::session::Session;
 
 /// How long a loaded replica may take to reach the head of its writer's epoch.
@@ -58,10 +63,14 @@ pub enum WriterEvent {
 pub struct LogWriter {
     config: WriterConfig,
     servers: Vec<Server>,
+    leader_monitor: LeaderMonitor,
     is_candidate: bool,
+    is_compression_enabled: bool,
     /// Set by `enforce_catch_up_timeout`, and cleared when the epoch or the candidacy ends.
     catch_up_deadline: Option<Instant>,
     session: Option<Session>,
+    /// Of the newest epoch.
+    attestor: Option<Attestor>,
     /// Set by `release_epoch`, and cleared when a server reports a newer epoch.
     released_epoch: Option<u64>,
     events: VecDeque<WriterEvent>,
@@ -74,9 +83,12 @@ impl LogWriter {
         Self {
             config,
             servers,
+            leader_monitor: LeaderMonitor::default(),
             is_candidate: false,
+            is_compression_enabled: false,
             catch_up_deadline: None,
             session: None,
+            attestor: None,
             released_epoch: None,
             events: VecDeque::new(),
             metrics: WriterMetrics::default(),
@@ -88,6 +100,12 @@ impl LogWriter {
         self.metrics = metrics;
     }
 
+    /// Makes later epochs compress their parts for a log of any size. By default they do so only for more than three
+    /// servers, where each part is sent three times.
+    pub fn enable_compression(&mut self) {
+        self.is_compression_enabled = true;
+    }
+
     /// Sets whether to keep requesting an epoch while this writer has none.
     pub fn set_candidate(&mut self, is_candidate: bool) {
         self.is_candidate = is_candidate;
@@ -96,6 +114,13 @@ impl LogWriter {
 
     pub fn get_epoch(&self) -> Option<u64> {
         self.session.as_ref().map(|session| session.epoch)
+    }
+
+    /// Sets what the heartbeats of the current epoch attest. An epoch starts with `UpstreamProgress::Loading`.
+    pub fn set_upstream_progress(&mut self, progress: UpstreamProgress) {
+        if let Some(attestor) = &mut self.attestor {
+            attestor.progress = progress;
+        }
     }
 
     /// Dequeues the next event. Call it until `None` after every message, before any method that requires an epoch.
@@ -110,7 +135,6 @@ impl LogWriter {
     pub fn handle_link_closed(&mut self, link: LinkId) {
         if let Some(server_index) = self.find_server(link) {
             self.servers[server_index].reset_link();
-            self.session.iter_mut().for_each(|session| session.pipeline.discard_copies(server_index));
         }
     }
 
@@ -119,7 +143,9 @@ impl LogWriter {
         let server = &mut self.servers[server_index];
         server.record_response(environment.get_time());
         let Some(session) = &mut self.session else {
+            server.record_probe_response(environment.get_time());
             match response {
+                WriterResponse::NotLeader { leader_index } => server.reported_leader = leader_index,
                 WriterResponse::EpochGranted { epoch, state } => {
                     self.start_session(environment, server_index, epoch, state);
                 }
@@ -129,13 +155,18 @@ impl LogWriter {
             return;
         };
         match response {
-            WriterResponse::Status { leader_index } => server.reported_leader = leader_index,
+            WriterResponse::Status { leader_index, disk_delay } => {
+                server.record_probe_response(environment.get_time());
+                server.reported_leader = leader_index;
+                server.disk_delay = disk_delay;
+            }
+            WriterResponse::LeaderChanged { leader_index } => server.reported_leader = Some(leader_index),
             WriterResponse::NotLeader { leader_index } => {
                 server.reported_leader = leader_index;
                 session.schedule_retransmission(environment.get_time());
             }
             WriterResponse::PartsStored { batch_id } => {
-                session.pipeline.handle_parts_stored(server_index, server, batch_id);
+                server.unacknowledged_batches.retain(|batch| batch.id != batch_id);
             }
             WriterResponse::Committed { head } => {
                 if !session.handle_commit(head, environment.get_time()) {
@@ -180,8 +211,12 @@ impl LogWriter {
         let leader_index = state.topology.servers.iter().position(|address| address == leader_address).unwrap_or(0);
         self.close_links(environment);
         self.servers = state.topology.servers.iter().cloned().map(Server::new).collect();
-        self.session = Some(Session::new(epoch, &state, leader_index, environment.get_time(), self.metrics.clone()));
+        let mut session = Session::new(epoch, &state, leader_index, environment.get_time(), self.metrics.clone());
+        session.is_compressing |= self.is_compression_enabled;
+        self.session = Some(session);
+        self.attestor = Some(Attestor::new(environment, epoch));
         self.released_epoch = None;
+        self.leader_monitor = LeaderMonitor::default();
         self.events.push_back(WriterEvent::EpochGranted(state));
     }
 
@@ -195,11 +230,12 @@ impl LogWriter {
 
     /// As `end_session`, but also ends the lease, so that a standby need not wait for it. Requires an epoch.
     pub fn release_epoch(&mut self, environment: &mut dyn Environment, cause: &str) {
+        let epoch = self.get_session().epoch;
         // The links stay open to deliver this and to report the successor. This writer's next epoch replaces them.
         for server in &mut self.servers {
-            server.send_request(environment, WriterRequest::Heartbeat { epoch: NO_EPOCH });
+            server.send_request(environment, WriterRequest::ReleaseEpoch { epoch });
         }
-        self.released_epoch = self.get_epoch();
+        self.released_epoch = Some(epoch);
         self.discard_session(cause);
     }
 
@@ -237,25 +273,43 @@ impl LogWriter {
         if self.session.is_none() && !self.is_candidate {
             return idle_deadline;
         }
-        for (server_index, server) in self.servers.iter_mut().enumerate() {
-            let previous_link = server.link;
+        for server in &mut self.servers {
             if !server.poll_request_timer(environment) {
                 continue;
             }
-            if let Some(session) = &mut self.session {
-                if server.link != previous_link {
-                    session.pipeline.discard_copies(server_index);
-                }
-                server.send_request(environment, WriterRequest::Heartbeat { epoch: session.epoch });
+            if let (Some(_), Some(attestor)) = (&self.session, &self.attestor) {
+                let attestation = attestor.create_attestation(environment.get_time());
+                server.send_probe(environment, WriterRequest::Heartbeat(attestation));
             } else if !server.is_awaiting_response() {
-                // Only the leader grants an epoch, so a candidate asks every server and tracks no leader.
-                server.send_request(environment, WriterRequest::AcquireEpoch { writer_name: self.config.name.clone() });
+                // Only the leader grants an epoch, so a candidate asks every server.
+                server.send_probe(environment, WriterRequest::AcquireEpoch { writer_name: self.config.name.clone() });
             }
         }
         let session_deadline =
             self.session.as_mut().and_then(|session| session.poll(environment, &self.config, &mut self.servers));
+        self.replace_slow_leader(environment);
+        let monitor_deadline = self.leader_monitor.get_deadline(environment.get_time());
         let server_deadlines = self.servers.iter().filter_map(|server| server.next_request_at);
-        server_deadlines.chain(session_deadline).fold(idle_deadline, Instant::min)
+        server_deadlines.chain(session_deadline).chain(monitor_deadline).fold(idle_deadline, Instant::min)
+    }
+
+    fn replace_slow_leader(&mut self, environment: &mut dyn Environment) {
+        let Some(voters) = self.servers.first_chunk::<REPLICA_COUNT>() else { return };
+        let now = environment.get_time();
+        let mut voters = voters.each_ref().map(|server| server.get_health(now));
+        let (leader_index, request_delay) = match &self.session {
+            Some(session) => (session.get_leader_index(), session.get_request_delay(now)),
+            None => {
+                // A candidate's probe may wait for a commit, and it cannot compare that with the followers' disks.
+                voters.iter_mut().for_each(|voter| voter.link_delay = voter.link_delay.saturating_sub(WRITER_LEASE));
+                (choose_leader(&self.servers, 0, now), Duration::ZERO)
+            }
+        };
+        if let Some(successor_index) = self.leader_monitor.poll_takeover(&voters, leader_index, request_delay, now) {
+            tracing::info!(leader_index, successor_index, ?request_delay, ?voters, "the log's leader is slow");
+            let request = WriterRequest::ReplaceLeader { epoch: self.get_epoch(), leader_index };
+            self.servers[successor_index].send_request(environment, request);
+        }
     }
 }
 
@@ -305,6 +359,7 @@ impl LogWriter {
     }
 
     /// While `is_incomplete` holds, `poll` seals no record, so a large commit can be added across several polls.
+    /// Its parts are replicated meanwhile.
     pub fn set_commit_incomplete(&mut self, is_incomplete: bool) {
         self.get_session_mut().is_commit_incomplete = is_incomplete;
     }

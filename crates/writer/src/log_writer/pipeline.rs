@@ -5,40 +5,72 @@
 //! `SERVER_WINDOW_BYTES` ahead of its acknowledgements, skips the records that commit meanwhile, and repairs them from
 //! its peers.
 //!
+//! The parts of a large commit are sent while the rest of it is still being added, as those of the *open* record.
+//!
 //! The leader also gets each record at once, and usually appends it sooner, on the replicas' own reports.
+//!
+//! If every server stores every shard, a record of a few MiB at most skips all that: its parts go *inline* with it to the leader, and
+//! Raft replicates both in one round.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use livejoin_cluster::Environment;
-use livejoin_protocol::record::{LogState, LogTopology, Part, Record, RecordBody, RecordPoint};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::record::{LogState, LogTopology, Record, RecordPoint};
 use livejoin_protocol::writer::WriterRequest;
 
 use super::WriterMetrics;
+use super::group::{AddressedBatch, BATCH_BYTES_TARGET};
 use super::servers::Server;
 
 const SERVER_WINDOW_BYTES: usize = 16 << 20;
 
-/// A larger record is stored in several requests, so that a slow link keeps showing progress to both of its ends.
-const BATCH_BYTES_TARGET: usize = 1 << 20;
+/// Fits a full group and its last commit, so that a backlog is sent once too. Sent three times, it could keep growing.
+const INLINE_RECORD_BYTES_MAX: usize = 4 << 20;
+
+/// Further records wait while the leader has been sent this many uncommitted inline bytes. `LeaderMonitor` would take a
+/// longer queue, which only the leader's link has, for a slow leader.
+const INLINE_WINDOW_BYTES: usize = 8 << 20;
 
 struct PendingRecord {
     record: Record,
     point: RecordPoint,
-    parts: Vec<Part>,
+    /// The parts that are stored before the record is appended.
+    batches: Vec<AddressedBatch>,
+    /// All parts, if `batches` is empty.
+    inline_parts: Option<PartBatch>,
     byte_count: usize,
+    /// One shard of each replica set in `batches`.
     shards: Vec<u32>,
-    /// Indexed by server.
-    is_stored: Vec<bool>,
     sealed_at: Instant,
     first_appended_at: Option<Instant>,
 }
 
 impl PendingRecord {
+    /// Only acknowledgements on the current link count, since a server whose link closed may have lost its disk.
+    fn is_stored_on(&self, server: &Server) -> bool {
+        server.next_batch >= (self.point.index, self.batches.len())
+            && server.unacknowledged_batches.iter().all(|batch| batch.record_index != self.point.index)
+    }
+
     fn has_write_quorum(&self, topology: &LogTopology, servers: &[Server], leader: &Server) -> bool {
-        let has_copy = |&index: &usize| self.is_stored[index] && servers[index].has_responded_since_connecting(leader);
+        let has_copy = |&index: &usize| {
+            self.is_stored_on(&servers[index]) && servers[index].has_responded_since_connecting(leader)
+        };
         let count_copies = |shard| topology.get_replicas(shard).filter(has_copy).count();
         self.shards.iter().all(|&shard| count_copies(shard) >= topology.get_write_quorum())
+    }
+
+    fn get_inline_bytes(&self) -> usize {
+        self.inline_parts.as_ref().map_or(0, PartBatch::get_byte_count)
+    }
+
+    fn create_append_request(&self) -> WriterRequest {
+        match self.inline_parts.clone() {
+            Some(parts) => WriterRequest::AppendWithParts { record: self.record.clone(), parts },
+            None => WriterRequest::Append(self.record.clone()),
+        }
     }
 }
 
@@ -46,9 +78,15 @@ pub(super) struct Pipeline {
     committed: LogState,
     /// The records above `committed`, without gaps.
     records: VecDeque<PendingRecord>,
+    /// The parts of the record that follows `records`.
+    open_batches: Vec<AddressedBatch>,
+    /// Of `records` and `open_batches`.
     byte_count: usize,
     /// The newest record that has been sent to the current leader.
     appended_index: u64,
+    /// Set from a retransmission until the next commit. One inline record is then sent at a time, since a leader that
+    /// keeps refusing would otherwise be sent the whole window again for each refusal.
+    is_probing: bool,
     /// The newest record that was considered for `WriterRequest::AppendWhenStored`.
     announced_index: u64,
     metrics: WriterMetrics,
@@ -59,8 +97,10 @@ impl Pipeline {
         Self {
             appended_index: committed.head.index,
             announced_index: committed.head.index,
+            is_probing: false,
             committed,
             records: VecDeque::new(),
+            open_batches: Vec::new(),
             byte_count: 0,
             metrics,
         }
@@ -86,28 +126,58 @@ impl Pipeline {
         self.appended_index > self.committed.head.index
     }
 
-    pub fn add_record(&mut self, record: Record, parts: Vec<Part>, sealed_at: Instant) {
-        let mut is_touched = vec![false; self.committed.topology.shard_count as usize];
-        let shards = parts.iter().map(|part| self.committed.topology.get_shard(part.stream));
-        let shards = shards.filter(|&shard| !std::mem::replace(&mut is_touched[shard as usize], true)).collect();
-        let byte_count = parts.iter().map(count_bytes).sum();
-        self.byte_count += byte_count;
-        let (point, is_stored) = (record.compute_point(), vec![false; self.committed.topology.servers.len()]);
+    /// Returns when the oldest uncommitted record was first sent to a leader as `WriterRequest::Append`.
+    pub fn get_oldest_append_time(&self) -> Option<Instant> {
+        self.records.front()?.first_appended_at
+    }
+
+    /// Adds `batches` to the record that the next call of `add_record` seals.
+    pub fn add_batches(&mut self, mut batches: Vec<AddressedBatch>) {
+        self.byte_count += count_bytes(&batches);
+        self.open_batches.append(&mut batches);
+    }
+
+    /// Returns whether the open record can be inline, if its parts end with a group of `byte_count` bytes.
+    pub fn can_inline_group(&self, byte_count: usize) -> bool {
+        self.committed.topology.is_fully_replicated()
+            && self.open_batches.is_empty()
+            && byte_count <= INLINE_RECORD_BYTES_MAX
+    }
+
+    /// Seals the open record. `last_batches` follow those of `add_batches`. `is_inline` requires `can_inline_group`, and
+    /// at most one batch.
+    pub fn add_record(
+        &mut self,
+        record: Record,
+        last_batches: Vec<AddressedBatch>,
+        is_inline: bool,
+        sealed_at: Instant,
+    ) {
+        self.add_batches(last_batches);
+        let mut batches = std::mem::take(&mut self.open_batches);
+        let byte_count = count_bytes(&batches);
+        let inline_parts = batches.pop_if(|_| is_inline).map(|batch| batch.parts);
+        let mut shards: Vec<u32> = batches.iter().map(|batch| batch.replica_set).collect();
+        shards.sort_unstable();
+        shards.dedup();
+        let point = record.compute_point();
+        let first_appended_at = None;
         self.records.push_back(PendingRecord {
             record,
             point,
-            parts,
+            batches,
+            inline_parts,
             byte_count,
             shards,
-            is_stored,
             sealed_at,
-            first_appended_at: None,
+            first_appended_at,
         });
     }
 
     /// Discards the records from `record_index` on, which the leader has refused.
     pub fn truncate_records(&mut self, record_index: u64) {
         self.records.retain(|pending| pending.point.index < record_index);
+        self.open_batches.clear();
         self.byte_count = self.records.iter().map(|pending| pending.byte_count).sum();
         self.appended_index = self.appended_index.min(self.get_sealed_point().index);
         self.announced_index = self.announced_index.min(self.get_sealed_point().index);
@@ -123,66 +193,56 @@ impl Pipeline {
 
     /// Sends the parts that `server` has not been sent, as far as its window allows.
     pub fn send_parts(&self, environment: &mut dyn Environment, epoch: u64, server_index: usize, server: &mut Server) {
-        let unsent = self.records.iter().skip(self.get_offset(server.next_part.0).unwrap_or(0));
+        let unsent = self.records.iter().skip(self.get_offset(server.next_batch.0).unwrap_or(0));
+        let unsent = unsent.map(|pending| &pending.batches).chain([&self.open_batches]);
         // Records without parts do not move the cursor, so that the index of a refused fork can be reused.
-        for pending in unsent.filter(|pending| !pending.parts.is_empty()) {
-            let record_index = pending.point.index;
-            server.next_part = server.next_part.max((record_index, 0));
-            while server.next_part.1 < pending.parts.len() {
+        for record_batches in unsent.filter(|batches| !batches.is_empty()) {
+            let record_index = record_batches[0].parts.get_record_index();
+            server.next_batch = server.next_batch.max((record_index, 0));
+            while server.next_batch.1 < record_batches.len() {
                 if server.link.is_none() || server.get_unacknowledged_bytes() >= SERVER_WINDOW_BYTES {
                     return;
                 }
-                let (mut parts, mut byte_count) = (Vec::new(), 0);
-                while let Some(part) = pending.parts.get(server.next_part.1).filter(|_| byte_count < BATCH_BYTES_TARGET)
+                let (mut batches, mut byte_count) = (Vec::new(), 0);
+                while byte_count < BATCH_BYTES_TARGET
+                    && let Some(batch) = record_batches.get(server.next_batch.1)
                 {
-                    server.next_part.1 += 1;
-                    if is_replica(&self.committed.topology, part, server_index) {
-                        byte_count += count_bytes(part);
-                        parts.push(part.clone());
+                    server.next_batch.1 += 1;
+                    if self.committed.topology.get_replicas(batch.replica_set).any(|index| index == server_index) {
+                        byte_count += batch.parts.get_byte_count();
+                        batches.push(batch.parts.clone());
                     }
                 }
-                if !parts.is_empty() {
-                    server.send_batch(environment, epoch, record_index, parts, byte_count);
+                if !batches.is_empty() {
+                    server.send_batch(environment, epoch, record_index, batches, byte_count);
                 }
             }
         }
-    }
-
-    pub fn handle_parts_stored(&mut self, server_index: usize, server: &mut Server, batch_id: u64) {
-        let batches = &mut server.unacknowledged_batches;
-        let Some(position) = batches.iter().position(|batch| batch.id == batch_id) else { return };
-        let record_index = batches.remove(position).record_index;
-        if let Some(pending) = self.get_offset(record_index).and_then(|offset| self.records.get_mut(offset)) {
-            let unsent = pending.parts.get(server.next_part.1..).filter(|_| server.next_part.0 == record_index);
-            let has_unsent_part =
-                unsent.into_iter().flatten().any(|part| is_replica(&self.committed.topology, part, server_index));
-            pending.is_stored[server_index] =
-                !has_unsent_part && batches.iter().all(|batch| batch.record_index != record_index);
-        }
-    }
-
-    /// Stops counting the copies of a server whose link closed, since it may have lost its disk.
-    pub fn discard_copies(&mut self, server_index: usize) {
-        self.records.iter_mut().for_each(|pending| pending.is_stored[server_index] = false);
     }
 
     /// Appends the records whose parts are durable, in order.
     pub fn send_appends(&mut self, environment: &mut dyn Environment, servers: &mut [Server], leader_index: usize) {
-        let unsent = self.records.iter_mut().skip((self.appended_index - self.committed.head.index) as usize);
-        for pending in unsent {
+        let sent_count = (self.appended_index - self.committed.head.index) as usize;
+        let mut inline_bytes: usize = self.records.iter().take(sent_count).map(PendingRecord::get_inline_bytes).sum();
+        let window_bytes = if self.is_probing { 1 } else { INLINE_WINDOW_BYTES };
+        for pending in self.records.iter_mut().skip(sent_count) {
+            if pending.inline_parts.is_some() && inline_bytes >= window_bytes {
+                return;
+            }
+            inline_bytes += pending.get_inline_bytes();
             if !pending.has_write_quorum(&self.committed.topology, servers, &servers[leader_index]) {
                 return;
             }
             pending.first_appended_at.get_or_insert(environment.get_time());
-            servers[leader_index].send_request(environment, WriterRequest::Append(pending.record.clone()));
+            servers[leader_index].send_request(environment, pending.create_append_request());
             self.appended_index = pending.point.index;
         }
     }
 
-    /// Sends the leader each new record that has parts, once.
+    /// Sends the leader each new record whose parts go to their replicas, once.
     pub fn announce_records(&mut self, environment: &mut dyn Environment, leader: &mut Server) {
         let first_offset = self.get_offset(self.announced_index.max(self.appended_index) + 1).unwrap_or(0);
-        for pending in self.records.iter().skip(first_offset).filter(|pending| !pending.parts.is_empty()) {
+        for pending in self.records.iter().skip(first_offset).filter(|pending| !pending.batches.is_empty()) {
             leader.send_request(environment, WriterRequest::AppendWhenStored(pending.record.clone()));
         }
         self.announced_index = self.get_sealed_point().index;
@@ -190,34 +250,28 @@ impl Pipeline {
 
     /// Makes `send_appends` start again at the oldest uncommitted record.
     pub fn restart_appends(&mut self) {
+        self.is_probing = self.has_unanswered_appends() || self.is_probing;
         self.appended_index = self.committed.head.index;
     }
 
     /// Commits the records up to `head`. Returns false, and changes nothing, if `head` is not a pending record.
     pub fn commit_through(&mut self, head: RecordPoint, now: Instant) -> bool {
         let Some(offset) = self.records.iter().position(|pending| pending.point == head) else { return false };
-        for PendingRecord { record, byte_count, sealed_at, first_appended_at, .. } in self.records.drain(..=offset) {
+        for PendingRecord { record, point, byte_count, sealed_at, first_appended_at, .. } in
+            self.records.drain(..=offset)
+        {
             let appended_at = first_appended_at.unwrap_or(now);
             self.metrics.part_quorum_seconds.observe((appended_at - sealed_at).as_secs_f64());
             self.metrics.append_seconds.observe((now - appended_at).as_secs_f64());
             self.byte_count -= byte_count;
-            match record.body {
-                RecordBody::Commits(_) => {}
-                RecordBody::Fork => self.committed.timelines.add_fork(record.version),
-                RecordBody::Deploy(application) => self.committed.application = Some(application),
-            }
+            self.committed.apply_record(point, &record.body);
         }
-        self.committed.head = head;
         self.appended_index = self.appended_index.max(head.index);
+        self.is_probing = false;
         true
     }
 }
 
-fn is_replica(topology: &LogTopology, part: &Part, server_index: usize) -> bool {
-    topology.get_replicas(topology.get_shard(part.stream)).any(|index| index == server_index)
-}
-
-/// Includes the part's header, so that many small parts also fill a window.
-fn count_bytes(part: &Part) -> usize {
-    size_of::<Part>() + part.changes.len()
+fn count_bytes(batches: &[AddressedBatch]) -> usize {
+    batches.iter().map(|batch| batch.parts.get_byte_count()).sum()
 }

@@ -1,11 +1,15 @@
 //! The writer's links to the log servers, and what they report about the leader.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
-use livejoin_protocol::record::{Part, REPLICA_COUNT};
+use livejoin_protocol::part_batch::PartBatch;
+use livejoin_protocol::record::REPLICA_COUNT;
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
+
+use super::leader_monitor::VoterHealth;
 
 /// A link on which a request has waited this long without any response is closed and reopened.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,8 +28,14 @@ pub(super) struct Server {
     first_response_at: Option<Instant>,
     last_response_at: Option<Instant>,
     pub reported_leader: Option<usize>,
-    /// The record index and the part index before which all parts have been sent on this link, or skipped.
-    pub next_part: (u64, usize),
+    /// When each unanswered heartbeat or epoch request on this link was sent.
+    probe_times: VecDeque<Instant>,
+    /// When the oldest of them on earlier links was sent, until one is answered.
+    lost_probe_time: Option<Instant>,
+    round_trip_time: Duration,
+    pub disk_delay: Duration,
+    /// The record index and the batch index before which all batches have been sent on this link, or skipped.
+    pub next_batch: (u64, usize),
     last_batch_id: u64,
     pub unacknowledged_batches: Vec<Batch>,
 }
@@ -47,7 +57,11 @@ impl Server {
             first_response_at: None,
             last_response_at: None,
             reported_leader: None,
-            next_part: (0, 0),
+            probe_times: VecDeque::new(),
+            lost_probe_time: None,
+            round_trip_time: Duration::ZERO,
+            disk_delay: Duration::ZERO,
+            next_batch: (0, 0),
             last_batch_id: 0,
             unacknowledged_batches: Vec::new(),
         }
@@ -85,22 +99,46 @@ impl Server {
         }
     }
 
+    /// Sends a request whose response the owner reports by `record_probe_response`, and so measures the link.
+    pub fn send_probe(&mut self, environment: &mut dyn Environment, request: WriterRequest) {
+        self.probe_times.push_back(environment.get_time());
+        self.send_request(environment, request);
+    }
+
+    pub fn record_probe_response(&mut self, now: Instant) {
+        if let Some(sent_at) = self.probe_times.pop_front() {
+            self.round_trip_time = now - sent_at;
+            self.lost_probe_time = None;
+        }
+    }
+
+    fn get_oldest_probe_time(&self) -> Option<Instant> {
+        self.lost_probe_time.or(self.probe_times.front().copied())
+    }
+
+    pub fn get_health(&self, now: Instant) -> VoterHealth {
+        let probe_age = self.get_oldest_probe_time().map_or(Duration::ZERO, |time| now - time);
+        let link_delay = probe_age.max(self.round_trip_time);
+        VoterHealth { reported_leader: self.reported_leader, link_delay, disk_delay: self.disk_delay }
+    }
+
     pub fn send_batch(
         &mut self,
         environment: &mut dyn Environment,
         epoch: u64,
         record_index: u64,
-        parts: Vec<Part>,
+        batches: Vec<PartBatch>,
         byte_count: usize,
     ) {
         self.last_batch_id += 1;
         self.unacknowledged_batches.push(Batch { id: self.last_batch_id, record_index, byte_count });
-        self.send_request(environment, WriterRequest::StoreParts { epoch, batch_id: self.last_batch_id, parts });
+        self.send_request(environment, WriterRequest::StoreParts { epoch, batch_id: self.last_batch_id, batches });
     }
 
     /// Discards the state of the link, so that everything unacknowledged is repeated on the next one.
     pub fn reset_link(&mut self) {
-        *self = Self { next_request_at: self.next_request_at, ..Self::new(std::mem::take(&mut self.address)) };
+        let (next_request_at, lost_probe_time) = (self.next_request_at, self.get_oldest_probe_time());
+        *self = Self { next_request_at, lost_probe_time, ..Self::new(std::mem::take(&mut self.address)) };
     }
 
     pub fn close_link(&mut self, environment: &mut dyn Environment) {

@@ -8,7 +8,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::record::{LogState, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::WriterRequest;
 
-use super::group::Group;
+use super::group::{AddressedBatch, BATCH_BYTES_TARGET, Group};
 use super::pipeline::Pipeline;
 use super::servers::{Server, choose_leader};
 use super::{WriterConfig, WriterMetrics};
@@ -56,8 +56,12 @@ pub(super) struct Session {
     /// The newest version, committed or not.
     version: Version,
     group: Group,
+    /// Names the parts that have been taken from the open group.
+    part_entries: Vec<PartEntry>,
     /// Whether more changes of the newest commit follow after the next poll.
     pub is_commit_incomplete: bool,
+    /// Whether batches are compressed when they are encoded.
+    pub is_compressing: bool,
     pub pipeline: Pipeline,
     confirmations: Confirmations,
     next_seal_at: Instant,
@@ -66,6 +70,10 @@ pub(super) struct Session {
     leader_link: Option<LinkId>,
     append_timer: RetransmissionTimer,
     confirmation_timer: RetransmissionTimer,
+    /// When the current leader was first sent an append after its last refusal.
+    append_awaited_since: Option<Instant>,
+    /// Since when it has owed the answer to a confirmation.
+    confirmation_awaited_since: Option<Instant>,
     /// The start of the current wait for a commit or a confirmation.
     pub waiting_since: Option<Instant>,
 }
@@ -76,7 +84,9 @@ impl Session {
             epoch,
             version: state.head.version,
             group: Group::default(),
+            part_entries: Vec::new(),
             is_commit_incomplete: false,
+            is_compressing: !state.topology.is_fully_replicated(),
             pipeline: Pipeline::new(state.clone(), metrics),
             confirmations: Confirmations::default(),
             next_seal_at: now,
@@ -84,12 +94,26 @@ impl Session {
             leader_link: None,
             append_timer: RetransmissionTimer::default(),
             confirmation_timer: RetransmissionTimer::default(),
+            append_awaited_since: None,
+            confirmation_awaited_since: None,
             waiting_since: None,
         }
     }
 
     pub fn get_version(&self) -> Version {
         self.version
+    }
+
+    pub fn get_leader_index(&self) -> usize {
+        self.leader_index
+    }
+
+    /// Returns for how long the leader has neither completed nor refused a request that it was sent.
+    pub fn get_request_delay(&self, now: Instant) -> Duration {
+        let append_times = self.append_awaited_since.zip(self.pipeline.get_oldest_append_time());
+        let append_time = append_times.map(|(awaited_since, appended_at)| awaited_since.max(appended_at));
+        let times = append_time.into_iter().chain(self.confirmation_awaited_since);
+        times.min().map_or(Duration::ZERO, |time| now - time)
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
@@ -112,13 +136,14 @@ impl Session {
     pub fn add_control_record(&mut self, environment: &dyn Environment, version: Version, body: RecordBody) {
         self.seal_group(environment);
         self.version = version;
-        self.seal_record(environment, body, Vec::new());
+        self.pipeline.add_record(self.create_record(environment, body), Vec::new(), false, environment.get_time());
     }
 
     /// Discards the refused fork at `record_index` and all that follows it.
     pub fn discard_fork(&mut self, record_index: u64) {
         self.pipeline.truncate_records(record_index);
         self.group = Group::default();
+        self.part_entries.clear();
         self.version = self.pipeline.get_sealed_point().version;
         (self.append_timer.deadline, self.waiting_since) = (None, None);
     }
@@ -130,16 +155,45 @@ impl Session {
     fn seal_group(&mut self, environment: &dyn Environment) {
         assert!(!self.is_commit_incomplete, "the commit at {} is incomplete", self.version);
         if self.has_open_group() {
-            let parts = self.group.take_parts(self.pipeline.get_sealed_point().index + 1);
-            let create_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
-            self.seal_record(environment, RecordBody::Commits(parts.iter().map(create_entry).collect()), parts);
+            let byte_count = self.group.get_byte_count();
+            let is_inline = self.pipeline.can_inline_group(byte_count);
+            let batches = self.take_batches(if is_inline { byte_count } else { BATCH_BYTES_TARGET });
+            let mut entries = std::mem::take(&mut self.part_entries);
+            entries.sort_by_key(|entry| entry.stream);
+            let record = self.create_record(environment, RecordBody::Commits(entries));
+            self.pipeline.add_record(record, batches, is_inline, environment.get_time());
         }
     }
 
-    fn seal_record(&mut self, environment: &dyn Environment, body: RecordBody, parts: Vec<Part>) {
+    /// Empties the open group, and names its parts in `part_entries`.
+    fn take_batches(&mut self, batch_bytes_target: usize) -> Vec<AddressedBatch> {
+        let record_index = self.pipeline.get_sealed_point().index + 1;
+        let mut batches =
+            self.group.take_batches(record_index, &self.pipeline.get_committed_state().topology, batch_bytes_target);
+        let create_entry = |part: Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
+        for AddressedBatch { parts, .. } in &mut batches {
+            self.part_entries.extend(parts.iterate_parts().map(create_entry));
+            if self.is_compressing {
+                parts.enable_compression();
+            }
+        }
+        batches
+    }
+
+    /// The owner adds nothing after a fork that may be refused, so the open record's index is final.
+    fn flush_incomplete_commit(&mut self) {
+        if self.is_commit_incomplete
+            && self.group.get_byte_count() >= GROUP_BYTES_TARGET
+            && self.group.has_large_parts()
+        {
+            let batches = self.take_batches(BATCH_BYTES_TARGET);
+            self.pipeline.add_batches(batches);
+        }
+    }
+
+    fn create_record(&self, environment: &dyn Environment, body: RecordBody) -> Record {
         let (previous, unix_time_us) = (self.pipeline.get_sealed_point(), environment.get_unix_time_us());
-        let record = Record { writer_epoch: self.epoch, previous, version: self.version, unix_time_us, body };
-        self.pipeline.add_record(record, parts, environment.get_time());
+        Record { writer_epoch: self.epoch, previous, version: self.version, unix_time_us, body }
     }
 
     pub fn request_confirmation(&mut self) -> u64 {
@@ -154,6 +208,7 @@ impl Session {
     pub fn handle_confirmation(&mut self, request_id: u64) {
         if request_id > self.confirmations.confirmed {
             self.confirmations.confirmed = request_id;
+            self.confirmation_awaited_since = None;
             (self.confirmation_timer.deadline, self.waiting_since) = (None, None);
         }
     }
@@ -168,8 +223,14 @@ impl Session {
     }
 
     pub fn schedule_retransmission(&mut self, now: Instant) {
-        self.append_timer.limit_deadline(now + REFUSAL_BACKOFF);
-        self.confirmation_timer.limit_deadline(now + REFUSAL_BACKOFF);
+        self.restart_requests(now + REFUSAL_BACKOFF);
+    }
+
+    fn restart_requests(&mut self, deadline: Instant) {
+        self.append_timer.limit_deadline(deadline);
+        self.confirmation_timer.limit_deadline(deadline);
+        self.append_awaited_since = None;
+        self.confirmation_awaited_since = None;
     }
 
     /// Seals the group if it is due, sends what can be sent, and returns the session's next deadline.
@@ -184,6 +245,7 @@ impl Session {
             self.seal_group(environment);
             self.next_seal_at = now + config.commit_interval;
         }
+        self.flush_incomplete_commit();
         for (server_index, server) in servers.iter_mut().enumerate() {
             self.pipeline.send_parts(environment, self.epoch, server_index, server);
         }
@@ -207,8 +269,7 @@ impl Session {
         let leader_link = servers[self.leader_index].link;
         let is_new_link = std::mem::replace(&mut self.leader_link, leader_link) != leader_link;
         if is_new_link {
-            self.append_timer.limit_deadline(now);
-            self.confirmation_timer.limit_deadline(now);
+            self.restart_requests(now);
         }
         if self.append_timer.poll_expiry(now) {
             self.pipeline.restart_appends();
@@ -225,9 +286,11 @@ impl Session {
         }
         if is_confirming {
             self.confirmation_timer.limit_deadline(now + RETRANSMISSION_TIMEOUT);
+            self.confirmation_awaited_since.get_or_insert(now);
         }
         if self.pipeline.has_unanswered_appends() {
             self.append_timer.limit_deadline(now + RETRANSMISSION_TIMEOUT);
+            self.append_awaited_since.get_or_insert(now);
         }
     }
 }

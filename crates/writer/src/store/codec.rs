@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fsst::Compressor;
 use livejoin_data::TableId;
 
-use super::arena::Entry;
+use super::entry::Entry;
 
 /// Shorter rows are neither sampled nor compressed.
 const ROW_BYTES_MIN: usize = 48;

@@ -1,16 +1,20 @@
-//! The current rows of every table, by primary key.
+//! The current rows of every table, by primary key: in memory, or in a [`RowFile`].
 //!
 //! An inserted row is compressed, and an updated one is not: it is likely to change again, and compression costs more
-//! than the rest of an update. A lookup reads an index bucket, a page, a slab's header and the row. No
-//! operation except `clear_stream` and `set_tables` takes time in proportion to the size of a table.
+//! than the rest of an update. No operation except `clear_stream` and `set_tables` takes time in proportion to the
+//! size of a table.
 //!
 //! A change identifies its row by stream and key, so streams can be loaded and updated in any order. While they are at
 //! different versions, a row that moved between partitions may be present twice; lookups require one common version.
 
-mod arena;
+mod child_index;
+mod children;
 mod codec;
-mod index;
+mod disk;
+mod entry;
+mod memory;
 mod prefetch;
+mod slots;
 mod table;
 
 use std::borrow::Cow;
@@ -19,10 +23,17 @@ use std::sync::Arc;
 
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
 
-pub(crate) use self::arena::{Entry, SLAB_BYTES, SlabSource};
+pub(crate) use self::child_index::write_parent_key;
+pub(crate) use self::children::{ChildAccess, KeyedRow};
 pub use self::codec::RowCodec;
+pub use self::disk::{RowFile, RowFileConfig, RowFileMetrics, WritePressure};
+pub(crate) use self::entry::Entry;
+use self::memory::Prefetch;
+pub(crate) use self::memory::{SLAB_BYTES, SlabSource};
 pub use self::prefetch::prefetch_memory;
-use self::table::{Prefetch, TableStore};
+use self::slots::Location;
+pub(crate) use self::slots::RowId;
+use self::table::{Medium, RowWrite, TableStore};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRow<'a> {
@@ -50,7 +61,7 @@ pub struct RowStore {
     seed: u64,
     tables: BTreeMap<TableId, TableStore>,
     codec: Arc<RowCodec>,
-    slab_source: Option<SlabSource>,
+    medium: Medium,
 }
 
 impl RowStore {
@@ -59,21 +70,58 @@ impl RowStore {
 
     /// Creates a store without tables. `seed` keys the hashes of primary keys.
     pub fn new(seed: u64) -> Self {
-        Self { seed, tables: BTreeMap::new(), codec: Arc::default(), slab_source: None }
+        Self { seed, tables: BTreeMap::new(), codec: Arc::default(), medium: Medium::Memory(None) }
     }
 
     /// Makes the tables that are created from now on take their memory from `source` while it has any.
     pub(crate) fn set_slab_source(&mut self, source: SlabSource) {
-        self.slab_source = Some(source);
+        if let Medium::Memory(slab_source) = &mut self.medium {
+            *slab_source = Some(source);
+        }
+    }
+
+    /// Makes the tables that are created from now on keep their rows and indexes in `file`.
+    pub fn set_file(&mut self, file: RowFile) {
+        self.medium = Medium::Disk(file);
+    }
+
+    pub fn get_file(&self) -> Option<&RowFile> {
+        if let Medium::Disk(file) = &self.medium { Some(file) } else { None }
+    }
+
+    pub fn get_write_pressure(&self) -> WritePressure {
+        self.get_file().map(RowFile::get_write_pressure).unwrap_or_default()
     }
 
     /// Creates the missing ones of `tables`, and drops all others with their rows.
     pub fn set_tables(&mut self, tables: &[TableId]) {
         self.tables.retain(|table, _| tables.contains(table));
         Arc::make_mut(&mut self.codec).compressors.retain(|table, _| tables.contains(table));
-        for &table in tables {
-            self.tables.entry(table).or_insert_with(|| TableStore::new(self.seed, self.slab_source.clone()));
-        }
+        tables.iter().for_each(|&table| self.create_table(table));
+    }
+
+    /// Creates `table`, unless it exists.
+    pub(crate) fn create_table(&mut self, table: TableId) {
+        self.tables.entry(table).or_insert_with(|| TableStore::new(table, self.seed, self.medium.clone()));
+    }
+
+    pub(crate) fn drop_table(&mut self, table: TableId) {
+        self.tables.remove(&table);
+        Arc::make_mut(&mut self.codec).compressors.remove(&table);
+    }
+
+    /// Empties `table` in constant time, and returns a store that has only its former rows.
+    pub(crate) fn split_table(&mut self, table: TableId) -> Self {
+        let tables = BTreeMap::from_iter(self.tables.remove_entry(&table));
+        let rows = Self { seed: self.seed, tables, codec: self.codec.clone(), medium: self.medium.clone() };
+        self.drop_table(table);
+        self.create_table(table);
+        rows.list_child_indexes(table).iter().for_each(|columns| self.add_child_index(table, columns));
+        rows
+    }
+
+    pub(crate) fn list_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.keys().copied()
     }
 
     pub fn has_table(&self, table: TableId) -> bool {
@@ -81,29 +129,40 @@ impl RowStore {
     }
 
     pub fn get_row(&self, table: TableId, key: &[u8]) -> Option<StoredRow<'_>> {
-        let (partition, entry) = self.find_entry(table, key)?;
-        Some(StoredRow { partition, row: self.codec.decompress_row(table, entry) })
+        let (table, location) = self.find_location(table, key)?;
+        Some(StoredRow {
+            partition: table.slots.get_partition(location.page_id),
+            row: table.get_row(&self.codec, location),
+        })
     }
 
     /// Returns the partition of a row and the bytes that it occupies, without decompressing it.
     pub fn find_row(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, usize)> {
-        self.find_entry(table, key).map(|(partition, entry)| (partition, entry.row.len()))
+        let (table, location) = self.find_location(table, key)?;
+        Some((table.slots.get_partition(location.page_id), table.get_entry(location).get_entry().row.len()))
     }
 
     #[inline]
-    fn find_entry(&self, table: TableId, key: &[u8]) -> Option<(PartitionId, Entry<'_>)> {
+    fn find_location(&self, table: TableId, key: &[u8]) -> Option<(&TableStore, Location)> {
         let table = self.tables.get(&table)?;
-        Some(table.get_entry(table.find_location(table.hash_key(key), key, None)?))
+        Some((table, table.find_location(table.hash_key(key), key, None)?))
     }
 
-    /// Loads the memory that `accesses` will need into the cache. It has no other effect.
+    /// Loads the memory or the blocks that `accesses` will need into a cache. It has no other effect.
     ///
     /// An access is a chain of four dependent cache misses. Each pass here takes one step for all keys, so that the
     /// misses of different keys overlap.
     pub fn prefetch_rows<'a>(&self, accesses: impl Iterator<Item = RowAccess<'a>>) {
+        if let Some(file) = self.get_file() {
+            let find_key = |access: RowAccess<'_>| {
+                let table = self.tables.get(&access.table)?;
+                Some((table.get_disk_rows()?, table.hash_key(access.key)))
+            };
+            return file.prefetch_rows(&Vec::from_iter(accesses.filter_map(find_key)));
+        }
         let mut prefetches = Vec::with_capacity(Self::PREFETCH_ROW_COUNT);
         accesses.for_each(|RowAccess { table, key, insert_partition }| {
-            prefetches.extend(self.tables.get(&table).map(|table| Prefetch::new(table, key, insert_partition)));
+            prefetches.extend(self.tables.get(&table).and_then(|table| table.start_prefetch(key, insert_partition)));
         });
         prefetches.iter_mut().for_each(Prefetch::request_bucket);
         prefetches.iter_mut().for_each(Prefetch::request_page);
@@ -138,11 +197,11 @@ impl RowStore {
         let Some(table) = self.tables.get_mut(&stream.table) else { return };
         let hash = table.hash_key(key);
         let location = table.find_location(hash, key, Some(stream.partition));
-        observe_before(location.map(|location| table.get_entry(location).1));
+        observe_before(location.map(|location| table.get_entry(location)).as_ref().map(|it| it.get_entry()));
         let new_row = row.filter(|_| location.is_none() && compressed_row.is_none());
         let computed = new_row.and_then(|row| self.codec.compress_row(stream.table, row));
         let entry = row.map(|row| create_entry(key, row, compressed_row.or(computed.as_deref())));
-        table.write_entry(stream.partition, position, hash, location, entry);
+        table.write_row(&self.codec, RowWrite { partition: stream.partition, position, hash, location, entry, row });
         if let Some(row) = new_row.filter(|_| computed.is_none())
             && let Some(compressor) = table.sample.add_row(row)
         {
@@ -155,39 +214,55 @@ impl RowStore {
         if let Some(table) = self.tables.get_mut(&stream.table) {
             let hash = table.hash_key(key);
             let location = table.find_location(hash, key, Some(stream.partition));
-            table.write_entry(stream.partition, position, hash, location, entry);
+            let indexed_entry = entry.filter(|_| !table.child_indexes.is_empty());
+            let row = indexed_entry.map(|entry| self.codec.decompress_row(stream.table, entry));
+            let write = RowWrite { partition: stream.partition, position, hash, location, entry, row: row.as_deref() };
+            table.write_row(&self.codec, write);
         }
     }
 
     pub fn clear_stream(&mut self, stream: StreamId) {
         if let Some(table) = self.tables.get_mut(&stream.table) {
-            table.clear_partition(stream.partition);
+            table.clear_partition(&self.codec, stream.partition);
         }
     }
 
     /// Iterates over the keys of `stream`, in an order that depends only on the sequence of applied changes.
-    pub fn iterate_keys(&self, stream: StreamId) -> impl Iterator<Item = &[u8]> {
-        self.tables.get(&stream.table).into_iter().flat_map(move |table| table.iterate_keys(stream.partition))
+    pub fn iterate_keys(&self, stream: StreamId) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        let table = self.tables.get(&stream.table).into_iter();
+        table.flat_map(move |table| table.slots.iterate_pages(stream.partition).flat_map(|id| table.iterate_keys(id)))
+    }
+
+    /// Returns a few keys of `stream` with the id of their page, which is the lowest from `page_id_min` on.
+    pub(crate) fn find_page(
+        &self,
+        stream: StreamId,
+        page_id_min: usize,
+    ) -> Option<(usize, impl Iterator<Item = Cow<'_, [u8]>>)> {
+        let table = self.tables.get(&stream.table)?;
+        let page_id = table.slots.find_page(stream.partition, page_id_min)?;
+        Some((page_id, table.iterate_keys(page_id)))
     }
 
     /// Returns the position of the change that was applied to `stream` last, or 0.
     pub fn get_last_change_position(&self, stream: StreamId) -> u64 {
-        self.tables.get(&stream.table).map_or(0, |table| table.get_last_change_position(stream.partition))
+        self.tables.get(&stream.table).map_or(0, |table| table.slots.get_last_change_position(stream.partition))
     }
 
     pub fn set_last_change_position(&mut self, stream: StreamId, position: u64) {
         if let Some(table) = self.tables.get_mut(&stream.table) {
-            table.set_last_change_position(stream.partition, position);
+            table.slots.set_last_change_position(stream.partition, position);
         }
     }
 
     pub fn get_row_count(&self, table: TableId) -> usize {
-        self.tables.get(&table).map_or(0, TableStore::get_row_count)
+        self.tables.get(&table).map_or(0, |table| table.slots.get_row_count())
     }
 
     /// Returns the memory of rows and indexes. Visits every slab and index shard.
     pub fn count_allocated_bytes(&self) -> usize {
-        self.tables.values().map(TableStore::count_allocated_bytes).sum()
+        let table_bytes: usize = self.tables.values().map(TableStore::count_allocated_bytes).sum();
+        table_bytes + self.get_file().map_or(0, RowFile::count_allocated_bytes)
     }
 }
 

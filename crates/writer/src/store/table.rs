@@ -1,131 +1,83 @@
-//! The rows of one table. The index maps a key to a slot of a page, and the slot holds the row's address in the arena.
-//!
-//! A page belongs to one partition, which makes a stream's rows enumerable. A row keeps its slot for as long as it
-//! exists, so an update never writes the index.
+//! The rows of one table, in memory or on disk, with their child indexes.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
 
-use livejoin_data::PartitionId;
+use livejoin_data::{PartitionId, TableId};
 
-use super::arena::{Address, Arena, Entry, SlabSource};
-use super::codec::Sample;
-use super::index::{Index, KeyHash, Location, SLOT_BITS};
-use super::prefetch::prefetch_memory;
+use super::child_index::ChildIndex;
+use super::codec::{RowCodec, Sample};
+use super::disk::{DiskRows, RowFile};
+use super::entry::{Entry, EntryHandle};
+use super::memory::{MemoryRows, Prefetch, SlabSource};
+use super::slots::{KeyHash, Location, RowId, Slots};
 
-const SLOT_COUNT: usize = 1 << SLOT_BITS;
-
-/// Pages are allocated in segments, so that a growing table never moves them.
-const SEGMENT_PAGE_COUNT: usize = 1024;
-
-struct Page {
-    partition: PartitionId,
-    /// Bit `i` is set if slot `i` holds a row.
-    used_slots: u32,
-    addresses: [Address; SLOT_COUNT],
+/// Where new tables keep their rows.
+#[derive(Clone)]
+pub(crate) enum Medium {
+    /// Takes its slabs from the source while that has any.
+    Memory(Option<SlabSource>),
+    Disk(RowFile),
 }
 
-impl Page {
-    fn is_full(&self) -> bool {
-        self.used_slots == u32::MAX
-    }
-
-    fn iterate_slots(&self) -> impl Iterator<Item = usize> + use<> {
-        let used_slots = self.used_slots;
-        (0..SLOT_COUNT).filter(move |slot| used_slots & (1 << slot) != 0)
-    }
+enum Rows {
+    Memory(MemoryRows),
+    Disk(DiskRows),
 }
 
-/// The pages of one partition. Empty ones are released once all are empty.
-#[derive(Default)]
-struct Heap {
-    /// The pages that hold a row.
-    page_ids: BTreeSet<usize>,
-    /// The page that takes the next insert. It has a free slot.
-    insert_page_id: Option<usize>,
-    /// The other pages that have a free slot.
-    open_page_ids: Vec<usize>,
-    last_change_position: u64,
+/// Sets or removes the row of one key.
+pub(super) struct RowWrite<'a> {
+    pub partition: PartitionId,
+    pub position: u64,
+    pub hash: KeyHash,
+    /// Where `find_location` has found the key in `partition`.
+    pub location: Option<Location>,
+    pub entry: Option<Entry<'a>>,
+    /// The uncompressed row of `entry`. Only child indexes need it.
+    pub row: Option<&'a [u8]>,
 }
 
-#[derive(Default)]
-struct Pages {
-    segments: Vec<Vec<Page>>,
-    free_ids: Vec<usize>,
-}
-
-impl Pages {
-    #[inline]
-    fn get_page(&self, page_id: usize) -> &Page {
-        &self.segments[page_id / SEGMENT_PAGE_COUNT][page_id % SEGMENT_PAGE_COUNT]
-    }
-
-    #[inline]
-    fn get_page_mut(&mut self, page_id: usize) -> &mut Page {
-        &mut self.segments[page_id / SEGMENT_PAGE_COUNT][page_id % SEGMENT_PAGE_COUNT]
-    }
-
-    fn allocate_page(&mut self, partition: PartitionId) -> usize {
-        if let Some(page_id) = self.free_ids.pop() {
-            self.get_page_mut(page_id).partition = partition;
-            return page_id;
-        }
-        if self.segments.last().is_none_or(|segment| segment.len() == SEGMENT_PAGE_COUNT) {
-            self.segments.push(Vec::with_capacity(SEGMENT_PAGE_COUNT));
-        }
-        let segment_index = self.segments.len() - 1;
-        self.segments[segment_index].push(Page { partition, used_slots: 0, addresses: Default::default() });
-        segment_index * SEGMENT_PAGE_COUNT + self.segments[segment_index].len() - 1
-    }
-}
-
-#[derive(Default)]
 pub(super) struct TableStore {
+    id: TableId,
     seed: u64,
-    index: Index,
-    pages: Pages,
-    arena: Arena,
-    /// Indexed by partition.
-    heaps: Vec<Heap>,
-    row_count: usize,
+    pub slots: Slots,
+    rows: Rows,
     pub sample: Sample,
+    pub child_indexes: Vec<ChildIndex>,
 }
 
 impl TableStore {
-    pub fn new(seed: u64, slab_source: Option<SlabSource>) -> Self {
-        Self { seed, arena: Arena::new(slab_source), ..Self::default() }
-    }
-
-    pub fn get_row_count(&self) -> usize {
-        self.row_count
+    pub fn new(id: TableId, seed: u64, medium: Medium) -> Self {
+        let rows = match medium {
+            Medium::Memory(slab_source) => Rows::Memory(MemoryRows::new(slab_source)),
+            Medium::Disk(file) => Rows::Disk(DiskRows::new(file)),
+        };
+        Self { id, seed, slots: Slots::default(), rows, sample: Sample::default(), child_indexes: Vec::new() }
     }
 
     pub fn count_allocated_bytes(&self) -> usize {
-        let page_bytes = self.pages.segments.len() * SEGMENT_PAGE_COUNT * size_of::<Page>();
-        self.arena.count_allocated_bytes() + page_bytes + self.index.count_allocated_bytes()
-    }
-
-    pub fn get_last_change_position(&self, partition: PartitionId) -> u64 {
-        self.heaps.get(partition.0 as usize).map_or(0, |heap| heap.last_change_position)
+        let row_bytes = match &self.rows {
+            Rows::Memory(rows) => rows.count_allocated_bytes(),
+            Rows::Disk(rows) => rows.count_allocated_bytes(),
+        };
+        let child_index_bytes: usize = self.child_indexes.iter().map(ChildIndex::count_allocated_bytes).sum();
+        row_bytes + self.slots.count_allocated_bytes() + child_index_bytes
     }
 
     #[inline]
-    pub fn set_last_change_position(&mut self, partition: PartitionId, position: u64) {
-        if self.heaps.len() <= partition.0 as usize {
-            self.heaps.resize_with(partition.0 as usize + 1, Heap::default);
+    pub fn get_entry(&self, location: Location) -> EntryHandle<'_> {
+        match &self.rows {
+            Rows::Memory(rows) => EntryHandle::InMemory(rows.get_entry(location)),
+            Rows::Disk(rows) => rows.get_entry(location),
         }
-        self.heaps[partition.0 as usize].last_change_position = position;
     }
 
     #[inline]
-    pub fn get_entry(&self, Location { page_id, slot }: Location) -> (PartitionId, Entry<'_>) {
-        let page = self.pages.get_page(page_id);
-        (page.partition, self.arena.get_entry(page.addresses[slot]))
+    pub fn get_row(&self, codec: &RowCodec, location: Location) -> Cow<'_, [u8]> {
+        self.get_entry(location).map_entry(|entry| codec.decompress_row(self.id, entry))
     }
 
-    pub fn iterate_keys(&self, partition: PartitionId) -> impl Iterator<Item = &[u8]> {
-        let page_ids = self.heaps.get(partition.0 as usize).into_iter().flat_map(|heap| &heap.page_ids);
-        let pages = page_ids.map(|&page_id| self.pages.get_page(page_id));
-        pages.flat_map(|page| page.iterate_slots().map(|slot| self.arena.get_entry(page.addresses[slot]).key))
+    pub fn iterate_keys(&self, page_id: usize) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        self.slots.iterate_locations(page_id).map(|location| self.get_entry(location).get_key())
     }
 
     #[inline]
@@ -136,130 +88,82 @@ impl TableStore {
     /// Finds `key` in `partition`, or in any partition.
     #[inline]
     pub fn find_location(&self, hash: KeyHash, key: &[u8], partition: Option<PartitionId>) -> Option<Location> {
-        self.index.find_location(hash, |location| {
-            let (stored_partition, entry) = self.get_entry(location);
-            partition.is_none_or(|expected| expected == stored_partition) && entry.key == key
-        })
-    }
-
-    /// Sets or removes the row of the key that has `hash`, and that `find_location` found at `location` in `partition`.
-    pub fn write_entry(
-        &mut self,
-        partition: PartitionId,
-        position: u64,
-        hash: KeyHash,
-        location: Option<Location>,
-        entry: Option<Entry<'_>>,
-    ) {
-        self.set_last_change_position(partition, position);
-        match (location, entry) {
-            (None, None) => {}
-            (None, Some(entry)) => self.insert_entry(hash, partition, entry),
-            (Some(location), Some(entry)) => self.replace_entry(location, entry),
-            (Some(location), None) => self.remove_entry(hash, location),
+        let is_in_partition =
+            |location: Location| partition.is_none_or(|it| it == self.slots.get_partition(location.page_id));
+        match &self.rows {
+            Rows::Memory(rows) => rows.find_location(hash, |it| is_in_partition(it) && rows.get_entry(it).key == key),
+            Rows::Disk(rows) => {
+                rows.find_location(hash, |it| is_in_partition(it) && rows.get_entry(it).get_entry().key == key)
+            }
         }
     }
 
-    fn insert_entry(&mut self, hash: KeyHash, partition: PartitionId, entry: Entry<'_>) {
-        let heap = &mut self.heaps[partition.0 as usize];
-        let page_id = *heap.insert_page_id.get_or_insert_with(|| self.pages.allocate_page(partition));
-        let page = self.pages.get_page_mut(page_id);
-        if page.used_slots == 0 {
-            heap.page_ids.insert(page_id);
-        }
-        let slot = page.used_slots.trailing_ones() as usize;
-        page.used_slots |= 1 << slot;
-        page.addresses[slot] = self.arena.insert_entry(entry);
-        if page.is_full() {
-            heap.insert_page_id = heap.open_page_ids.pop();
-        }
-        self.index.insert_location(hash, Location { page_id, slot });
-        self.row_count += 1;
+    pub fn get_disk_rows(&self) -> Option<&DiskRows> {
+        if let Rows::Disk(rows) = &self.rows { Some(rows) } else { None }
     }
 
-    fn replace_entry(&mut self, Location { page_id, slot }: Location, entry: Entry<'_>) {
-        let address = &mut self.pages.get_page_mut(page_id).addresses[slot];
-        *address = self.arena.replace_entry(*address, entry);
-    }
-
-    fn remove_entry(&mut self, hash: KeyHash, location @ Location { page_id, slot }: Location) {
-        self.index.remove_location(hash, location);
-        self.row_count -= 1;
-        let page = self.pages.get_page_mut(page_id);
-        self.arena.remove_entry(page.addresses[slot]);
-        let heap = &mut self.heaps[page.partition.0 as usize];
-        if page.is_full() {
-            heap.open_page_ids.extend(heap.insert_page_id.replace(page_id));
-        }
-        page.used_slots &= !(1 << slot);
-        if page.used_slots == 0 && heap.page_ids.remove(&page_id) && heap.page_ids.is_empty() {
-            self.pages.free_ids.extend(heap.insert_page_id.take());
-            self.pages.free_ids.extend(std::mem::take(&mut heap.open_page_ids));
-        }
-    }
-
-    pub fn clear_partition(&mut self, partition: PartitionId) {
-        self.set_last_change_position(partition, 0);
-        while let Some(&page_id) = self.heaps[partition.0 as usize].page_ids.first() {
-            let page = self.pages.get_page(page_id);
-            page.iterate_slots().for_each(|slot| self.arena.prefetch_entry(page.addresses[slot]));
-            let get_row = |slot| (self.hash_key(self.arena.get_entry(page.addresses[slot]).key), slot);
-            let rows: Vec<_> = page.iterate_slots().map(get_row).collect();
-            rows.iter().for_each(|&(hash, _)| self.index.prefetch_bucket(hash));
-            rows.into_iter().for_each(|(hash, slot)| self.remove_entry(hash, Location { page_id, slot }));
-        }
-    }
-}
-
-/// Prefetches the memory of one access. Each step reads what the previous one has requested.
-pub(super) struct Prefetch<'a> {
-    table: &'a TableStore,
-    hash: KeyHash,
-    insert_partition: Option<PartitionId>,
-    /// Where the key probably is. Only its hash has been compared.
-    location: Option<Location>,
-    address: Option<Address>,
-}
-
-impl<'a> Prefetch<'a> {
+    /// Returns `None` for a table on disk.
     #[inline]
-    pub fn new(table: &'a TableStore, key: &[u8], insert_partition: Option<PartitionId>) -> Self {
-        let prefetch = Self { table, hash: table.hash_key(key), insert_partition, location: None, address: None };
-        table.index.prefetch_shard(prefetch.hash);
-        insert_partition.into_iter().for_each(|partition| prefetch.request_heap(partition));
-        prefetch
+    pub fn start_prefetch(&self, key: &[u8], insert_partition: Option<PartitionId>) -> Option<Prefetch<'_>> {
+        let Rows::Memory(rows) = &self.rows else { return None };
+        Some(Prefetch::new(&self.slots, rows, self.hash_key(key), insert_partition))
     }
 
-    #[inline]
-    pub fn request_bucket(&mut self) {
-        self.table.index.prefetch_bucket(self.hash);
+    pub fn add_child_index(&mut self, columns: Vec<usize>) {
+        let file = self.get_disk_rows().map(|rows| rows.get_file().clone());
+        self.child_indexes.push(ChildIndex::new(columns, self.seed, file, self.slots.get_row_count() == 0));
     }
 
-    #[inline]
-    fn request_heap(&self, PartitionId(partition): PartitionId) {
-        prefetch_memory(self.table.heaps.get(partition as usize..=partition as usize).unwrap_or_default());
-    }
-
-    #[inline]
-    pub fn request_page(&mut self) {
-        self.location = self.table.index.find_location(self.hash, |_| true);
-        let get_insert_page_id = || self.table.heaps.get(self.insert_partition?.0 as usize)?.insert_page_id;
-        if let Some(page_id) = self.location.map(|location| location.page_id).or_else(get_insert_page_id) {
-            prefetch_memory(std::slice::from_ref(self.table.pages.get_page(page_id)));
+    pub fn write_row(&mut self, codec: &RowCodec, write: RowWrite<'_>) {
+        let RowWrite { partition, position, hash, location: old_location, entry, row } = write;
+        self.slots.set_last_change_position(partition, position);
+        let Some(location) = old_location.or_else(|| entry.map(|_| self.slots.allocate_slot(partition))) else {
+            return;
+        };
+        if !self.child_indexes.is_empty() {
+            // The lists in memory know each row's parent.
+            let is_old_row_needed = old_location.is_some() && matches!(self.rows, Rows::Disk(_));
+            let old_row = is_old_row_needed.then(|| self.get_row(codec, location).into_owned());
+            let id = RowId::from_location(location);
+            self.child_indexes.iter_mut().for_each(|index| index.update_row(id, old_row.as_deref(), row));
+        }
+        match (&mut self.rows, old_location, entry) {
+            (Rows::Memory(rows), None, Some(entry)) => rows.insert_entry(hash, location, entry),
+            (Rows::Memory(rows), Some(_), Some(entry)) => rows.replace_entry(location, entry),
+            (Rows::Memory(rows), _, None) => rows.remove_entry(hash, location),
+            (Rows::Disk(rows), None, Some(entry)) => rows.insert_entry(hash, location, entry),
+            (Rows::Disk(rows), Some(_), Some(entry)) => rows.replace_entry(location, entry),
+            (Rows::Disk(rows), _, None) => rows.remove_entry(hash, location),
+        }
+        if entry.is_none() {
+            self.slots.free_slot(location);
         }
     }
 
-    #[inline]
-    pub fn request_slab(&mut self) {
-        if let Some(Location { page_id, slot }) = self.location {
-            let page = self.table.pages.get_page(page_id);
-            self.request_heap(page.partition);
-            self.table.arena.prefetch_slab(*self.address.insert(page.addresses[slot]));
+    pub fn clear_partition(&mut self, codec: &RowCodec, partition: PartitionId) {
+        self.slots.set_last_change_position(partition, 0);
+        // The one stream of an unpartitioned table can be too large to read.
+        if let Rows::Disk(rows) = &self.rows
+            && self.slots.find_page(partition, 0).is_some()
+            && self.slots.has_only_partition(partition)
+        {
+            self.rows = Rows::Disk(DiskRows::new(rows.get_file().clone()));
+            self.slots.free_all_slots();
+            std::mem::take(&mut self.child_indexes).into_iter().for_each(|index| self.add_child_index(index.columns));
         }
-    }
-
-    #[inline]
-    pub fn request_entry(&mut self) {
-        self.address.into_iter().for_each(|address| self.table.arena.prefetch_entry(address));
+        while let Some(page_id) = self.slots.find_page(partition, 0) {
+            let locations: Vec<_> = self.slots.iterate_locations(page_id).collect();
+            if let Rows::Memory(rows) = &self.rows {
+                locations.iter().for_each(|&location| rows.prefetch_entry(location));
+            }
+            let hashes: Vec<_> = self.iterate_keys(page_id).map(|key| self.hash_key(&key)).collect();
+            if let Rows::Memory(rows) = &self.rows {
+                hashes.iter().for_each(|&hash| rows.prefetch_bucket(hash));
+            }
+            for (location, hash) in locations.into_iter().zip(hashes) {
+                let location = Some(location);
+                self.write_row(codec, RowWrite { partition, position: 0, hash, location, entry: None, row: None });
+            }
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! The right side of a delta join: a key into a shared arrangement, and the left rows that watch each key.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bumpalo::Bump;
 use livejoin_data::{append_key, encode_row};
 
-use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexKey};
+use crate::arrangement::{Arrangement, ColumnSet, Cursor, IndexDefinition, KeyDemand};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{MultiIndex, Slot, get_or_grow, prefetch_element};
 use crate::operator::{INSERT, RETRACT};
@@ -31,8 +32,8 @@ pub(crate) struct Lookup {
     pub kind: LookupKind,
     /// An index into the program's inputs.
     pub input: usize,
-    pub index_key: IndexKey,
-    /// One expression over the left tuple per column of `index_key`.
+    pub index: Arc<IndexDefinition>,
+    /// One expression over the left tuple per column of the index's key.
     pub key: Vec<Scalar>,
     /// Everything that the lookup reads of the left tuple.
     pub left_locations: Vec<Location>,
@@ -68,6 +69,11 @@ impl Lookup {
         });
         remainder.is_some_and(<[u8]>::is_empty)
             || self.encode_key(left, buffer, arena).is_some_and(|left_key| are_bytes_equal(left_key, key))
+    }
+
+    #[inline]
+    pub fn create_demand<'a>(&self, index_number: usize, key: &'a [u8]) -> KeyDemand<'a> {
+        KeyDemand { index_number, key, row_count: self.index.requested_rows_max }
     }
 
     #[inline]
@@ -160,10 +166,6 @@ impl LookupIndex {
             self.slots.remove(hash, slot);
             arrangement.update_watcher(hash, self.watcher, RETRACT);
         }
-    }
-
-    pub(super) fn remove_watchers(&self, arrangement: &mut Arrangement) {
-        self.hashes.iter().flatten().for_each(|&hash| arrangement.update_watcher(hash, self.watcher, RETRACT));
     }
 
     /// Remembers `count` until the input moves past `cursor`, unless it is small.

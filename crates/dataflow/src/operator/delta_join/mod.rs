@@ -6,15 +6,21 @@
 //!
 //! A change costs O(1) plus its output, except that the first left row of a counted key reads the rows of that key.
 
+mod large_keys;
 mod lookup;
 mod multi_row;
 mod probes;
 mod single_row;
+mod unreadable;
+
+use std::rc::Rc;
 
 use smallvec::SmallVec;
 
+use self::large_keys::{KeySnapshot, LargeKeyRead};
 pub(crate) use self::lookup::{CountRows, Lookup, LookupIndex, LookupKind};
 pub(crate) use self::probes::{LeftProbes, RightProbes};
+pub(crate) use self::unreadable::LookupReader;
 use super::join::Shape;
 use super::row_table::{RowHeader, RowTable};
 use super::{Buffers, Context, InputReader};
@@ -46,15 +52,53 @@ pub(crate) struct DeltaJoin {
     rows: RowTable,
     /// By lookup.
     indexes: SmallVec<[LookupIndex; 2]>,
+    /// The progress of the first queued left change.
+    large_key_read: Option<Box<LargeKeyRead>>,
+    key_snapshot: Option<Rc<KeySnapshot>>,
 }
 
 impl DeltaJoin {
     pub fn new(definition: &DeltaJoinDefinition, create_index: impl FnMut(&Lookup) -> LookupIndex) -> Self {
         let rows = RowTable::new(definition.left.width + definition.lookups.len(), definition.left.is_single_row);
-        Self { rows, indexes: definition.lookups.iter().map(create_index).collect() }
+        Self {
+            rows,
+            indexes: definition.lookups.iter().map(create_index).collect(),
+            large_key_read: None,
+            key_snapshot: None,
+        }
     }
 
-    /// Returns the number of right rows read.
+    /// Returns whether the keys that `change` starts to watch are in memory, and otherwise requests them all.
+    #[inline]
+    pub fn require_keys(
+        &self,
+        definition: &DeltaJoinDefinition,
+        change: &RowChange,
+        inputs: &mut InputReader<'_>,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let Some(new) = change.new.as_deref() else { return true };
+        let mut are_filled = true;
+        for (lookup, index) in definition.lookups.iter().zip(&self.indexes) {
+            let (arrangement, _) = inputs.get_input(lookup.input);
+            let left = context.bindings.get_environment(context.scope, change.binding, new);
+            if arrangement.residency.is_some()
+                && !change.old.as_ref().is_some_and(|old| lookup.is_left_unchanged(old, new))
+                && let Some(key) = lookup.encode_key(left, &mut context.buffers.bytes, &context.buffers.arena)
+            {
+                are_filled &= arrangement.require_key(lookup.create_demand(index.index_number, key), context.hasher);
+            }
+        }
+        are_filled
+    }
+
+    /// Returns whether a left row watches the key with `hash` in the index `index_number` of one lookup's input.
+    pub fn is_key_watched(&self, lookup_index: usize, index_number: usize, hash: u32) -> bool {
+        let index = &self.indexes[lookup_index];
+        index.index_number == index_number && index.slots.get_first(hash).is_some()
+    }
+
+    /// Returns the number of right rows read. Must follow `require_keys`, and `read_large_keys` if `may_read_large_key`.
     #[inline]
     pub fn apply_left_change(
         &mut self,
@@ -75,6 +119,7 @@ impl DeltaJoin {
             LookupKind::Rows => self.expand_left_change(definition, change, inputs, context),
             _ => self.extend_left_change(definition, change, inputs, context),
         };
+        self.large_key_read = None;
         if is_deleted {
             self.rows.remove_row(slot);
         }
@@ -94,10 +139,10 @@ impl DeltaJoin {
         let lookup = &definition.lookups[lookup_index];
         let mut changes = SmallVec::<[RightChange<'a>; 2 * BATCH_LENGTH]>::new();
         for update in updates {
-            let is_same_key = |old: &_, new: &_| lookup.index_key.is_unchanged(old, new);
+            let is_same_key = |old: &_, new: &_| lookup.index.key.is_unchanged(old, new);
             update.visit_changes(is_same_key, |row, old, new| {
                 if !old.zip(new).is_some_and(|(old, new)| lookup.right_columns.is_unchanged(old, new)) {
-                    let hash = lookup.index_key.hash_row(row, context.hasher, &mut context.buffers.bytes);
+                    let hash = lookup.index.key.hash_row(row, context.hasher, &mut context.buffers.bytes);
                     changes.push(RightChange { lookup_index, hash, row, old, new });
                 }
             });
@@ -120,18 +165,18 @@ impl DeltaJoin {
         }
     }
 
+    pub fn get_row_table(&mut self) -> &mut RowTable {
+        &mut self.rows
+    }
+
     pub fn remove_binding(&mut self, definition: &DeltaJoinDefinition, binding: Slot, inputs: &mut InputReader<'_>) {
+        self.large_key_read.take_if(|read| read.binding == binding);
+        self.key_snapshot = None;
         while let Some(slot) = self.rows.get_first_slot(binding) {
             self.rows.remove_row(slot);
             for (index, lookup) in self.indexes.iter_mut().zip(&definition.lookups) {
                 index.remove_slot(slot, inputs.get_input(lookup.input).0);
             }
-        }
-    }
-
-    pub fn remove_watchers(&self, definition: &DeltaJoinDefinition, inputs: &mut InputReader<'_>) {
-        for (index, lookup) in self.indexes.iter().zip(&definition.lookups) {
-            index.remove_watchers(inputs.get_input(lookup.input).0);
         }
     }
 
@@ -146,7 +191,7 @@ impl DeltaJoin {
     ) {
         let lookup = &definition.lookups[change.lookup_index];
         let mut buffer = std::mem::take(&mut context.buffers.key);
-        let key = lookup.index_key.extract_key(change.row, &mut buffer);
+        let key = lookup.index.key.extract_key(change.row, &mut buffer);
         for slot in self.indexes[change.lookup_index].slots.iter(change.hash) {
             let (binding, tuple) = (self.rows.get_header(slot).binding, self.rows.get_sources(slot));
             let left = context.bindings.get_environment(context.scope, binding, tuple);

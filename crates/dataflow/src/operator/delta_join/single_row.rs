@@ -2,6 +2,7 @@
 
 use super::lookup::{decode_count, test_filter, test_right_filter};
 use super::{DeltaJoin, DeltaJoinDefinition, LeftChange, LookupKind, RightChange};
+use crate::arrangement::Cursor;
 use crate::bytes::are_bytes_equal;
 use crate::collections::Slot;
 use crate::operator::row_table::{RowHeader, RowTable};
@@ -88,6 +89,26 @@ impl DeltaJoin {
         });
     }
 
+    /// Returns the count of `key` at `cursor`, if another left row has it or has just released it.
+    #[inline]
+    pub(super) fn find_known_count(
+        &self,
+        definition: &DeltaJoinDefinition,
+        lookup_index: usize,
+        key: &[u8],
+        cursor: Cursor,
+        context: &mut Context<'_>,
+    ) -> Option<i64> {
+        let (lookup, index) = (&definition.lookups[lookup_index], &self.indexes[lookup_index]);
+        let shared_count = index.slots.iter(context.hasher.hash_bytes(key) as u32).find_map(|slot| {
+            let sources = self.rows.get_sources(slot);
+            let other = context.bindings.get_environment(context.scope, self.rows.get_header(slot).binding, sources);
+            let has_key = lookup.has_key(other, key, &mut context.buffers.bytes, &context.buffers.arena);
+            has_key.then(|| decode_count(&sources[definition.left.width + lookup_index]))
+        });
+        shared_count.or_else(|| index.find_released_count(key, cursor))
+    }
+
     /// Performs a lookup for the left row in `slot`, and starts to watch its key. Returns the number of rows read.
     #[inline]
     fn append_source(
@@ -97,42 +118,41 @@ impl DeltaJoin {
         slot: Slot,
         tuple: &mut Tuple,
         inputs: &mut InputReader<'_>,
-        Context { scope, bindings, buffers, hasher, .. }: &mut Context<'_>,
+        context: &mut Context<'_>,
     ) -> usize {
-        let (lookup, index) = (&definition.lookups[lookup_index], &mut self.indexes[lookup_index]);
-        let Buffers { bytes, other_bytes, arena, .. } = &mut **buffers;
-        let binding = self.rows.get_header(slot).binding;
-        let Some(key) = lookup.encode_key(bindings.get_environment(*scope, binding, tuple), bytes, arena) else {
+        let (lookup, index_number) = (&definition.lookups[lookup_index], self.indexes[lookup_index].index_number);
+        let (binding, mut buffer) = (self.rows.get_header(slot).binding, std::mem::take(&mut context.buffers.key));
+        let left = context.bindings.get_environment(context.scope, binding, tuple);
+        let Some(key) = lookup.encode_key(left, &mut buffer, &context.buffers.arena) else {
             let is_count = matches!(lookup.kind, LookupKind::Count { .. });
             tuple.push(is_count.then(|| definition.count_rows.encode_count(0)).flatten());
+            context.buffers.key = buffer;
             return 0;
         };
-        let (hash, (arrangement, cursor)) = (hasher.hash_bytes(key) as u32, inputs.get_input(lookup.input));
-        let (source_index, mut read_count) = (tuple.len(), 0);
+        let (hasher, (arrangement, cursor)) = (context.hasher, inputs.get_input(lookup.input));
+        let (hash, source_index, mut read_count) = (hasher.hash_bytes(key) as u32, tuple.len(), 0);
         match &lookup.kind {
             LookupKind::Row { filter } => {
                 tuple.push(None);
-                arrangement.visit_rows(index.index_number, hash, cursor, hasher, |row| {
+                arrangement.visit_rows(index_number, hash, cursor, hasher, |row| {
                     if are_bytes_equal(row.get_key(), key) {
                         tuple[source_index] = Some(row.clone());
                     }
                 });
-                if !test_filter(filter, bindings.get_environment(*scope, binding, tuple), arena) {
+                let environment = context.bindings.get_environment(context.scope, binding, tuple);
+                if !test_filter(filter, environment, &context.buffers.arena) {
                     tuple[source_index] = None;
                 }
             }
             LookupKind::Count { filter } => {
-                let shared_count = index.slots.iter(hash).find_map(|other_slot| {
-                    let (header, sources) = (self.rows.get_header(other_slot), self.rows.get_sources(other_slot));
-                    let other = bindings.get_environment(*scope, header.binding, sources);
-                    let has_key = lookup.has_key(other, key, other_bytes, arena);
-                    has_key.then(|| decode_count(&sources[source_index]))
-                });
-                let count = shared_count.or_else(|| index.find_released_count(key, cursor)).unwrap_or_else(|| {
+                let known_count = self.get_large_row_count(lookup_index);
+                let known_count =
+                    known_count.or_else(|| self.find_known_count(definition, lookup_index, key, cursor, context));
+                let count = known_count.unwrap_or_else(|| {
                     let mut count = 0;
-                    arrangement.visit_rows(index.index_number, hash, cursor, hasher, |row| {
-                        let has_key = lookup.index_key.has_key(row, key, other_bytes);
-                        count += i64::from(has_key && test_right_filter(filter, row, arena));
+                    arrangement.visit_rows(index_number, hash, cursor, hasher, |row| {
+                        let has_key = lookup.index.key.has_key(row, key, &mut context.buffers.bytes);
+                        count += i64::from(has_key && test_right_filter(filter, row, &context.buffers.arena));
                         read_count += 1;
                     });
                     count
@@ -141,7 +161,8 @@ impl DeltaJoin {
             }
             LookupKind::Rows => unreachable!("a lookup of several rows is the only one of its join"),
         }
-        index.insert_slot(slot, hash, arrangement);
+        self.indexes[lookup_index].insert_slot(slot, hash, arrangement);
+        context.buffers.key = buffer;
         read_count
     }
 }

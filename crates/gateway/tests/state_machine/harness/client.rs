@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_gateway::{ConnectionId, Termination};
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ResumeToken, ServerMessage, SubscriptionRequest, SubscriptionResult};
+use livejoin_protocol::client::{ResumeToken, ServerMessage, StaleCause, SubscriptionRequest, SubscriptionResult};
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
 
@@ -24,6 +24,10 @@ pub struct Subscription {
 #[derive(Default)]
 pub struct Client {
     pub accepts_reset_differences: bool,
+    pub accepts_suspension: bool,
+    /// The cause of each `stale`, and `None` for each `current`.
+    pub staleness_changes: Vec<Option<StaleCause>>,
+    pub suspensions: Vec<(u64, StaleCause)>,
     pub connection: Option<ConnectionId>,
     pub version: Option<Version>,
     pub subscriptions: BTreeMap<u64, Subscription>,
@@ -42,7 +46,12 @@ impl Subscription {
 
     pub fn create_request(&self, id: u64) -> SubscriptionRequest {
         let params = if self.query_name == "my_items" { json!(null) } else { json!({"list_id": self.list_id}) };
-        SubscriptionRequest { id, query: self.query_name.to_owned(), params, resume: self.resume.clone() }
+        SubscriptionRequest {
+            id,
+            query: self.query_name.to_owned(),
+            params: params.into(),
+            resume: self.resume.clone(),
+        }
     }
 
     fn apply_result(&mut self, result: &SubscriptionResult) {
@@ -94,6 +103,7 @@ impl Subscription {
     fn check_result(&mut self, log: &Log, version: Version) {
         let record = log.find_record(version);
         assert_eq!(record.version, version, "the version is not the end of a record");
+        assert!(!record.is_waiting(self.query_name), "{} reads a waiting table at {version}", self.query_name);
         let mut expected_rows = record.get_rows(self.query_name, self.list_id).to_vec();
         if !self.is_ordered {
             expected_rows.sort_unstable();
@@ -101,6 +111,7 @@ impl Subscription {
         }
         assert_eq!(self.rows, expected_rows, "{}({}) at {version}", self.query_name, self.list_id);
         if record.application.get_query(self.query_name).unwrap().guard.is_some() {
+            assert!(!record.is_waiting("is_member"), "a guard reads a waiting table at {version}");
             assert_ne!(record.get_rows("is_member", self.list_id), [], "a guarded result was sent at {version}");
         }
     }
@@ -134,7 +145,14 @@ impl Client {
                 self.errors.push((id, code));
             }
             ServerMessage::Rewound { version } => assert!(log.get_head().timelines.is_discarded(version)),
-            ServerMessage::Refreshed { .. } => {}
+            ServerMessage::Stale(staleness) => self.staleness_changes.push(Some(staleness.cause)),
+            ServerMessage::Current => self.staleness_changes.push(None),
+            ServerMessage::Suspended { id, staleness } => {
+                assert!(self.accepts_suspension);
+                self.subscriptions.get_mut(&id).unwrap().is_active = false;
+                self.suspensions.push((id, staleness.cause));
+            }
+            ServerMessage::Refreshed { .. } | ServerMessage::Heartbeat { .. } => {}
         }
         self.messages.push(text);
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::attestation::Attestation;
 use livejoin_protocol::view::{
     Batch, EndCause, Fetch, FetchKind, FrontierException, HEARTBEAT_INTERVAL, LogContext, ResetReason, ViewEvent,
     ViewId, ViewRequest, ViewResponse,
@@ -21,6 +22,8 @@ pub struct Engine {
     pub is_paused: bool,
     /// The engine serves, and reads no records.
     pub is_cut_off: bool,
+    /// The engine follows the log, and answers no fetch.
+    pub is_cold: bool,
     /// The engine refuses links.
     pub is_down: bool,
     /// The engine ends the views that a fork changes, as if its history were too short.
@@ -44,6 +47,7 @@ pub struct Link {
     events: Vec<ViewEvent>,
     views: BTreeMap<ViewId, View>,
     awaited_versions: BTreeSet<Version>,
+    is_streaming: bool,
     context_index: Option<usize>,
     frontier: Option<Frontier>,
     exceptions: Vec<FrontierException>,
@@ -59,6 +63,7 @@ impl Engine {
         let queries = log.records[self.record_index].application.list_queries().iter();
         let pairs = queries.flat_map(|query| self.stalled_lists.keys().map(move |&list_id| (query, list_id)));
         let create_exception = |(query, list_id): (&Arc<Query>, i64)| FrontierException {
+            lane: None,
             query_fingerprint: query.fingerprint,
             partition: Some(query.get_partition(&encode_parameters(query, list_id))),
             frontier: Frontier::after(log.records[self.get_complete_index(list_id)].version),
@@ -84,7 +89,13 @@ impl Link {
         }
     }
 
-    pub fn serve_requests(&mut self, engine: &Engine, log: &mut Log, now: Instant) -> Vec<ViewResponse> {
+    pub fn serve_requests(
+        &mut self,
+        engine: &Engine,
+        log: &mut Log,
+        attestation: Option<Attestation>,
+        now: Instant,
+    ) -> Vec<ViewResponse> {
         self.read_requests(log);
         let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
         if self.context_index.replace(record.context_index) != Some(record.context_index) {
@@ -97,15 +108,21 @@ impl Link {
         let exceptions = engine.list_exceptions(log);
         let reached_count = self.awaited_versions.extract_if(..=record.version, |_| true).count();
         let is_heartbeat_due = self.sent_at.is_none_or(|sent_at| now >= sent_at + HEARTBEAT_INTERVAL);
-        if !self.events.is_empty() || reached_count > 0 || exceptions != self.exceptions || is_heartbeat_due {
-            let frontier = Frontier::after(record.version);
+        let frontier = Frontier::after(record.version);
+        let is_awaited = reached_count > 0 || (self.is_streaming && self.frontier != Some(frontier));
+        if !self.events.is_empty() || is_awaited || exceptions != self.exceptions || is_heartbeat_due {
+            // Streams for one advance after each request, so that tests pass through both states.
+            self.is_streaming = reached_count > 0;
             (self.sent_at, self.exceptions) = (Some(now), exceptions.clone());
             responses.push(ViewResponse::Batch(Batch {
+                part_count: 0,
                 previous: self.frontier.replace(frontier),
                 events: std::mem::take(&mut self.events),
                 frontier,
                 exceptions,
+                is_streaming: self.is_streaming,
                 is_following_log: !engine.is_cut_off,
+                attestation: attestation.filter(|_| !engine.is_cut_off),
             }));
         }
         responses
@@ -122,7 +139,7 @@ impl Link {
                 }
                 ViewRequest::AwaitFrontier(version) => drop(self.awaited_versions.insert(version)),
                 ViewRequest::AdvanceLog(version) if log.get_head().version <= version => _ = log.append_record(|_| {}),
-                ViewRequest::AdvanceLog(_) | ViewRequest::VerifyVersion { .. } => {}
+                ViewRequest::AdvanceLog(_) | ViewRequest::LeasePartition(_) | ViewRequest::VerifyVersion { .. } => {}
             }
         }
     }
@@ -161,7 +178,7 @@ impl Link {
     fn answer_fetches(&mut self, engine: &Engine, log: &Log) {
         let head = &log.records[engine.record_index];
         self.fetches.retain(|fetch| {
-            if head.version < fetch.minimum_version {
+            if engine.is_cold || head.version < fetch.minimum_version {
                 return true;
             }
             let Some(query) = head.application.get_query_by_fingerprint(fetch.query_fingerprint) else {
@@ -182,7 +199,7 @@ impl Link {
             self.views.entry(fetch.view).or_insert_with(create_view);
             let change = log.encode_change(query, list_id, old_rows, record.get_rows(&query.name, list_id));
             let (view, request_id) = (fetch.view, fetch.request_id);
-            self.events.push(ViewEvent::Fetched { view, request_id, version: record.version, kind, change });
+            self.events.push(ViewEvent::Fetched { lane: 0, view, request_id, version: record.version, kind, change });
             false
         });
     }

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
+use livejoin_data::Schema;
 use livejoin_progress::{TimelineHistory, Version};
+use livejoin_protocol::change::{ChangeWriter, ColumnNames};
 use livejoin_protocol::view::{Handle, ResultChange};
-use livejoin_sql::{Application, ApplicationSource, Query};
-use serde_json::{Map, Value, json};
+use livejoin_sql::{Application, ApplicationSource, JsonObject, Query};
+use serde_json::json;
 
 pub const LIST_COUNT: i64 = 8;
 
@@ -41,6 +43,8 @@ pub struct Record {
     pub version: Version,
     pub lists: BTreeMap<(Table, i64), Vec<Row>>,
     pub application: Rc<Application>,
+    queries: Rc<str>,
+    pub waiting_table: Option<Table>,
     pub timelines: TimelineHistory,
     /// The index of the newest fork or deploy.
     pub context_index: usize,
@@ -58,15 +62,22 @@ pub fn compile_application(queries: &str) -> Rc<Application> {
 }
 
 pub fn encode_parameters(query: &Query, list_id: i64) -> Vec<u8> {
-    let values = json!({"list_id": list_id}).as_object().unwrap().clone();
-    let params = if query.name == "my_items" { Map::new() } else { values.clone() };
+    let values: JsonObject = serde_json::from_value(json!({"list_id": list_id})).unwrap();
+    let params = if query.name == "my_items" { JsonObject::new() } else { values.clone() };
     query.bind_parameters(&params, &values).unwrap()
+}
+
+fn get_table(query_name: &str) -> Table {
+    if query_name == "is_member" { Table::Members } else { Table::Items }
 }
 
 impl Record {
     pub fn get_rows(&self, query_name: &str, list_id: i64) -> &[Row] {
-        let table = if query_name == "is_member" { Table::Members } else { Table::Items };
-        self.lists.get(&(table, list_id)).map_or(&[], Vec::as_slice)
+        self.lists.get(&(get_table(query_name), list_id)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_waiting(&self, query_name: &str) -> bool {
+        self.waiting_table == Some(get_table(query_name))
     }
 }
 
@@ -76,6 +87,8 @@ impl Log {
             version: Version::INITIAL,
             lists: BTreeMap::new(),
             application: compile_application(QUERIES),
+            queries: QUERIES.into(),
+            waiting_table: None,
             timelines: TimelineHistory::default(),
             context_index: 0,
         };
@@ -100,9 +113,26 @@ impl Log {
     }
 
     pub fn deploy_queries(&mut self, queries: &str) -> Version {
+        self.deploy_application(queries.to_owned(), self.get_head().waiting_table)
+    }
+
+    pub fn set_waiting_table(&mut self, table: Option<Table>) -> Version {
+        self.deploy_application(self.get_head().queries.to_string(), table)
+    }
+
+    fn deploy_application(&mut self, queries: String, waiting_table: Option<Table>) -> Version {
         let context_index = self.records.len();
-        let application = compile_application(queries);
-        self.append_record(|record| (record.application, record.context_index) = (application, context_index))
+        let mut schema = Schema::clone(compile_application(&queries).get_schema());
+        if let Some(table) = waiting_table {
+            schema.tables[table as usize].wait_reason = Some("it is being copied again".to_owned());
+        }
+        let application = Rc::new(Application::compile_queries(schema, &queries).unwrap());
+        self.append_record(|record| {
+            record.application = application;
+            record.queries = queries.into();
+            record.waiting_table = waiting_table;
+            record.context_index = context_index;
+        })
     }
 
     pub fn rewind_to(&mut self, position: u64) -> Version {
@@ -124,43 +154,36 @@ impl Log {
 
     /// Marks every row as moved whose old index is below that of an earlier row.
     pub fn encode_change(&self, query: &Query, list_id: i64, old_rows: &[Row], new_rows: &[Row]) -> ResultChange {
-        let (mut inserts, mut updates, mut indexes) = (Map::new(), Map::new(), Map::new());
+        let column_names = ColumnNames::new(query.columns.iter().map(|column| &*column.name));
+        let append_json = |output: &mut Vec<u8>, value| serde_json::to_writer(output, &value).unwrap();
+        let mut writer = ChangeWriter::default();
         let mut unmoved_indexes = BTreeSet::new();
         for (new_index, (key, values)) in new_rows.iter().enumerate() {
             let old_index = old_rows.iter().position(|(old_key, _)| old_key == key);
+            let key = format!("k{key}").into_bytes();
             match old_index.map(|index| old_rows[index].1) {
-                None => drop(inserts.insert(format!("k{key}"), json!(values))),
+                None => writer.append_insert(&key, values.iter().copied(), append_json),
                 Some(old_values) if old_values == *values => {}
                 Some(old_values) => {
                     let changed = (0..2).filter(|&column| old_values[column] != values[column]);
-                    let columns = changed.map(|column| (query.columns[column].name.clone(), json!(values[column])));
-                    updates.insert(format!("k{key}"), Value::Object(columns.collect()));
+                    let columns = changed.map(|column| (column, values[column]));
+                    writer.append_update(&key, columns, &column_names, append_json);
                 }
             }
             match old_index.filter(|index| Some(index) > unmoved_indexes.last()) {
                 Some(index) => drop(unmoved_indexes.insert(index)),
-                None => drop(indexes.insert(format!("k{key}"), json!(new_index))),
+                None if query.is_ordered() => writer.append_index(&key, new_index as u32),
+                None => {}
             }
         }
-        let mut removed_indexes: Vec<u32> =
-            (0..old_rows.len()).filter(|index| !unmoved_indexes.contains(index)).map(|index| index as u32).collect();
-        if !query.is_ordered() {
-            (indexes, removed_indexes) = Default::default();
-        }
+        let is_removed = |index: &usize| query.is_ordered() && !unmoved_indexes.contains(index);
+        let removed_indexes: Vec<u32> = (0..old_rows.len()).filter(is_removed).map(|index| index as u32).collect();
         let deleted_rows = old_rows.iter().filter(|(key, _)| new_rows.iter().all(|(new_key, _)| new_key != key));
-        let deletes: Vec<String> = deleted_rows.map(|(key, _)| format!("k{key}")).collect();
-        let members = [
-            ("insert", json!(inserts)),
-            ("update", json!(updates)),
-            ("delete", json!(deletes)),
-            ("index", json!(indexes)),
-        ];
-        let members = members.into_iter().filter(|(_, value)| value.to_string().len() > 2);
+        deleted_rows.for_each(|(key, _)| writer.append_delete(format!("k{key}").as_bytes()));
         ResultChange {
             handle: self.compute_handle(query, list_id, new_rows),
             row_count: new_rows.len() as u32,
-            members: members.map(|(name, value)| format!(",\"{name}\":{value}")).collect::<String>().into(),
-            removed_indexes,
+            body: writer.finish_body(&removed_indexes),
         }
     }
 }

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use jsonwebtoken::{EncodingKey, Header};
 use livejoin_cluster::{Environment, LinkId, Member, MemberState, Node, Placement};
 use livejoin_gateway::{
-    Authenticator, ClientTransport, ConnectionId, Gateway, GatewayConfig, GatewayMetrics, MessageBuffer, Termination,
-    Writability,
+    Authenticator, ClientError, ClientTransport, ConnectionId, Gateway, GatewayConfig, GatewayMetrics, MessageBuffer,
+    Termination, Writability,
 };
 use livejoin_progress::Version;
+use livejoin_protocol::attestation::{Attestation, UpstreamState};
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{Batch, EndCause, ViewResponse};
 use livejoin_protocol::{Address, Message};
@@ -87,6 +88,17 @@ impl ClientTransport for Transport {
     }
 }
 
+/// What the writer attests.
+#[derive(Clone, Copy)]
+pub enum Upstream {
+    Reached,
+    BehindByMs(u32),
+    /// The writer has a commit that the log has not committed.
+    Uncommitted,
+    State(UpstreamState),
+    NoWriter,
+}
+
 type BatchEditor = Box<dyn FnMut(&mut Batch) -> bool>;
 
 pub struct Cluster {
@@ -94,6 +106,7 @@ pub struct Cluster {
     pub metrics: GatewayMetrics,
     pub network: Network,
     pub log: Log,
+    pub upstream: Upstream,
     pub engines: Vec<Engine>,
     pub clients: Vec<Client>,
     pub members: Vec<Member>,
@@ -127,6 +140,7 @@ impl Cluster {
             metrics,
             network: Network { started_at: now, elapsed: Duration::ZERO, links: BTreeMap::new(), link_count: 0 },
             log: Log::new(1),
+            upstream: Upstream::Reached,
             engines: (0..ENGINE_COUNT).map(|_| Engine::default()).collect(),
             clients: Vec::new(),
             members: (0..ENGINE_COUNT).map(create_member).collect(),
@@ -177,15 +191,35 @@ impl Cluster {
         }
     }
 
+    fn create_attestation(&self) -> Option<Attestation> {
+        let version = self.log.get_head().version;
+        let upstream = match self.upstream {
+            Upstream::Reached => UpstreamState::Reached { version, age_ms: 0 },
+            Upstream::BehindByMs(age_ms) => UpstreamState::Reached { version, age_ms },
+            Upstream::Uncommitted => {
+                UpstreamState::Reached { version: Version::new(version.timeline, version.position + 1), age_ms: 0 }
+            }
+            Upstream::State(state) => state,
+            Upstream::NoWriter => return None,
+        };
+        Some(Attestation {
+            epoch: 1,
+            clock_id: 0,
+            sent_at_ms: self.network.elapsed.as_millis() as u64,
+            held_ms: 0,
+            upstream,
+        })
+    }
+
     fn serve_link(&mut self, id: LinkId) {
-        let now = self.network.get_time();
+        let (now, attestation) = (self.network.get_time(), self.create_attestation());
         let Some(link) = self.network.links.get_mut(&id) else { return };
         let engine = &self.engines[link.engine_index];
         if engine.is_down {
             self.network.links.remove(&id);
             self.call_gateway(|gateway, network| gateway.handle_link_closed(network, id));
         } else if !engine.is_paused {
-            for mut response in link.serve_requests(engine, &mut self.log, now) {
+            for mut response in link.serve_requests(engine, &mut self.log, attestation, now) {
                 if let ViewResponse::Batch(batch) = &mut response {
                     self.batch_editor.take_if(|edit_batch| edit_batch(batch));
                 }
@@ -210,6 +244,26 @@ impl Cluster {
 
     pub fn count_views(&self, engine_index: usize) -> usize {
         self.network.links.values().filter(|link| link.engine_index == engine_index).map(Link::get_view_count).sum()
+    }
+
+    pub fn count_all_views(&self) -> usize {
+        self.network.links.values().map(Link::get_view_count).sum()
+    }
+
+    /// Runs until a one-shot query has its outcome.
+    pub fn run_query(&mut self, query_name: &str, list_id: i64) -> Result<serde_json::Value, ClientError> {
+        let token = sign_token(json!({"exp": 3600}));
+        let request = json!({"query": query_name, "params": {"list_id": list_id}}).to_string();
+        let request = serde_json::from_str(&request).unwrap();
+        let id = self.call_gateway(|gateway, network| gateway.start_query(network, &token, request))?;
+        loop {
+            match self.gateway.get_transport_mut().terminations.remove(&id) {
+                Some(Termination::Answered(body)) => return Ok(serde_json::from_slice(&body).unwrap()),
+                Some(Termination::Error(error)) => return Err(error),
+                Some(termination) => panic!("the query ended with {termination:?}"),
+                None => self.run_for_ms(1),
+            }
+        }
     }
 
     pub fn stall_list(&mut self, list_id: i64) {
@@ -243,7 +297,16 @@ impl Cluster {
 
     /// Connects a client with the claim `list_id` 0, and runs until it has its first results.
     pub fn add_client(&mut self, views: &[(&'static str, i64)]) -> usize {
-        self.clients.push(Client::default());
+        self.start_client(Client::default(), views)
+    }
+
+    /// As `add_client`, for a client that accepts suspension.
+    pub fn add_suspending_client(&mut self, views: &[(&'static str, i64)]) -> usize {
+        self.start_client(Client { accepts_suspension: true, ..Client::default() }, views)
+    }
+
+    fn start_client(&mut self, client: Client, views: &[(&'static str, i64)]) -> usize {
+        self.clients.push(client);
         let index = self.clients.len() - 1;
         self.connect_client(index);
         self.subscribe_views(index, views);
@@ -256,7 +319,8 @@ impl Cluster {
         self.clients[index].connection = self.call_gateway(|gateway, network| gateway.open_connection(network)).ok();
         let token = sign_token(json!({"exp": 3600, "list_id": 0}));
         let reset_differences = self.clients[index].accepts_reset_differences;
-        self.send_message(index, ClientMessage::Hello { token, reset_differences });
+        let suspension = self.clients[index].accepts_suspension;
+        self.send_message(index, ClientMessage::Hello { token, reset_differences, suspension });
         let subscriptions = self.clients[index].subscriptions.iter();
         let subscriptions = subscriptions.map(|(&id, subscription)| subscription.create_request(id)).collect();
         self.send_message(index, ClientMessage::Subscribe { subscriptions });

@@ -4,14 +4,14 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::{AggregateFunction, DataType, Datum, ExprKind, Function, Schema};
-use livejoin_sql::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable};
+use livejoin_data::{AggregateFunction, CollatedFunction, DataType, Datum, ExprKind, Function, Schema};
+use livejoin_sql::{Aggregate, Frame, JoinKind, Node, Operator, Plan, Recursion, Scalar, Variable, WindowFunction};
 
 /// Built-in functions that return NULL only for a NULL argument.
 const TOTAL_FUNCTIONS: [&str; 15] =
     ["+", "-", "*", "/", "%", "||", "~~", "~~*", "abs", "left", "length", "lower", "replace", "round", "upper"];
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct ValueFacts {
     pub is_not_null: bool,
     /// The value is NULL or an integer within ±(2^53 − 1), so its JSON form is never a string.
@@ -69,6 +69,16 @@ impl QueryFacts {
                 self.visit_expression(array);
                 self.values[output.get_index()].is_not_null = true;
             }
+            Operator::TimeWindow { bounds } => {
+                for bound in bounds {
+                    self.values[bound.now.get_index()].is_not_null = true;
+                    self.values[bound.low.get_index()] = self.visit_expression(&bound.value);
+                }
+            }
+            Operator::CompareTime { comparison, .. } => {
+                let operands = [self.visit_expression(&comparison.operand), self.get_value(comparison.bound.low)];
+                self.values[comparison.output.get_index()].is_not_null = operands.iter().all(|it| it.is_not_null);
+            }
             Operator::Filter { predicate, .. } => self.visit_expressions([predicate]),
             Operator::Map { columns, .. } => {
                 for (variable, expression) in columns {
@@ -90,7 +100,51 @@ impl QueryFacts {
                     self.values[output.get_index()] = ValueFacts::intersect(alternatives);
                 }
             }
-            Operator::SingleRow | Operator::Join { kind: JoinKind::Inner, .. } | Operator::MaxOneRow { .. } => {}
+            Operator::Window { window, .. } => {
+                self.visit_expressions(window.limit.iter().map(|limit| &limit.count));
+                for call in &window.calls {
+                    self.values[call.output.get_index()] = self.visit_window_function(&call.function);
+                }
+            }
+            Operator::Recursion(recursion) => self.visit_recursion(recursion, schema),
+            Operator::PreviousRows { .. }
+            | Operator::SingleRow
+            | Operator::Join { kind: JoinKind::Inner, .. }
+            | Operator::MaxOneRow { .. } => {}
+        }
+    }
+
+    fn visit_window_function(&mut self, function: &WindowFunction) -> ValueFacts {
+        match function {
+            WindowFunction::Ranking(_) => ValueFacts { is_not_null: true, is_safe_integer: true },
+            WindowFunction::Neighbor { argument, default, .. } => {
+                let null = ValueFacts { is_not_null: false, is_safe_integer: true };
+                ValueFacts::intersect([self.get_value(*argument), default.map_or(null, |it| self.get_value(it))])
+            }
+            WindowFunction::FirstValue(argument) => self.get_value(*argument),
+            WindowFunction::Aggregate(aggregate, frame) => {
+                let has_current_row = !matches!(*frame, Frame::Moving { first, last } if first > 0 || last < 0);
+                self.visit_aggregate(aggregate, has_current_row)
+            }
+        }
+    }
+
+    /// Assumes the facts of the base for the previous rows, and weakens them until the step preserves them.
+    fn visit_recursion(&mut self, recursion: &Recursion, schema: &Schema) {
+        let mut facts: Vec<ValueFacts> = recursion.columns.iter().map(|column| self.get_value(column.base)).collect();
+        loop {
+            for (column, facts) in recursion.columns.iter().zip(&facts) {
+                self.values[column.previous.get_index()] = *facts;
+                self.values[column.output.get_index()] = *facts;
+            }
+            self.visit_node(&recursion.step, schema);
+            let columns = recursion.columns.iter().zip(&facts);
+            let preserved: Vec<_> =
+                columns.map(|(it, facts)| ValueFacts::intersect([*facts, self.get_value(it.step)])).collect();
+            if preserved == facts {
+                return;
+            }
+            facts = preserved;
         }
     }
 
@@ -101,7 +155,7 @@ impl QueryFacts {
         let has_input = is_grouped && aggregate.filter.is_none();
         match aggregate.function {
             Count => ValueFacts { is_not_null: true, is_safe_integer: true },
-            ArrayAgg | JsonAgg | JsonbAgg => ValueFacts::from_nullability(has_input),
+            ArrayAgg | JsonAgg { .. } | JsonbAgg => ValueFacts::from_nullability(has_input),
             _ => ValueFacts::from_nullability(has_input && argument.is_not_null),
         }
     }
@@ -126,7 +180,10 @@ impl QueryFacts {
         let facts: Vec<_> = arguments.iter().map(|argument| self.visit_expression(argument)).collect();
         let common = ValueFacts::intersect(facts.iter().copied());
         match function {
-            Function::Coalesce | Function::Greatest | Function::Least => {
+            Function::Coalesce
+            | Function::Greatest
+            | Function::Least
+            | Function::Collated(CollatedFunction::Greatest | CollatedFunction::Least, _) => {
                 ValueFacts { is_not_null: facts.iter().any(|argument| argument.is_not_null), ..common }
             }
             Function::Case => ValueFacts::intersect(facts.iter().skip(1).step_by(2).chain(facts.last()).copied()),
@@ -134,13 +191,20 @@ impl QueryFacts {
             Function::Cast if matches!(arguments[0].data_type, DataType::Json | DataType::Jsonb) => {
                 ValueFacts::default()
             }
-            Function::And | Function::Or | Function::Not | Function::Compare(_) | Function::Cast => {
-                ValueFacts::from_nullability(common.is_not_null)
-            }
+            Function::And
+            | Function::Or
+            | Function::Not
+            | Function::Compare(_)
+            | Function::Cast
+            | Function::Collated(..) => ValueFacts::from_nullability(common.is_not_null),
             Function::Builtin(builtin) => {
                 ValueFacts::from_nullability(common.is_not_null && TOTAL_FUNCTIONS.contains(&builtin.get_name()))
             }
-            Function::Any(_) | Function::All(_) | Function::NullIf => ValueFacts::default(),
+            Function::Configured(configured) => {
+                let is_total = function.is_cast() || TOTAL_FUNCTIONS.contains(&configured.get_name());
+                ValueFacts::from_nullability(common.is_not_null && is_total)
+            }
+            Function::Collate(_) | Function::Any(_) | Function::All(_) | Function::NullIf => ValueFacts::default(),
         }
     }
 }
@@ -149,7 +213,7 @@ impl QueryFacts {
 fn find_cast_variable(expression: &Scalar) -> Option<Variable> {
     match &expression.kind {
         ExprKind::Column(variable) => Some(*variable),
-        ExprKind::Call(Function::Cast, arguments) => find_cast_variable(&arguments[0]),
+        ExprKind::Call(function, arguments) if function.is_cast() => find_cast_variable(&arguments[0]),
         _ => None,
     }
 }

@@ -124,7 +124,7 @@ fn omit_claims_and_accept_null_for_optional_filters() {
 fn include_guard_parameters() {
     let module = generate_from_queries(
         "-- name: is_user\nSELECT 1 AS found FROM users WHERE name = :name;
-         \n-- name: all_issues\n-- allow: is_user\nSELECT id FROM issues;",
+         \n-- name: all_issues\n-- allow: is_user with :name\nSELECT id FROM issues;",
     );
     assert!(module.unwrap().contains("interface AllIssuesParams {\n  readonly name: string;\n}"));
 }

@@ -24,7 +24,8 @@ const WITHHOLD_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
 pub struct WithholdRequest {
-    tables: Vec<Table>,
+    table: Table,
+    is_withheld: bool,
 }
 
 #[derive(Deserialize)]
@@ -43,7 +44,7 @@ pub async fn get_status(State(demo): State<Arc<Demo>>) -> ApiResult {
     for node in list_nodes(&demo, Role::Engine)? {
         let status = fetch_engine_status(&demo, &node).await;
         let frontiers = status.map(|status| describe_frontiers(&status, &demo.lock_state().withheld_tables));
-        engines.push(json!({"name": node.name, "frontiers": frontiers}));
+        engines.push(json!({"name": node.name, "pid": node.pid, "frontiers": frontiers}));
     }
     let version = find_active_primary(&demo.primaries).await?.version;
     let state = demo.lock_state();
@@ -60,9 +61,13 @@ pub async fn set_traffic(State(demo): State<Arc<Demo>>, Json(request): Json<Traf
     Ok(Json(json!({})))
 }
 
-/// Replaces the set of the featured team's streams that all engines withhold.
+/// Makes all engines withhold or release one of the featured team's streams.
 pub async fn withhold_streams(State(demo): State<Arc<Demo>>, Json(request): Json<WithholdRequest>) -> ApiResult {
-    demo.lock_state().withheld_tables = request.tables;
+    {
+        let tables = &mut demo.lock_state().withheld_tables;
+        tables.retain(|table| *table != request.table);
+        tables.extend(request.is_withheld.then_some(request.table));
+    }
     send_withheld_streams(&demo).await;
     Ok(Json(json!({})))
 }

@@ -16,10 +16,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Context;
 use clap::Parser;
-use livejoin_cluster::wait_for_termination;
-use livejoin_load::client::LiveClient;
 use livejoin_load::write_boards_application;
 use livejoin_progress::Version;
+use livejoin_runtime::wait_for_termination;
+use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -30,7 +30,7 @@ use super::subscribe::{TOKEN_LIFETIME, print_results, show_results};
 use super::token::sign_development_token;
 use crate::local::{ADMIN_TOKEN_VARIABLE, ClusterOptions, LocalCluster, Manifest, read_secret};
 use crate::logging::LoggingOptions;
-use crate::terminal::LiveTable;
+use crate::terminal::{LiveClient, LiveTable};
 
 const PARTITION_COUNT: u32 = 10_000;
 const PAGE_QUERIES: &str = include_str!("../../../../../clients/typescript/demo/queries.sql");
@@ -87,7 +87,10 @@ impl Demo {
     }
 
     fn sign_viewer_token(&self, lifetime: std::time::Duration) -> anyhow::Result<String> {
-        let claims = vec![("team_id".into(), FEATURED_TEAM_ID.into()), ("sub".into(), VIEWER_ID.to_string().into())];
+        let claims = vec![
+            ("team_id".into(), to_raw_value(&FEATURED_TEAM_ID)?),
+            ("sub".into(), to_raw_value(&VIEWER_ID.to_string())?),
+        ];
         sign_development_token(&self.data_directory, claims, lifetime)
     }
 }
@@ -139,6 +142,7 @@ async fn serve_boards(
     manifest: Manifest,
     listener: TcpListener,
 ) -> anyhow::Result<()> {
+    let dashboard_url = format!("{}/dashboard/", manifest.nodes[0].http_url);
     let primaries = Connection {
         client: reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?,
         urls: manifest.primary_urls,
@@ -155,12 +159,17 @@ async fn serve_boards(
     wait_for_board(&demo, initial_version).await.context("the gateway does not serve the initial data")?;
 
     let page_url = format!("http://{}", listener.local_addr()?);
-    eprintln!("Open {page_url} in a browser.");
+    // Only a token that was generated for this temporary cluster is shown.
+    let is_generated = std::env::var_os(ADMIN_TOKEN_VARIABLE).is_none();
+    let token = if is_generated { demo.primaries.admin_token.clone() } else { format!("in {ADMIN_TOKEN_VARIABLE}") };
+    let addresses =
+        format!("Open {page_url} in a browser.\nThe dashboard is at {dashboard_url} with the token {token}");
+    eprintln!("{addresses}");
     tokio::select! {
         result = axum::serve(listener, web::build_router(demo.clone())).into_future() => Ok(result?),
         never = traffic::generate_traffic(&demo) => match never {},
         never = controls::repeat_withheld_streams(&demo) => match never {},
-        result = show_board(options, &demo, &page_url) => result,
+        result = show_board(options, &demo, &addresses) => result,
     }
 }
 
@@ -172,8 +181,8 @@ async fn wait_for_board(demo: &Demo, version: Version) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn show_board(options: &DemoOptions, demo: &Demo, page_url: &str) -> anyhow::Result<()> {
-    let mut client = LiveClient::new(demo.gateway_urls.clone(), demo.sign_viewer_token(TOKEN_LIFETIME)?);
+async fn show_board(options: &DemoOptions, demo: &Demo, addresses: &str) -> anyhow::Result<()> {
+    let mut client = LiveClient::with_cell_type(demo.gateway_urls.clone(), demo.sign_viewer_token(TOKEN_LIFETIME)?);
     let parameters = json!({"project_id": PROJECT_ID});
     let board_id = client.subscribe("board", &parameters);
     if options.count.is_some() || !stdout().is_terminal() {
@@ -183,15 +192,15 @@ async fn show_board(options: &DemoOptions, demo: &Demo, page_url: &str) -> anyho
         LiveTable::new(client.subscribe("status_counts", &parameters), "status_counts".to_owned()),
         LiveTable::new(board_id, "board (issues, joined with users and comment counts)".to_owned()),
     ];
-    show_results(client, tables, || format_header(&demo.data_directory, page_url)).await
+    show_results(client, tables, || format_header(&demo.data_directory, addresses)).await
 }
 
 /// Reads the manifest each time, so that the process id follows restarts.
-fn format_header(data_directory: &Path, page_url: &str) -> String {
+fn format_header(data_directory: &Path, addresses: &str) -> String {
     let nodes = Manifest::read(data_directory).map(|manifest| manifest.nodes).unwrap_or_default();
     let processes: Vec<_> = nodes.iter().map(|node| format!("{} {}", node.name, node.pid)).collect();
     format!(
-        "Wuxi Boards, under simulated traffic. Open {page_url} in a browser. Ctrl-C exits.\n\
+        "Wuxi Boards, under simulated traffic. Ctrl-C exits. {addresses}\n\
          In another terminal, `kill -9` a node or run another query:\n  \
          {}\n  \
          export LIVEJOIN_DATA_DIR={}\n  \

@@ -15,7 +15,7 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, patch, post, put};
 use axum::{Json, Router};
-use livejoin_cluster::build_error_response;
+use livejoin_runtime::build_error_response;
 use serde_json::{Value, json};
 
 use super::data::PROJECT_ID;

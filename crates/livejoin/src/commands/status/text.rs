@@ -106,6 +106,7 @@ fn list_nodes(snapshot: &Snapshot) -> Table {
             node.mode.as_ref().map_or(node.role.clone(), |mode| format!("{} ({mode})", node.role)),
             node.machine.clone(),
             format_state(node.state).to_owned(),
+            format_option(node.uptime_ms, format_uptime),
             format_option(node.lag_ms, |lag_ms| format_duration(lag_ms as f64)),
             format_option(node.cpu_cores, |cores| format!("{cores:.2}")),
             format_option(node.memory_bytes, |bytes| ByteSize(bytes).to_string()),
@@ -113,7 +114,7 @@ fn list_nodes(snapshot: &Snapshot) -> Table {
             format_details(node),
         ]
     });
-    create_table(["NODE", "ROLE", "MACHINE", "STATE", "LAG", "CORES", "MEMORY", "RELEASE", "DETAILS"], rows)
+    create_table(["NODE", "ROLE", "MACHINE", "STATE", "UPTIME", "LAG", "CORES", "MEMORY", "RELEASE", "DETAILS"], rows)
 }
 
 fn format_state(state: NodeState) -> &'static str {
@@ -126,9 +127,16 @@ fn format_state(state: NodeState) -> &'static str {
     }
 }
 
+/// Returns the largest unit only, such as `3h`.
+fn format_uptime(uptime_ms: u64) -> String {
+    let text = humantime::format_duration(std::time::Duration::from_secs(uptime_ms / 1000)).to_string();
+    text.split(' ').take(1).collect()
+}
+
 fn format_details(node: &NodeSummary) -> String {
     let details = [
         node.error.clone(),
+        (node.restart_count > 0).then(|| format!("recent restarts: {}", node.restart_count)),
         node.disk_bytes.map(|bytes| format!("{} in data files", ByteSize(bytes))),
         node.connection_count.map(|count| format!("{count} connections")),
         node.view_count.map(|count| format!("{count} views")),

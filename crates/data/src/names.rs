@@ -1,0 +1,52 @@
+//! Which table or type an SQL name refers to.
+
+use serde::{Deserialize, Serialize};
+
+/// The SQL schema of an object whose declaration names none.
+pub const DEFAULT_SCHEMA_NAME: &str = "public";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    /// The name of the upstream database, which may qualify a schema name.
+    pub database: Option<String>,
+    pub tables: Vec<ObjectName>,
+    pub types: Vec<ObjectName>,
+}
+
+/// The SQL name of one table or user-defined type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectName {
+    /// `None` if `schema.sql` declares the object with neither a schema nor a search path.
+    pub schema: Option<String>,
+    pub name: String,
+    /// Whether `name` without a schema refers to this object.
+    pub is_visible: bool,
+    /// The object's unique name in livejoin: `Table::name` or `EnumType::name`.
+    pub key: String,
+}
+
+impl Names {
+    /// Returns the table that the dot-separated `parts` of a name refer to.
+    pub fn find_table(&self, parts: &[String]) -> Option<&ObjectName> {
+        let parts = match parts {
+            [database, rest @ ..] if rest.len() == 2 && self.database.as_ref() == Some(database) => rest,
+            _ => parts,
+        };
+        self.tables.iter().find(|table| table.is_named(parts))
+    }
+}
+
+impl ObjectName {
+    pub fn get_schema_name(&self) -> &str {
+        self.schema.as_deref().unwrap_or(DEFAULT_SCHEMA_NAME)
+    }
+
+    /// Returns whether `parts`, which is a name with or without a schema, refers to this object.
+    pub fn is_named(&self, parts: &[String]) -> bool {
+        match parts {
+            [name] => self.is_visible && self.name == *name,
+            [schema, name] => self.name == *name && self.get_schema_name() == schema,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Routings: additional copies of a table in the log, each partitioned by the key through which queries reach its rows.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TableId;
+
+/// Maps each row of `table` to a set of values: those of `column` in the rows that `links` lead to, or in the row itself.
+///
+/// A NULL leads nowhere, and is no value. A route without a fan-out link gives a row at most one value.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Route {
+    pub table: TableId,
+    /// The first starts at `table`, and each other at the table of the previous one.
+    pub links: Vec<RouteLink>,
+    /// A column index in the last of these tables.
+    pub column: usize,
+}
+
+/// An equality between columns of a row and columns of the rows of `table`. No foreign key need declare it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RouteLink {
+    /// The column indexes of the row at which the link starts, in the order of those that they are compared with.
+    pub columns: Vec<usize>,
+    pub table: TableId,
+    /// `None` for a link to a *parent*, which compares with the primary key of `table`.
+    pub fan_out: Option<FanOut>,
+}
+
+/// Describes a link that leads to any number of rows, the *referrers*.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FanOut {
+    pub referrer_columns: Vec<usize>,
+    /// Whether `RouteLink::columns` is the primary key of its table, in key order.
+    pub starts_at_primary_key: bool,
+}
+
+/// The rows of `route.table`, each in the partitions of its route values.
+///
+/// A row keeps its key and its column indexes. Every commit updates the routing together with its tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routing {
+    /// Names its streams. It is drawn from the same sequence as the ids of tables.
+    pub id: TableId,
+    pub route: Route,
+    /// The columns that the writer copies; the others are NULL. Empty while the rows of an unused routing are deleted.
+    pub columns: BTreeSet<usize>,
+    /// The subset of `columns` that queries may read. Empty until the log has every row.
+    pub complete_columns: BTreeSet<usize>,
+    /// `complete_columns` holds from this position on (inclusive). It must be cleared before a fork below it.
+    pub complete_position: u64,
+}
+
+/// A fan-out route that has no routing, because replicating its table costs less. Queries read the table instead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicatedRoute {
+    pub route: Route,
+    /// If a routing has exceeded its budget: the row count of `route.table` at which to try again. Otherwise 0.
+    pub retry_row_count: usize,
+}
+
+impl Route {
+    /// Returns the route of the first link's table, or `None` if the value is in the row itself.
+    pub fn get_linked_route(&self) -> Option<Self> {
+        let (first, others) = self.links.split_first()?;
+        Some(Self { table: first.table, links: others.to_vec(), column: self.column })
+    }
+
+    /// Returns the same route over other tables, or `None` if `find_table` returns that for one.
+    pub fn replace_tables(&self, find_table: impl Fn(TableId) -> Option<TableId>) -> Option<Self> {
+        let links = self.links.iter().map(|link| Some(RouteLink { table: find_table(link.table)?, ..link.clone() }));
+        Some(Self { links: links.collect::<Option<_>>()?, table: find_table(self.table)?, column: self.column })
+    }
+
+    /// Returns whether a row can be in several partitions.
+    pub fn has_fan_out(&self) -> bool {
+        self.links.iter().any(|link| link.fan_out.is_some())
+    }
+
+    /// Returns whether this route is `other`, or leads to it.
+    pub fn includes_route(&self, other: &Self) -> bool {
+        self.column == other.column
+            && self.links.ends_with(&other.links)
+            && self.list_tables().nth(self.links.len() - other.links.len()) == Some(other.table)
+    }
+
+    /// Returns the columns of `table` on which a row's values depend.
+    pub fn get_own_columns(&self) -> &[usize] {
+        self.links.first().map_or(std::slice::from_ref(&self.column), |link| &link.columns)
+    }
+
+    /// Returns `table`, and then the table of each link.
+    pub fn list_tables(&self) -> impl Iterator<Item = TableId> + Clone {
+        std::iter::once(self.table).chain(self.links.iter().map(|link| link.table))
+    }
+
+    /// Returns each side of a link that is not a primary key, as a table and its columns. A writer indexes those.
+    pub fn list_child_indexes(&self) -> impl Iterator<Item = (TableId, &[usize])> {
+        self.list_tables().zip(&self.links).flat_map(|(table, link)| {
+            let start = (!link.starts_at_primary_key()).then_some((table, link.columns.as_slice()));
+            let end = link.fan_out.as_ref().map(|fan_out| (link.table, fan_out.referrer_columns.as_slice()));
+            start.into_iter().chain(end)
+        })
+    }
+}
+
+impl RouteLink {
+    pub fn starts_at_primary_key(&self) -> bool {
+        self.fan_out.as_ref().is_some_and(|fan_out| fan_out.starts_at_primary_key)
+    }
+}
+
+impl Routing {
+    pub fn is_retired(&self) -> bool {
+        self.columns.is_empty()
+    }
+
+    /// Returns whether the writer has to visit every row: to copy it, to add columns, or to delete it.
+    pub fn needs_backfill(&self) -> bool {
+        self.is_retired() || self.complete_columns != self.columns
+    }
+}

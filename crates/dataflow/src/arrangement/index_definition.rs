@@ -1,0 +1,134 @@
+//! What an index contains, and in which order.
+
+use std::hash::Hash;
+use std::slice;
+use std::sync::Arc;
+
+use bumpalo::Bump;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::{ColumnSet, IndexKey};
+use crate::Limits;
+use crate::hash::KeyedHasher;
+use crate::operator::sorted_rows::RowOrder;
+use crate::stored_row::StoredRow;
+use crate::tuple::{Environment, Scalar};
+
+/// Raise it when keys, sort keys, row ids or the results of functions change. Every release also changes the fingerprints.
+const ENTRY_FORMAT_VERSION: u32 = 1;
+
+/// The sort key of a row followed by its big-endian id, or a bound between two of them. It is unique within a key.
+pub(crate) type SortPosition = SmallVec<[u8; 24]>;
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct IndexDefinition {
+    pub key: IndexKey,
+    /// Only the rows that pass it are indexed. It reads only the row, and cannot fail.
+    filter: Option<Scalar>,
+    /// The order of the rows of one key. Ties are in the order of the row ids.
+    order: RowOrder,
+    /// Everything that `filter` and `order` read.
+    columns: ColumnSet,
+    /// A key with more rows than this becomes large, and one with under a quarter becomes small.
+    pub small_key_rows_max: usize,
+    /// Bounds the time that it takes to add the rows of one response from a store.
+    pub requested_rows_max: usize,
+    /// Equal in two processes only if they give each row the same key and sort key.
+    pub fingerprint: u64,
+    /// Whether it has only the rows with an unreadable value in `columns`.
+    pub is_unreadable_only: bool,
+    /// Has the rows whose position in this index is unknown. See `Arrangement::require_position`.
+    pub unreadable_index: Option<Arc<Self>>,
+}
+
+impl IndexDefinition {
+    pub fn new(key: IndexKey, filter: Option<Scalar>, order: RowOrder, limits: &Limits) -> Self {
+        let mut columns: Vec<usize> = order.list_locations().iter().map(|location| location.column as usize).collect();
+        if let Some(filter) = &filter {
+            filter.visit_columns(&mut |location, _| columns.push(location.column as usize));
+        }
+        // A read sorts a small key of an ordered index. Without an order, the limit only bounds the time of one step.
+        let small_key_rows_max =
+            if order.0.is_empty() { 2 * limits.slice_rows_max } else { limits.slice_rows_max / 4 + 2 };
+        Self {
+            fingerprint: compute_fingerprint(&key, filter.as_ref(), &order),
+            key,
+            filter,
+            order,
+            columns: columns.into_iter().collect(),
+            small_key_rows_max,
+            requested_rows_max: 2 * limits.slice_rows_max,
+            is_unreadable_only: false,
+            unreadable_index: None,
+        }
+    }
+
+    /// Sets `unreadable_index`, unless the index has no order.
+    pub fn add_unreadable_index(&mut self, limits: &Limits) {
+        let columns: Vec<_> = self.order.list_locations().iter().map(|location| location.column as usize).collect();
+        if columns.is_empty() {
+            return;
+        }
+        let all_rows = Self::from_key(IndexKey::Columns(ColumnSet::from_iter([])), limits);
+        let mut state = Xxh3Default::new();
+        (all_rows.fingerprint, &columns).hash(&mut state);
+        let columns = columns.into_iter().collect();
+        self.unreadable_index =
+            Some(Arc::new(Self { columns, fingerprint: state.digest(), is_unreadable_only: true, ..all_rows }));
+    }
+
+    pub fn from_key(key: IndexKey, limits: &Limits) -> Self {
+        Self::new(key, None, RowOrder::default(), limits)
+    }
+
+    pub fn get_order(&self) -> &RowOrder {
+        &self.order
+    }
+
+    pub fn has_all_rows(&self) -> bool {
+        self.filter.is_none() && !self.is_unreadable_only
+    }
+
+    /// Also true if the filter reads an unreadable value, so that the page which the row may belong to loads it.
+    #[inline]
+    pub fn contains_row(&self, row: &StoredRow) -> bool {
+        if self.is_unreadable_only {
+            return self.columns.find_unreadable(row).is_some();
+        }
+        self.filter.as_ref().is_none_or(|filter| {
+            let environment = Environment { binding: &None, tuple: &[Some(row.clone())] };
+            environment.evaluate_predicate(filter, &Bump::new()).expect("the filter of an index cannot fail")
+                || self.columns.find_unreadable(row).is_some()
+        })
+    }
+
+    /// Returns true only if two versions of a row have the same entry, or both have none.
+    #[inline]
+    pub fn is_entry_unchanged(&self, old: &StoredRow, new: &StoredRow) -> bool {
+        self.key.is_unchanged(old, new) && self.columns.is_unchanged(old, new)
+    }
+
+    pub fn compute_position(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> SortPosition {
+        self.encode_position(row, hasher, buffer);
+        SortPosition::from_slice(buffer)
+    }
+
+    /// Replaces the content of `output`.
+    pub fn encode_position(&self, row: &StoredRow, hasher: &KeyedHasher, output: &mut Vec<u8>) {
+        output.clear();
+        self.order.append_sort_key(output, slice::from_ref(&Some(row.clone())));
+        output.extend_from_slice(&hasher.hash_bytes(row.get_key()).to_be_bytes());
+    }
+}
+
+fn compute_fingerprint(key: &IndexKey, filter: Option<&Scalar>, order: &RowOrder) -> u64 {
+    let mut state = Xxh3Default::new();
+    (env!("CARGO_PKG_VERSION"), ENTRY_FORMAT_VERSION).hash(&mut state);
+    (*key == IndexKey::Primary, key.list_columns(), filter).hash(&mut state);
+    // The hash of a collation is its fingerprint.
+    order.0.iter().for_each(|column| (&column.value, column.order).hash(&mut state));
+    let expressions = order.0.iter().map(|column| &column.value).chain(filter);
+    expressions.for_each(|expression| expression.hash_settings(&mut state));
+    state.digest()
+}

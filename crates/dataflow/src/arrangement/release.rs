@@ -1,0 +1,92 @@
+//! Releases the keys and rows of a stored input. [`crate::eviction`] decides which keys.
+
+use super::index::Index;
+use super::{Arrangement, PositionRange};
+use crate::collections::{BATCH_LENGTH, HashIndex, Slot, SlotAllocator};
+use crate::eviction::KeyId;
+use crate::hash::KeyedHasher;
+use crate::stored_row::StoredRow;
+
+impl Arrangement {
+    pub fn list_filled_keys(&self) -> Vec<KeyId> {
+        let indexes = self.indexes.iter().enumerate().filter_map(|(number, index)| Some((number, index.as_ref()?)));
+        let keys = indexes.flat_map(|(index_number, index)| {
+            index.filled_keys.list_keys().map(move |hash| KeyId { index_number, hash })
+        });
+        keys.collect()
+    }
+
+    pub fn is_key_whole(&self, KeyId { index_number, hash }: KeyId) -> bool {
+        self.indexes.get(index_number).and_then(Option::as_ref).is_some_and(|index| index.filled_keys.is_whole(hash))
+    }
+
+    /// Releases a key of which operators need only `ranges`. One that was read recently gets a second chance, except
+    /// that a large key with pages is cut to them, since some page of it is always recent.
+    pub fn release_key(&mut self, KeyId { index_number, hash }: KeyId, ranges: Vec<PositionRange>) {
+        let Some(Some(index)) = self.indexes.get_mut(index_number) else { return };
+        if index.definition.is_unreadable_only {
+            return;
+        }
+        let is_recent = index.filled_keys.take_recent_read(hash);
+        let is_large = index.filled_keys.is_partial(hash) || index.large_keys.contains_key(&(hash as u32));
+        let is_released = match ranges.is_empty() {
+            true => !is_recent,
+            false => is_large && (!is_recent || !index.definition.get_order().0.is_empty()),
+        };
+        if is_released {
+            index.filled_keys.retain_ranges(hash, ranges);
+        }
+    }
+
+    /// Drops the rows from `next_slot` on that equal their base rows and are in no filled range, and subtracts the work
+    /// from `fuel`. Returns whether it has passed the last row.
+    pub fn evict_rows(&mut self, next_slot: &mut Slot, hasher: &KeyedHasher, fuel: &mut usize) -> bool {
+        let mut buffer = Vec::new();
+        while let Some(row) = self.rows.get(*next_slot as usize) {
+            let Some(remaining_fuel) = fuel.checked_sub(1) else { return false };
+            *fuel = remaining_fuel;
+            self.rows.get(*next_slot as usize + BATCH_LENGTH).into_iter().flatten().for_each(StoredRow::prefetch);
+            let residency = self.residency.as_mut().expect("only a stored input is evicted");
+            if let Some(row) = row
+                && !self.indexes.iter().flatten().any(|index| index.is_row_filled(row, hasher, &mut buffer))
+                && let hash = hasher.hash_bytes(row.get_key())
+                && !residency.has_changed(hash)
+                && !residency.sparse_reads.is_pinned(hash, row)
+            {
+                residency.is_complete = false;
+                self.unreadable_rows.evict_row(row);
+                self.replace_row(Some(*next_slot), hash as u32, None, hasher, &mut buffer);
+            }
+            *next_slot += 1;
+        }
+        self.indexes.iter_mut().flatten().for_each(|index| index.filled_keys.shrink_if_sparse());
+        self.compact_slots_if_sparse(hasher, &mut buffer, fuel);
+        true
+    }
+
+    /// Rebuilds the containers if they have become mostly empty, unless that would be a long step.
+    fn compact_slots_if_sparse(&mut self, hasher: &KeyedHasher, buffer: &mut Vec<u8>, fuel: &mut usize) {
+        const MOVED_ROWS_MAX: usize = 1 << 14;
+        let row_count = self.get_row_count();
+        if row_count >= self.rows.len() / 3 || row_count > MOVED_ROWS_MAX {
+            return;
+        }
+        let rows = std::mem::take(&mut self.rows);
+        self.slots = SlotAllocator::default();
+        self.primary_index = HashIndex::with_capacity(row_count);
+        self.set_row_bytes(0);
+        self.indexes.iter_mut().flatten().for_each(Index::clear_rows);
+        for row in rows.iter().flatten() {
+            self.replace_row(None, hasher.hash_bytes(row.get_key()) as u32, Some(row), hasher, buffer);
+        }
+        *fuel = fuel.saturating_sub(row_count);
+    }
+}
+
+impl Index {
+    fn is_row_filled(&self, row: &StoredRow, hasher: &KeyedHasher, buffer: &mut Vec<u8>) -> bool {
+        let hash = hasher.hash_bytes(self.definition.key.extract_key(row, buffer));
+        self.filled_keys.find_range(hash, || self.definition.compute_position(row, hasher, buffer)).is_some()
+            && self.definition.contains_row(row)
+    }
+}

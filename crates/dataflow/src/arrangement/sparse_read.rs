@@ -1,0 +1,122 @@
+//! Reads a range of a stored input without keeping the rows that the reader rejects, as a long search does.
+//!
+//! The range is not filled. Memory gets only the base rows that the reader selects, which together with the changed rows
+//! are every version that it can select. So the reader may watch the range, as long as the rows that it holds stay in
+//! memory: an update of such a row then has its old row, and any other update is, to the reader, at most an insert.
+
+use std::collections::VecDeque;
+
+use livejoin_data::{Change, ChangeReader, Row};
+use rustc_hash::FxHashSet;
+
+use super::unreadable_rows::has_unreadable_value;
+use super::{Arrangement, KeyDemand, SortPosition};
+use crate::hash::KeyedHasher;
+use crate::storage::ReadResponse;
+use crate::stored_row::StoredRow;
+use crate::tuple::RowId;
+
+/// Bounds the responses for readers that have ended. A reader whose response is dropped requests it again.
+const RESPONSE_COUNT_MAX: usize = 64;
+
+/// The index number, key hash and start of a request.
+pub(super) type RequestKey = (usize, u64, SortPosition);
+
+#[derive(Default)]
+pub(super) struct SparseReads {
+    /// The unanswered requests whose rows are not to be added to memory.
+    requests: FxHashSet<RequestKey>,
+    responses: VecDeque<(RequestKey, ReadResponse)>,
+    /// The rows that eviction keeps for sparse readers. `None` if there is no such reader.
+    pinned_rows: Option<FxHashSet<RowId>>,
+}
+
+impl SparseReads {
+    /// Keeps `response` for its reader, and returns true, if it answers a sparse read.
+    pub fn accept_response(&mut self, key: RequestKey, response: &ReadResponse) -> bool {
+        let is_sparse = self.requests.remove(&key);
+        if is_sparse {
+            self.responses.drain(..self.responses.len().saturating_sub(RESPONSE_COUNT_MAX - 1));
+            self.responses.push_back((key, response.clone()));
+        }
+        is_sparse
+    }
+
+    /// Must follow a change of the base.
+    pub fn discard_reads(&mut self) {
+        self.requests.clear();
+        self.responses.clear();
+    }
+
+    /// A row with an unreadable value fails its readers whether or not they select it.
+    #[inline]
+    pub fn is_pinned(&self, id: RowId, row: &StoredRow) -> bool {
+        self.pinned_rows.as_ref().is_some_and(|rows| rows.contains(&id) || has_unreadable_value(row))
+    }
+}
+
+/// A range in which memory holds every row that a reader selects, until the reader's step ends.
+pub(crate) struct LoadedRange {
+    /// `None` for the end of the key.
+    pub end: Option<SortPosition>,
+}
+
+impl Arrangement {
+    /// Adds the next base rows from `start` on that pass `is_selected` to memory, or else requests them.
+    pub fn load_selected_rows(
+        &mut self,
+        demand: KeyDemand<'_>,
+        start: &SortPosition,
+        hasher: &KeyedHasher,
+        mut is_selected: impl FnMut(&StoredRow) -> bool,
+    ) -> Option<LoadedRange> {
+        if self.is_key_filled(demand.index_number, hasher.hash_bytes(demand.key)) {
+            return Some(LoadedRange { end: None });
+        }
+        if !self.require_unreadable_rows(demand.index_number, hasher) {
+            return None;
+        }
+        let residency = self.residency.as_mut().expect("all keys of any other input are filled");
+        let key = (demand.index_number, hasher.hash_bytes(demand.key), start.clone());
+        let responses = &mut residency.sparse_reads.responses;
+        let response = responses.iter().position(|(other, _)| *other == key).and_then(|index| responses.remove(index));
+        let Some((_, response)) = response else { return self.request_sparse_range(demand, key, hasher) };
+        let (mut buffer, mut selected_ids) = (Vec::new(), Vec::new());
+        for Change { key, row, .. } in ChangeReader::new(&response.rows) {
+            let values = Row::new(row.expect("a base holds only puts"));
+            let row = StoredRow::new(values.as_bytes(), key);
+            if is_selected(&row) || has_unreadable_value(&row) {
+                self.add_base_row(key, values, hasher, &mut buffer);
+                selected_ids.push(hasher.hash_bytes(key));
+            }
+        }
+        self.pin_rows(selected_ids);
+        Some(LoadedRange { end: response.next_position.as_deref().map(SortPosition::from_slice) })
+    }
+
+    fn request_sparse_range(
+        &mut self,
+        demand: KeyDemand<'_>,
+        key: RequestKey,
+        hasher: &KeyedHasher,
+    ) -> Option<LoadedRange> {
+        let was_requested = self.residency.as_ref()?.unanswered.contains(&key);
+        let filled_range = self.require_position(demand, &key.2, hasher);
+        let residency = self.residency.as_mut()?;
+        if !was_requested && residency.unanswered.contains(&key) {
+            residency.sparse_reads.requests.insert(key);
+        }
+        filled_range.map(|range| LoadedRange { end: range.end })
+    }
+
+    /// Keeps eviction from dropping the rows with `ids`, until `unpin_rows`.
+    pub fn pin_rows(&mut self, ids: impl IntoIterator<Item = RowId>) {
+        if let Some(residency) = &mut self.residency {
+            residency.sparse_reads.pinned_rows.get_or_insert_default().extend(ids);
+        }
+    }
+
+    pub fn unpin_rows(&mut self) {
+        self.residency.iter_mut().for_each(|residency| residency.sparse_reads.pinned_rows = None);
+    }
+}

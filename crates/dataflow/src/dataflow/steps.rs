@@ -1,0 +1,230 @@
+//! Runs the instances that have work, and moves the tenants that keep a shared one busy.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::InputId;
+use livejoin_progress::Frontiers;
+
+use super::Dataflow;
+use crate::collections::{BATCH_LENGTH, Slot};
+use crate::instance::{Outcome, Runner, Sink, TenantView};
+use crate::interleave::{InstanceGroup, start_records};
+use crate::lanes::find_expensive_tenant;
+use crate::{Tenant, ViewEvent, ViewId};
+
+/// The fuel that an instance may use before the next one runs.
+const QUANTUM: usize = 2048;
+
+/// Freeing a row is this many times cheaper than processing one.
+const FREED_ROWS_PER_FUEL: usize = 8;
+
+impl Dataflow {
+    /// Runs the woken instances in round-robin order, and then the tenants with long work in turns, for about `fuel`
+    /// rows. Returns whether work is left that needs no frontier to advance.
+    pub fn step(
+        &mut self,
+        frontiers: &impl Frontiers<InputId>,
+        mut fuel: usize,
+        sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
+    ) -> bool {
+        self.inputs.apply_staged_changes(&mut self.resources);
+        // This has its own budget, so that memory is freed even while instances use all fuel.
+        self.inputs.free_discarded_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL));
+        self.discarded_circuits.pop_if(|circuit| circuit.free_rows(fuel.saturating_mul(FREED_ROWS_PER_FUEL)));
+        self.scheduler.poll_blocked(frontiers);
+        // One turn is reserved, so that woken instances cannot starve the others.
+        let reserved_fuel = if self.scheduler.has_yielded() { fuel.min(QUANTUM) } else { 0 };
+        let mut has_paused_work = self.run_woken_instances(frontiers, &mut fuel, sink);
+        fuel = fuel.max(reserved_fuel);
+        while fuel > 0
+            && let Some((turn, instance)) = self.scheduler.start_turn()
+        {
+            let is_paused = self.paused_instance == Some(instance);
+            let work = if is_paused { 0 } else { self.run_instance(instance, frontiers, fuel, sink) };
+            self.scheduler.finish_turn(turn, work);
+            has_paused_work |= is_paused;
+            fuel = fuel.saturating_sub(work);
+        }
+        if let Some(instance) = self.paused_instance.filter(|_| has_paused_work) {
+            self.scheduler.set_ready(instance);
+        }
+        self.inputs.update_indexes(&mut self.resources, fuel);
+        self.scheduler.has_ready()
+            || self.scheduler.has_yielded()
+            || self.inputs.has_background_work()
+            || !self.discarded_circuits.is_empty()
+    }
+
+    /// Returns the tenants that have used more than their first turns, and still have work.
+    pub fn list_busy_tenants(&self) -> BTreeSet<Tenant> {
+        let instances = self.scheduler.iter_active().map(|instance| &self.instances[instance as usize]);
+        let busy_instances = instances.filter(|instance| instance.usage.busy_work >= self.limits.shared_work_max);
+        busy_instances.filter_map(|instance| instance.get_tenant().cloned()).collect()
+    }
+
+    /// Returns how often a tenant's views have left a shared lane.
+    pub fn get_tenant_move_count(&self) -> u64 {
+        self.lanes.expulsion_count
+    }
+
+    fn get_quantum(&self) -> usize {
+        QUANTUM.min(self.limits.shared_work_max)
+    }
+
+    /// Returns whether the paused instance was among them.
+    fn run_woken_instances(
+        &mut self,
+        frontiers: &impl Frontiers<InputId>,
+        fuel: &mut usize,
+        sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
+    ) -> bool {
+        let mut has_paused_work = false;
+        while *fuel > 0 && self.scheduler.has_ready() {
+            for _ in 0..self.start_next_group(frontiers, fuel).max(1) {
+                let Some(instance) = (*fuel > 0).then(|| self.scheduler.pop_ready()).flatten() else { break };
+                if self.paused_instance == Some(instance) {
+                    has_paused_work = true;
+                } else {
+                    *fuel = fuel.saturating_sub(self.run_instance(instance, frontiers, *fuel, sink));
+                }
+            }
+        }
+        has_paused_work
+    }
+
+    /// Starts the records of the next ready instances together. Returns the number of instances that it considered.
+    fn start_next_group(&mut self, frontiers: &impl Frontiers<InputId>, fuel: &mut usize) -> usize {
+        let mut group: InstanceGroup = self.scheduler.iter_ready().take(BATCH_LENGTH).collect();
+        let instance_count = group.len();
+        group.retain(|instance| self.paused_instance != Some(*instance));
+        start_records(group, &mut self.instances, &mut self.resources, frontiers, fuel);
+        instance_count
+    }
+
+    /// Runs an instance for at most one quantum of `fuel`. Returns its work, which may exceed that.
+    fn run_instance(
+        &mut self,
+        slot: Slot,
+        frontiers: &impl Frontiers<InputId>,
+        fuel: usize,
+        sink: &mut impl FnMut(ViewId, ViewEvent<'_>),
+    ) -> usize {
+        let granted_fuel = fuel.min(self.get_quantum());
+        let instance = &mut self.instances[slot as usize];
+        let is_evaluation = instance.evaluation.is_some();
+        let previous_row_count = instance.circuit.program.processed_row_count.get();
+        let mut runner = Runner {
+            resources: &mut self.resources,
+            consolidator: &mut self.consolidator,
+            fuel: granted_fuel,
+            sink: &mut |view, event| {
+                if matches!(event, ViewEvent::Failed { .. }) {
+                    self.views.remove(view.0 as usize);
+                }
+                sink(view, event);
+            },
+        };
+        let outcome =
+            if is_evaluation { instance.run_evaluation(&mut runner) } else { instance.run(&mut runner, frontiers) };
+        let row_count = instance.circuit.program.processed_row_count.get() - previous_row_count;
+        let work = (granted_fuel - runner.fuel).max(row_count as usize);
+        match outcome {
+            Outcome::Idle if !instance.views.is_empty() && !is_evaluation => instance.end_busy_period(),
+            Outcome::Blocked { input, version } if !instance.views.is_empty() => {
+                instance.end_busy_period();
+                self.scheduler.set_blocked(slot, input, version);
+            }
+            Outcome::OutOfFuel => {
+                if self.add_busy_work(slot, work, sink) {
+                    self.requeue_instance(slot);
+                }
+            }
+            Outcome::AwaitingRows => {
+                let view_count = instance.views.get_count();
+                if self.add_busy_work(slot, work, sink) {
+                    // The awaited rows may be those of a view that has just moved.
+                    match self.instances[slot as usize].views.get_count() < view_count {
+                        true => self.requeue_instance(slot),
+                        false => self.await_rows(slot),
+                    }
+                }
+            }
+            _ => self.remove_instances(vec![slot as usize]).into_iter().for_each(|it| sink(it, ViewEvent::Invalidated)),
+        }
+        work
+    }
+
+    pub(super) fn requeue_instance(&mut self, slot: Slot) {
+        let instance = &self.instances[slot as usize];
+        // The remainder of a step is no sign of long work.
+        if instance.usage.busy_work < self.get_quantum() && instance.views.has_live_views() {
+            return self.scheduler.set_ready(slot);
+        }
+        // An instance that tenants share takes turns like one tenant. No tenant's name starts with a null character.
+        let tenant = instance.get_tenant().cloned().unwrap_or_else(|| format!("\0{slot}").into());
+        self.scheduler.set_yielded(slot, tenant);
+    }
+
+    fn await_rows(&mut self, slot: Slot) {
+        self.scheduler.set_awaiting_rows(slot);
+        for input in &self.instances[slot as usize].circuit.inputs {
+            let residency = self.resources.arrangements[input.arrangement].residency.as_mut();
+            if let Some(residency) = residency.filter(|residency| residency.has_unanswered_requests()) {
+                residency.waiting_instances.push(slot);
+            }
+        }
+    }
+
+    /// Notes work after which an instance has not caught up, and reviews a shared lane after each `shared_work_max` of
+    /// it. Returns whether the instance still exists.
+    fn add_busy_work(&mut self, slot: Slot, work: usize, sink: &mut Sink<'_>) -> bool {
+        let (quantum, work_max) = (self.get_quantum(), self.limits.shared_work_max);
+        let instance = &mut self.instances[slot as usize];
+        let is_review_due = instance.usage.busy_work % work_max + work >= work_max;
+        instance.add_busy_work(work);
+        if instance.usage.owner.is_some() || instance.evaluation.is_some() || instance.usage.busy_work < quantum {
+            return true;
+        }
+        if let Some(tenant) = instance.views.get_sole_tenant() {
+            // Reserving the lane loses no work. The views of other tenants then enter a new shared lane.
+            if is_review_due && self.lanes.can_reserve_lane(instance.plan) {
+                instance.usage.owner = Some(tenant.clone());
+                instance.circuit.bindings.stop_metering();
+            }
+            return true;
+        }
+        let tenant_work = is_review_due.then(|| instance.take_tenant_work());
+        instance.circuit.bindings.start_metering();
+        let work_min = work_max.div_ceil(4);
+        let expensive_tenant = tenant_work.and_then(|tenant_work| find_expensive_tenant(tenant_work, work_min));
+        let Some((tenant, work)) = expensive_tenant.filter(|_| instance.views.get_sole_tenant().is_none()) else {
+            return true;
+        };
+        self.move_tenant(slot, &tenant, work.of_live_views >= work_min, sink);
+        let has_views = !self.instances[slot as usize].views.is_empty();
+        if !has_views {
+            self.remove_instances(vec![slot as usize]);
+        }
+        has_views
+    }
+
+    /// Restarts the hydrations of `tenant` in another lane. A live view cannot move, since its consumers know its lane,
+    /// so it ends if `ends_live_views` is set.
+    fn move_tenant(&mut self, slot: Slot, tenant: &Tenant, ends_live_views: bool, sink: &mut Sink<'_>) {
+        let plan = self.instances[slot as usize].plan;
+        let mut views = self.instances[slot as usize].views.list_tenant_views(tenant);
+        views.retain(|view| ends_live_views || !view.is_live);
+        self.lanes.expel_tenant(plan, tenant.clone());
+        for &TenantView { id, binding, is_live } in &views {
+            let parameters = self.instances[slot as usize].get_parameters(binding).to_vec();
+            match (!is_live).then(|| self.place_view(id, plan, &parameters, tenant)) {
+                Some(Ok(location)) => self.views[id.0 as usize] = location,
+                None | Some(Err(_)) => {
+                    self.views.remove(id.0 as usize);
+                    sink(id, ViewEvent::Invalidated);
+                }
+            }
+        }
+        self.instances[slot as usize].remove_views(views.iter().map(|view| view.binding), &mut self.resources);
+    }
+}

@@ -1,0 +1,56 @@
+//! An instance that computes one view at a past position, and processes no record.
+
+use livejoin_progress::Version;
+
+use super::progress::{Task, TaskKind};
+use super::{Instance, Outcome, Runner};
+use crate::arrangement::Cursor;
+use crate::circuit::Resources;
+use crate::evaluation::PendingEvaluation;
+use crate::{Tenant, ViewEvent, ViewId};
+
+impl Instance {
+    /// Makes a new instance hydrate one view with each input at its cursor.
+    pub fn start_evaluation(
+        &mut self,
+        evaluation: PendingEvaluation,
+        parameters: &[u8],
+        tenant: &Tenant,
+        cursors: &[Cursor],
+        resources: &mut Resources,
+    ) {
+        self.evaluation = Some(Box::new(evaluation));
+        self.add_view(ViewId(0), parameters, tenant);
+        self.circuit.inputs.iter_mut().zip(cursors).for_each(|(input, &cursor)| input.pending = cursor..cursor);
+        self.circuit.acquire_queues(resources);
+        self.start_hydration();
+    }
+
+    /// As `run`, for an instance with an evaluation. It is `Idle` once that has its result or is cancelled.
+    pub fn run_evaluation(&mut self, runner: &mut Runner<'_, '_>) -> Outcome {
+        if self.evaluation.take_if(|evaluation| evaluation.is_cancelled()).is_some() {
+            return Outcome::Idle;
+        }
+        let mut failure = None;
+        let sink = &mut |_, event: ViewEvent<'_>| {
+            if let ViewEvent::Failed { error, .. } = event {
+                failure = Some(error);
+            }
+        };
+        let Runner { resources, consolidator, fuel, .. } = runner;
+        let mut silent_runner = Runner { resources, consolidator, fuel: *fuel, sink };
+        let task = Task { kind: TaskKind::Hydration, version: Version::INITIAL };
+        let outcome = self.continue_task(task, &mut silent_runner, |_| false);
+        *fuel = silent_runner.fuel;
+        let result = match (failure, outcome) {
+            (Some(error), _) => Err(error.into()),
+            (None, Err(outcome)) => return outcome,
+            (None, Ok(())) => {
+                let result = self.views.get_result(0).expect("a view is hydrated or fails");
+                Ok(result.build_snapshot(0..usize::MAX, &self.circuit.program.output))
+            }
+        };
+        self.evaluation.take().expect("the instance has an evaluation").finish(result);
+        Outcome::Idle
+    }
+}

@@ -1,0 +1,151 @@
+//! How far an instance has come through the versions of its inputs, and which task it runs next.
+//!
+//! This is where operators are gated. A record enters the circuit only once the frontier of every input has passed it.
+//! An instance that lags stores nothing but the id of its next record.
+
+use livejoin_data::InputId;
+use livejoin_progress::Version;
+
+use super::Outcome;
+use super::views::Views;
+use crate::arrangement::RecordId;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TaskKind {
+    /// Applies one record to the live views.
+    Record,
+    /// Computes first results, or a part of them.
+    Hydration,
+    /// Computes all views again, instead of applying the records above `previous`.
+    Skip { previous: Version },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    pub kind: TaskKind,
+    pub version: Version,
+}
+
+/// The versions that all inputs of an instance can serve.
+#[derive(Clone, Copy)]
+pub(super) struct InputBounds {
+    /// The oldest version from which every history can replay.
+    pub oldest_version: Version,
+    /// The newest complete version and an input that has no later one. `None` for a plan without inputs.
+    pub lowest_frontier: Option<(Version, InputId)>,
+}
+
+pub(super) struct Progress {
+    pub running_task: Option<Task>,
+    /// The version of the newest finished record or started hydration.
+    completed_version: Version,
+    /// The oldest unfinished record that may affect a live view.
+    next_record: Option<RecordId>,
+    /// The work of hydrations minus that of records, while both waited. The one that has had less runs next.
+    hydration_surplus: isize,
+    /// Whether `next_record` may lack a record that the running hydration will have to process.
+    is_next_record_incomplete: bool,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self {
+            running_task: None,
+            completed_version: Version::INITIAL,
+            next_record: None,
+            hydration_surplus: 0,
+            is_next_record_incomplete: false,
+        }
+    }
+
+    /// Notes a record that changed an input. Returns whether it is now the next record.
+    #[inline]
+    pub fn add_record(&mut self, record: RecordId) -> bool {
+        let is_next = self.next_record.is_none_or(|next| record.version < next.version);
+        if is_next {
+            self.next_record = Some(record);
+        }
+        is_next
+    }
+
+    /// Returns whether the results of `views` may be behind the frontiers of the inputs.
+    pub fn is_pending(&self, views: &Views) -> bool {
+        self.running_task.is_some() || (self.next_record.is_some() && views.has_started_views())
+    }
+
+    /// Returns the newest version up to `frontier` at which the results are known to be exact.
+    pub fn limit_to_completed(&self, frontier: Version) -> Version {
+        if self.is_next_record_incomplete {
+            return self.completed_version;
+        }
+        self.next_record.map_or(frontier, |next| next.previous.min(frontier)).max(self.completed_version)
+    }
+
+    /// Returns whether a task is left, whether or not it can start.
+    #[inline]
+    pub fn has_next_task(&mut self, views: &Views) -> bool {
+        self.next_record = self.next_record.filter(|_| views.has_started_views());
+        self.next_record.is_some() || views.needs_hydration()
+    }
+
+    /// Returns whether the live views would advance toward `frontier` if the running hydration stopped.
+    pub fn is_hydration_delaying(&self, frontier: Version) -> bool {
+        self.limit_to_completed(frontier) < frontier
+    }
+
+    /// Returns the next record or hydration, or why none can start. Requires `has_next_task`.
+    #[inline]
+    pub fn choose_task(&self, views: &Views, bounds: InputBounds) -> Result<Task, Outcome> {
+        let InputBounds { oldest_version, lowest_frontier } = bounds;
+        let frontier = lowest_frontier.map_or(Version::INITIAL, |(frontier, _)| frontier);
+        let record_version = self.next_record.map(|record| record.version);
+        let hydration_version = Some(self.limit_to_completed(frontier))
+            .filter(|&version| views.needs_hydration() && version >= oldest_version);
+        let task = match (record_version.filter(|&version| version <= frontier), hydration_version) {
+            (Some(version), _) if version <= oldest_version => return Err(Outcome::Invalidated),
+            (Some(version), hydration) if self.hydration_surplus >= 0 || hydration.is_none() => {
+                Task { kind: TaskKind::Record, version }
+            }
+            (_, Some(version)) => Task { kind: TaskKind::Hydration, version },
+            (_, None) => {
+                let versions = record_version.into_iter().chain(views.needs_hydration().then_some(oldest_version));
+                let (version, (_, input)) = versions.min().zip(lowest_frontier).expect("only an input can block");
+                return Err(Outcome::Blocked { input, version });
+            }
+        };
+        Ok(task)
+    }
+
+    /// `watches_keys` tells whether records wake the instance only for the keys that it has read.
+    #[inline]
+    pub fn start_task(&mut self, task: Task, views: &Views, watches_keys: bool) {
+        if task.kind == TaskKind::Hydration {
+            self.completed_version = task.version;
+            self.is_next_record_incomplete = watches_keys || !views.has_started_views();
+        }
+        self.running_task = Some(task);
+    }
+
+    #[inline]
+    pub fn finish_task(&mut self, version: Version, next_record: Option<RecordId>) {
+        self.running_task = None;
+        self.is_next_record_incomplete = false;
+        self.completed_version = version;
+        self.next_record = next_record;
+    }
+
+    /// Charges a finished task, if the other kind waits. Live views never owe more than `work_max`.
+    #[inline]
+    pub fn charge_task(&mut self, kind: TaskKind, work: usize, views: &Views, work_max: usize) {
+        self.hydration_surplus = match kind {
+            // A hydration without work waits for the disk.
+            TaskKind::Hydration if self.next_record.is_some() && work > 0 => {
+                self.hydration_surplus.saturating_add_unsigned(work)
+            }
+            TaskKind::Record | TaskKind::Skip { .. } if views.needs_hydration() => {
+                self.hydration_surplus.saturating_sub_unsigned(work.max(1)).max(-(work_max as isize))
+            }
+            _ => 0,
+        };
+    }
+}

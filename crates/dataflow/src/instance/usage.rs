@@ -1,0 +1,13 @@
+//! The work of an instance that has not caught up, from which lanes and turns are chosen.
+
+use crate::Tenant;
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    /// The tenant for which the lane is reserved. `None` in the shared lane.
+    pub owner: Option<Tenant>,
+    /// The work since the instance last had nothing to do.
+    pub busy_work: usize,
+    /// The highest `busy_work` during a hydration, whose rows stay in memory even if no operator holds them.
+    pub(super) hydration_work_max: usize,
+}

@@ -1,0 +1,51 @@
+//! Decides whether a scan or lookup reads an unreadable value: one that the source could not parse or hold.
+//!
+//! Operators treat such a value as NULL, so it costs them no test. After each record, every binding whose output might
+//! depend on one fails instead, unless a key, a condition on other columns or a page's limit excludes its row.
+//! A key needs no such care: the source stores an unreadable value there only if it equals no readable one.
+
+use bumpalo::Bump;
+use livejoin_data::{EncodedValue, Row, Table, append_text};
+
+use crate::ViewError;
+use crate::stored_row::StoredRow;
+use crate::tuple::{Environment, Location, Scalar};
+
+/// The longest text of one key column in an error.
+const KEY_CHARACTER_COUNT_MAX: usize = 80;
+
+fn reads_unreadable_value(scalar: &Scalar, environment: Environment<'_>) -> bool {
+    let mut is_unreadable = false;
+    scalar.visit_columns(&mut |&location: &Location, _| is_unreadable |= environment.read(location).is_unreadable());
+    is_unreadable
+}
+
+/// Returns whether `filter` rejects the tuple of `environment`, whatever its unreadable values are.
+pub(crate) fn is_rejected(filter: Option<&Scalar>, environment: Environment<'_>) -> bool {
+    filter.into_iter().cloned().flat_map(Scalar::into_conjuncts).any(|condition| {
+        !reads_unreadable_value(&condition, environment)
+            && environment.evaluate_predicate(&condition, &Bump::new()) == Ok(false)
+    })
+}
+
+pub(crate) fn create_error(table: &Table, row: &StoredRow, column: u32) -> ViewError {
+    let format_value = |value: EncodedValue<'_>| {
+        if value.is_unreadable() {
+            return "?".to_owned();
+        }
+        let mut text = Vec::new();
+        append_text(&mut text, value.decode());
+        String::from_utf8_lossy(&text).chars().take(KEY_CHARACTER_COUNT_MAX).collect()
+    };
+    let names: Vec<_> = table.primary_key.iter().map(|&index| table.columns[index].name.as_str()).collect();
+    let values: Vec<_> = Row::new(row.get_key()).iter_encoded().map(format_value).collect();
+    let message = format!(
+        "column \"{}\" of table \"{}\" cannot be read in the row with key ({})=({}): {}",
+        table.columns[column as usize].name,
+        table.name,
+        names.join(", "),
+        values.join(", "),
+        row.get_column(column).get_unreadable_cause().unwrap_or_default()
+    );
+    ViewError::UnreadableValue(message.into())
+}

@@ -1,0 +1,180 @@
+//! The functions of a window, and how each follows from the rows up to the current one.
+
+use std::cmp::Ordering;
+use std::ops::RangeInclusive;
+
+use bumpalo::Bump;
+use livejoin_data::{Accumulator, AggregateFunction, Datum, EvaluationError, Value};
+use livejoin_sql::plan::Ranking;
+
+use crate::operator::aggregate::AggregateDefinition;
+use crate::operator::sorted_rows::RowOrder;
+use crate::operator::top_k::WindowBounds;
+use crate::tuple::{Location, Scalar, Source};
+
+pub(crate) struct WindowDefinition {
+    pub partition: Vec<Location>,
+    pub order: RowOrder,
+    /// One per added column, unless the window has `totals`.
+    pub functions: Vec<Function>,
+    pub running_functions: Vec<RunningFunction>,
+    /// The aggregates over the whole partition, one per added column. All rows of a partition share their results.
+    pub totals: Vec<AggregateDefinition>,
+    /// The columns that the functions read.
+    pub operands: Vec<Location>,
+    pub limit: Option<RankLimit>,
+    /// The scans that read only as many rows as `limit` needs, as indexes into the program's scans.
+    pub paged_scans: Vec<usize>,
+}
+
+pub(crate) struct RankLimit {
+    pub ranking: Ranking,
+    /// Without an offset.
+    pub bounds: WindowBounds,
+}
+
+pub(crate) enum Function {
+    Ranking(Ranking),
+    Neighbor {
+        argument: Location,
+        offset: isize,
+        default: Option<Location>,
+    },
+    /// An aggregate as in [`RunningFunction::Aggregate`], over the rows at `offsets` from the current one.
+    Moving {
+        aggregate: AggregateDefinition,
+        offsets: RangeInclusive<isize>,
+    },
+    /// The result of `running_functions[index]` at the current row, or at its last peer.
+    Running {
+        index: usize,
+        includes_peers: bool,
+    },
+}
+
+/// A function whose state after a row follows from that row and the state before it.
+pub(crate) enum RunningFunction {
+    FirstValue(Location),
+    /// Its argument and its filter are columns. It is `min` or `max`, or has an accumulator.
+    Aggregate(AggregateDefinition),
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum RunningState {
+    Accumulator(Accumulator),
+    Value(Value),
+}
+
+/// What the rows up to one row determine. It holds only what the window needs, so that fewer rows differ after a change.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Prefix {
+    /// By [`Ranking`], and 0 if unused.
+    rankings: [u32; 3],
+    pub running_states: Box<[RunningState]>,
+}
+
+impl Prefix {
+    pub fn get_ranking(&self, ranking: Ranking) -> usize {
+        self.rankings[ranking as usize] as usize
+    }
+}
+
+impl WindowDefinition {
+    pub(super) fn uses_ranking(&self, ranking: Ranking) -> bool {
+        self.limit.as_ref().is_some_and(|limit| limit.ranking == ranking)
+            || self.functions.iter().any(|function| matches!(function, Function::Ranking(other) if *other == ranking))
+    }
+
+    pub(super) fn has_moving_frame(&self) -> bool {
+        self.functions.iter().any(|function| matches!(function, Function::Moving { .. }))
+    }
+
+    pub(super) fn reads_later_peers(&self) -> bool {
+        self.functions.iter().any(|function| matches!(function, Function::Running { includes_peers: true, .. }))
+    }
+
+    /// Returns how many rows the functions read after the current one if `direction` is 1, or before it if it is -1.
+    pub(super) fn get_reach(&self, direction: isize) -> usize {
+        let get_distance = |function: &Function| match function {
+            Function::Neighbor { offset, .. } => offset * direction,
+            Function::Moving { offsets, .. } => (offsets.start() * direction).max(offsets.end() * direction),
+            _ => 0,
+        };
+        self.functions.iter().map(get_distance).fold(0, isize::max).unsigned_abs()
+    }
+
+    /// Returns the prefix that ends with `tuple` at `index`. `previous` is `None` for the first row. `is_peer` tests
+    /// whether the previous row is a peer.
+    pub(super) fn extend_prefix(
+        &self,
+        previous: Option<&Prefix>,
+        index: usize,
+        tuple: &[Source],
+        mut is_peer: impl FnMut() -> bool,
+    ) -> Prefix {
+        let rankings = Ranking::ALL.map(|ranking| {
+            let previous_value = previous.map_or(0, |previous| previous.rankings[ranking as usize]);
+            match ranking {
+                _ if !self.uses_ranking(ranking) => 0,
+                Ranking::Rank | Ranking::DenseRank if previous.is_some() && is_peer() => previous_value,
+                Ranking::RowNumber | Ranking::Rank => index as u32 + 1,
+                Ranking::DenseRank => previous_value + 1,
+            }
+        });
+        let states = (self.running_functions.iter().enumerate())
+            .map(|(number, function)| function.add_row(previous.map(|it| &it.running_states[number]), tuple));
+        Prefix { rankings, running_states: states.collect() }
+    }
+}
+
+impl RunningFunction {
+    fn add_row(&self, previous: Option<&RunningState>, tuple: &[Source]) -> RunningState {
+        match self {
+            Self::FirstValue(argument) => {
+                previous.cloned().unwrap_or_else(|| RunningState::Value(Value::new(argument.read(tuple).decode())))
+            }
+            Self::Aggregate(aggregate) => {
+                let mut state = previous.cloned().unwrap_or_else(|| RunningState::new(aggregate));
+                state.add_row(aggregate, tuple);
+                state
+            }
+        }
+    }
+}
+
+impl RunningState {
+    /// Returns the state of `aggregate` without rows.
+    pub fn new(aggregate: &AggregateDefinition) -> Self {
+        let accumulator = Accumulator::new(&aggregate.function, aggregate.get_argument_type());
+        accumulator.map_or_else(|| Self::Value(Value::new(Datum::Null)), Self::Accumulator)
+    }
+
+    pub fn add_row(&mut self, aggregate: &AggregateDefinition, tuple: &[Source]) {
+        let read_column = |scalar: &Option<Scalar>| match scalar {
+            Some(scalar) => scalar.as_column().expect("an operand is a column").read(tuple).decode(),
+            None => Datum::Boolean(true),
+        };
+        let value = read_column(&aggregate.argument);
+        match self {
+            _ if value.is_null() || !read_column(&aggregate.filter).is_true() => {}
+            Self::Accumulator(accumulator) => accumulator.update(value, 1),
+            Self::Value(extreme) => {
+                let replacing_order =
+                    if aggregate.function == AggregateFunction::Max { Ordering::Greater } else { Ordering::Less };
+                let (current, data_type) = (extreme.as_datum(), aggregate.get_argument_type());
+                if current.is_null()
+                    || value.compare_collated(current, data_type, aggregate.collation) == replacing_order
+                {
+                    *extreme = Value::new(value);
+                }
+            }
+        }
+    }
+
+    pub fn compute_result<'a>(&'a self, arena: &'a Bump) -> Result<Datum<'a>, EvaluationError> {
+        match self {
+            Self::Accumulator(accumulator) => accumulator.finish(arena),
+            Self::Value(value) => Ok(value.as_datum()),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! A model of the store of bases.
+
+use std::collections::BTreeMap;
+
+use livejoin_data::{Change, ChangeReader, InputId, append_change};
+
+use crate::{Dataflow, IndexEntry, ReadRequest, ReadResponse};
+
+#[derive(Default)]
+pub struct Store {
+    /// The rows of each base by primary key.
+    bases: BTreeMap<InputId, BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// The changes of the merges that have started.
+    merges: BTreeMap<InputId, Vec<u8>>,
+    /// Computed when they were requested, so that a merge can overtake them.
+    pub responses: Vec<(ReadRequest, ReadResponse)>,
+    pub read_row_count: usize,
+}
+
+impl Store {
+    pub fn create_base<'a>(&mut self, input: InputId, changes: impl IntoIterator<Item = Change<'a>>) {
+        self.bases.insert(input, BTreeMap::new());
+        self.merges.remove(&input);
+        self.apply_changes(input, changes);
+    }
+
+    pub fn accept_requests(&mut self, dataflow: &mut Dataflow) {
+        for request in dataflow.take_read_requests() {
+            let response = self.read_rows(&request);
+            self.responses.push((request, response));
+        }
+    }
+
+    /// Returns whether there was any request.
+    pub fn answer_requests(&mut self, dataflow: &mut Dataflow) -> bool {
+        self.accept_requests(dataflow);
+        self.responses.drain(..).map(|(request, response)| dataflow.complete_read(&request, &response)).count() > 0
+    }
+
+    pub fn start_merge(&mut self, input: InputId, dataflow: &mut Dataflow) {
+        if let Some(unmerged) = dataflow.start_merge(input) {
+            self.merges.entry(input).or_default().extend(unmerged.parts.concat());
+        }
+    }
+
+    pub fn finish_merge(&mut self, input: InputId, dataflow: &mut Dataflow) {
+        if let Some(changes) = self.merges.remove(&input) {
+            self.apply_changes(input, ChangeReader::new(&changes));
+            dataflow.finish_merge(input);
+        }
+    }
+
+    fn apply_changes<'a>(&mut self, input: InputId, changes: impl IntoIterator<Item = Change<'a>>) {
+        let rows = self.bases.get_mut(&input).unwrap();
+        for Change { key, row, .. } in changes {
+            match row {
+                Some(row) => rows.insert(key.to_vec(), row.to_vec()),
+                None => rows.remove(key),
+            };
+        }
+    }
+
+    fn read_rows(&mut self, request: &ReadRequest) -> ReadResponse {
+        let entries = self.bases[&request.input].iter().filter_map(|(key, row)| {
+            let mut entry = IndexEntry::default();
+            let is_selected = request.index.compute_entry(key, row, &mut entry);
+            (is_selected && entry.key == request.start.key && entry >= request.start)
+                .then_some((entry.position, (key, row)))
+        });
+        let mut entries = entries.collect::<BTreeMap<_, _>>().into_iter();
+        let mut rows = Vec::new();
+        for (_, (key, row)) in entries.by_ref().take(request.row_count.max(1)) {
+            append_change(&mut rows, Change { position: 0, key, row: Some(row) });
+            self.read_row_count += 1;
+        }
+        ReadResponse { rows, next_position: entries.next().map(|(position, _)| position) }
+    }
+}

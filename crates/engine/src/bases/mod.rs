@@ -1,0 +1,595 @@
+//! Keeps the rows of the inputs in a store on the local disk, so that memory holds only what views need.
+//!
+//! This connects the dataflow to the store, and decides when changes are merged and rows are evicted. The store is only a
+//! cache of the log: an input whose base fails is loaded again.
+//!
+//! Each base carries a proof of its version. After a restart the reader checks that proof against the log, and then
+//! fetches only the changes since. A few enter the history, so the positions between stay readable. Many go straight
+//! to the store.
+//!
+//! An input is *active* while plans read it, and the dataflow then receives its changes. Any other input is *passive*.
+
+mod eviction_pacer;
+mod merge_schedule;
+mod passive_changes;
+mod running_merges;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use livejoin_cluster::MemoryPressure;
+use livejoin_data::InputId;
+use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
+use livejoin_progress::Version;
+use livejoin_protocol::record::LogId;
+use livejoin_reader::LogReader;
+use livejoin_store::{BaseHandle, BaseVersion, Store, StoreError, StoreEvent};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::eviction_pacer::EvictionPacer;
+use self::merge_schedule::MergeSchedule;
+use self::passive_changes::{PassiveChanges, Segment};
+use self::running_merges::RunningMerges;
+use crate::backlog::{Backlog, VersionRange};
+use crate::record_parts::order_parts;
+use crate::replica::STORED_HISTORY_DURATION;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds the time that one poll spends starting merges.
+const STARTED_MERGE_COUNT_MAX: usize = 32;
+const ACTIVITY_CHECK_COUNT_MAX: usize = 256;
+/// Bounds the parts that the inputs of one interval fetch.
+const RESUMED_INPUT_COUNT_MAX: usize = 16;
+/// The records of a bulk write have at least this size, and those of most transactions do not.
+const LARGE_RECORD_BYTES_MIN: usize = 4 << 10;
+/// While memory is low, the cache and the changes that wait for the disk get one part in this many of their limits.
+const LOW_MEMORY_DIVISOR: usize = 4;
+/// One exchange adds the rows of one large response, and about these bytes of the others.
+const APPLIED_RESPONSE_BYTES_TARGET: usize = 128 << 10;
+const LARGE_RESPONSE_BYTES_MIN: usize = 32 << 10;
+/// The updates that one attempt to merge a passive input discards of the history from its active time.
+const COMPACTED_UPDATE_COUNT_MAX: usize = 1024;
+/// A merge that is meant to free memory leaves a passive input one part in this many of its changes.
+const KEPT_CHANGES_DIVISOR: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StorageConfig {
+    /// The memory for rows that no view needs.
+    pub cache_bytes: usize,
+    /// An input becomes passive once no plan has read it for this time.
+    pub passive_delay: Duration,
+    /// Changes that have left the history, or that a passive input no longer has to keep, are merged after this time.
+    pub merge_delay: Duration,
+    /// Changes are merged earlier while those that have left the history and those of passive inputs exceed this.
+    pub unmerged_bytes_max: usize,
+    /// While all changes that wait for the disk exceed this, an input pauses at its next large record. From twice as much
+    /// on, it pauses at any record. Must not be below `unmerged_bytes_max`.
+    pub unwritten_bytes_max: usize,
+    /// Loads pause while more of their rows than this wait for the disk.
+    pub queued_bytes_max: usize,
+    /// A resume for which no base on disk is usable loads its inputs into memory. Beyond these bytes it is reset.
+    pub resume_bytes_max: usize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 128 << 20,
+            passive_delay: Duration::from_secs(30),
+            merge_delay: Duration::from_secs(45),
+            unmerged_bytes_max: 128 << 20,
+            unwritten_bytes_max: 1 << 30,
+            queued_bytes_max: 192 << 20,
+            resume_bytes_max: 128 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BaseState {
+    /// The log is sending its rows.
+    Receiving {
+        has_rows: bool,
+    },
+    /// The log is sending the changes since the base of an earlier process, and the store is merging them.
+    CatchingUp,
+    /// The store is sorting the rows. The dataflow already follows the input, and its reads wait.
+    Sorting,
+    Ready,
+    Merging {
+        /// False if the merge has changes that the dataflow has skipped, so that the base on disk is too old for it.
+        is_readable: bool,
+    },
+}
+
+enum InputMode {
+    /// With the time of its entry in `Bases::activity_checks`.
+    Active {
+        check_at: Instant,
+        has_been_read: bool,
+    },
+    Passive(Option<Box<PassiveChanges>>),
+}
+
+struct InputState {
+    base: BaseState,
+    mode: InputMode,
+    is_paused: bool,
+}
+
+impl InputState {
+    fn new(base: BaseState) -> Self {
+        Self { base, mode: InputMode::Passive(None), is_paused: false }
+    }
+
+    fn get_passive_bytes(&self) -> usize {
+        if let InputMode::Passive(Some(changes)) = &self.mode { changes.get_bytes() } else { 0 }
+    }
+}
+
+/// The unanswered reads of one input.
+struct PendingReads {
+    count: usize,
+    /// When the first was requested, or the last answer arrived.
+    since: Instant,
+}
+
+/// What the engine has to do for the store.
+pub(crate) enum BaseEvent {
+    /// Lists the bases that an earlier process has left.
+    Opened(Vec<(InputId, BaseVersion)>),
+    /// A read of the input has been answered, or has to be requested again.
+    RowsRead(InputId),
+    Failed(InputId),
+    /// Answers `Bases::read_base`.
+    BaseRead {
+        base: BaseHandle,
+        request: Box<ReadRequest>,
+        result: Result<ReadResponse, StoreError>,
+    },
+}
+
+pub(crate) struct Bases {
+    store: Store,
+    config: StorageConfig,
+    is_open: bool,
+    states: FxHashMap<InputId, InputState>,
+    sorting_count: usize,
+    pending_reads: BTreeMap<InputId, PendingReads>,
+    /// The answers that the dataflow has yet to receive.
+    small_responses: VecDeque<(ReadRequest, ReadResponse)>,
+    large_responses: VecDeque<(ReadRequest, ReadResponse)>,
+    /// When to check whether plans still read each active input, in time order.
+    activity_checks: VecDeque<(Instant, InputId)>,
+    /// The changes of all passive inputs.
+    passive_bytes: usize,
+    running_merges: RunningMerges,
+    /// In the order of their pauses. May list inputs that have been removed since.
+    paused_inputs: VecDeque<InputId>,
+    row_buffer: Vec<u8>,
+    merge_schedule: MergeSchedule,
+    eviction_pacer: EvictionPacer,
+    pub memory_pressure: MemoryPressure,
+    maintenance_due_at: Option<Instant>,
+}
+
+impl Bases {
+    /// Discards what `store` holds for another log.
+    pub fn open(mut store: Store, config: StorageConfig, log_id: LogId) -> Self {
+        // The id is a secret, and the store writes its identity to disk.
+        store.open(xxh3_128(&log_id.0).to_le_bytes());
+        Self {
+            store,
+            config,
+            is_open: false,
+            states: FxHashMap::default(),
+            sorting_count: 0,
+            pending_reads: BTreeMap::new(),
+            small_responses: VecDeque::new(),
+            large_responses: VecDeque::new(),
+            activity_checks: VecDeque::new(),
+            passive_bytes: 0,
+            running_merges: RunningMerges::default(),
+            paused_inputs: VecDeque::new(),
+            row_buffer: Vec::new(),
+            merge_schedule: MergeSchedule::default(),
+            eviction_pacer: EvictionPacer::default(),
+            memory_pressure: MemoryPressure::Normal,
+            maintenance_due_at: None,
+        }
+    }
+
+    pub fn into_store(self) -> Store {
+        self.store
+    }
+
+    /// No input may be loaded before this holds.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn is_load_queue_full(&self) -> bool {
+        self.store.get_queued_bytes() + self.running_merges.get_catch_up_bytes() > self.config.queued_bytes_max
+    }
+
+    /// Returns the bytes of the changes that are neither in a history nor on disk.
+    pub fn get_unmerged_bytes(&self, dataflow: &Dataflow) -> usize {
+        dataflow.get_total_unmerged_bytes() + self.passive_bytes + self.running_merges.get_bytes()
+    }
+
+    pub fn is_sorting(&self, input: InputId) -> bool {
+        self.states.get(&input).is_some_and(|state| state.base == BaseState::Sorting)
+    }
+
+    /// Pauses `input`, which has just received a record of `record_bytes`, if the disk is too far behind.
+    #[inline]
+    pub fn limit_changes(&mut self, dataflow: &Dataflow, reader: &mut LogReader, input: InputId, record_bytes: usize) {
+        let factor = if record_bytes >= LARGE_RECORD_BYTES_MIN { 1 } else { 2 };
+        if self.get_unmerged_bytes(dataflow) / factor > self.limit_bytes(self.config.unwritten_bytes_max)
+            && let Some(state) = self.states.get_mut(&input).filter(|state| !state.is_paused)
+        {
+            state.is_paused = true;
+            self.paused_inputs.push_back(input);
+            reader.pause_input(input);
+        }
+    }
+
+    pub fn postpone_eviction(&mut self, end: Instant) {
+        self.eviction_pacer.postpone_eviction(end);
+    }
+
+    pub fn get_paused_count(&self) -> usize {
+        self.paused_inputs.len()
+    }
+
+    pub fn get_sorting_count(&self) -> usize {
+        self.sorting_count
+    }
+
+    /// Returns the inputs with unanswered reads, and since when they have had no answer.
+    pub fn list_awaited_inputs(&self) -> impl Iterator<Item = (InputId, Instant)> {
+        self.pending_reads.iter().map(|(input, reads)| (*input, reads.since))
+    }
+
+    /// Returns the newest base, current or old, whose last change is at or below the position of `version`.
+    pub fn find_base(&self, input: InputId, version: Version) -> Option<BaseHandle> {
+        self.store.find_base(input, version)
+    }
+
+    pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
+        self.store.read_base(base, request);
+    }
+
+    pub fn add_rows(&mut self, dataflow: &mut Dataflow, input: InputId, rows: Bytes) {
+        let has_rows = self.ensure_receiving(dataflow, input) || !rows.is_empty();
+        self.states.insert(input, InputState::new(BaseState::Receiving { has_rows }));
+        self.store.add_rows(input, rows);
+    }
+
+    pub fn finish_load(&mut self, dataflow: &mut Dataflow, input: InputId, base: BaseVersion) {
+        let has_rows = self.ensure_receiving(dataflow, input);
+        self.store.finish_load(input, base);
+        dataflow.finish_load(input, base.version, base.last_change_position);
+        dataflow.attach_base(input, !has_rows);
+        self.states.insert(input, InputState::new(BaseState::Sorting));
+        self.sorting_count += 1;
+    }
+
+    /// Passes some of the changes since the base of an earlier process to the store. Returns false, and changes nothing,
+    /// if that base is gone or lacks a column.
+    pub fn merge_held_changes(&mut self, dataflow: &Dataflow, input: InputId, changes: Vec<Bytes>) -> bool {
+        let Some(base) = self.store.set_layout(input, &dataflow.get_stored_layout(input)) else { return false };
+        self.states.insert(input, InputState::new(BaseState::CatchingUp));
+        self.running_merges.start_merge(input, &changes, true);
+        // The result holds the rows of no version, so neither a resume nor a later process may use it.
+        self.store.merge(input, changes, BaseVersion { last_change_position: u64::MAX, proof: None, ..base });
+        true
+    }
+
+    /// Continues from the base of an earlier process, which `changes` bring to `version`. Returns false, and changes
+    /// nothing, if that base is gone or lacks a column.
+    pub fn adopt_base(
+        &mut self,
+        dataflow: &mut Dataflow,
+        reader: &LogReader,
+        input: InputId,
+        version: Version,
+        changes: Vec<Bytes>,
+        now: Instant,
+    ) -> bool {
+        let Some(base) = self.store.set_layout(input, &dataflow.get_stored_layout(input)) else { return false };
+        if let Some(state) = self.states.get_mut(&input).filter(|state| state.base == BaseState::CatchingUp) {
+            state.base = BaseState::Merging { is_readable: false };
+            dataflow.finish_load(input, version, version.position);
+            dataflow.attach_base(input, false);
+            self.running_merges.start_merge(input, &changes, true);
+            let proof = reader.create_proof(version);
+            self.store.merge(input, changes, BaseVersion { version, last_change_position: version.position, proof });
+            return true;
+        }
+        let has_changes = changes.iter().any(|changes| !changes.is_empty());
+        dataflow.finish_load(input, if has_changes { base.version } else { version }, base.last_change_position);
+        dataflow.attach_base(input, false);
+        self.states.insert(input, InputState::new(BaseState::Ready));
+        if has_changes {
+            self.try_keep_record(dataflow, input, VersionRange { previous: base.version, version }, &changes, now);
+        }
+        true
+    }
+
+    /// Keeps a record if `input` is passive, and returns whether it is.
+    #[inline]
+    pub fn try_keep_record(
+        &mut self,
+        dataflow: &Dataflow,
+        input: InputId,
+        range: VersionRange,
+        parts: &[Bytes],
+        now: Instant,
+    ) -> bool {
+        let Some(InputState { mode: InputMode::Passive(changes), .. }) = self.states.get_mut(&input) else {
+            return false;
+        };
+        let changes = changes.get_or_insert_with(|| {
+            self.merge_schedule.request_merge(input, now + STORED_HISTORY_DURATION + self.config.merge_delay);
+            Box::new(PassiveChanges::new(dataflow.get_loaded_layout(input)))
+        });
+        self.passive_bytes -= changes.get_bytes();
+        changes.append_record(range, order_parts(input, parts), now, &mut self.row_buffer);
+        self.passive_bytes += changes.get_bytes();
+        true
+    }
+
+    /// Must precede each new plan on a loaded `input`, and each rewind of it. Queues the changes that it has kept.
+    pub fn activate_input(&mut self, dataflow: &mut Dataflow, backlog: &mut Backlog, input: InputId, now: Instant) {
+        let Some(state) = self.states.get_mut(&input) else { return };
+        if let InputMode::Active { has_been_read, .. } = &mut state.mode {
+            return *has_been_read = true;
+        }
+        let check_at = now + self.config.passive_delay;
+        self.activity_checks.push_back((check_at, input));
+        self.passive_bytes -= state.get_passive_bytes();
+        let mode = std::mem::replace(&mut state.mode, InputMode::Active { check_at, has_been_read: true });
+        let InputMode::Passive(Some(changes)) = mode else { return };
+        for segment in changes.into_segments() {
+            dataflow.allow_combined_records(input, segment.range.version);
+            backlog.queue_changes(input, segment.range, &segment.changes);
+        }
+    }
+
+    pub fn remove_input(&mut self, input: InputId) {
+        let Some(state) = self.states.remove(&input) else { return };
+        self.sorting_count -= usize::from(state.base == BaseState::Sorting);
+        self.passive_bytes -= state.get_passive_bytes();
+        self.running_merges.remove_input(input);
+        self.pending_reads.remove(&input);
+        self.merge_schedule.remove_request(input);
+        self.store.remove(input);
+    }
+
+    /// Passes a new application's layouts to the store, except for the sorted `stale_inputs`, which keep theirs until they
+    /// are reloaded. Returns the other inputs whose base lacks a column. They must be reloaded at once.
+    pub fn update_layouts(&mut self, dataflow: &Dataflow, stale_inputs: &[InputId]) -> Vec<InputId> {
+        let states = self
+            .states
+            .iter()
+            .filter(|(_, state)| !matches!(state.base, BaseState::Receiving { .. } | BaseState::CatchingUp));
+        let mut inputs: Vec<_> =
+            states.map(|(input, _)| *input).filter(|it| stale_inputs.binary_search(it).is_err()).collect();
+        inputs.sort_unstable();
+        inputs.retain(|&input| self.store.set_layout(input, &dataflow.get_stored_layout(input)).is_none());
+        inputs
+    }
+
+    /// Passes the dataflow's requests to the store, and some of the store's answers to the dataflow. Must be repeated
+    /// until it returns no event.
+    pub fn exchange_reads(&mut self, dataflow: &mut Dataflow, now: Instant) -> Vec<BaseEvent> {
+        for request in dataflow.take_read_requests() {
+            let Some(state) = self.states.get(&request.input) else { continue };
+            self.pending_reads.entry(request.input).or_insert(PendingReads { count: 0, since: now }).count += 1;
+            // The end of a merge makes the dataflow repeat its requests.
+            if !matches!(state.base, BaseState::Merging { is_readable: false, .. }) {
+                self.store.read(request);
+            }
+        }
+        let events = self.store.poll(now).into_iter();
+        let mut events: Vec<_> = events.filter_map(|event| self.handle_event(dataflow, event, now)).collect();
+        let mut applied_bytes = 0;
+        while applied_bytes < APPLIED_RESPONSE_BYTES_TARGET
+            && let Some((request, response)) = self.small_responses.pop_front()
+        {
+            applied_bytes += response.rows.len();
+            dataflow.complete_read(&request, &response);
+            events.push(BaseEvent::RowsRead(request.input));
+        }
+        // A view that reads a large key would outgrow the budget before its lane ends.
+        let has_memory = self.memory_pressure != MemoryPressure::Exhausted;
+        if let Some((request, response)) = self.large_responses.pop_front_if(|_| has_memory) {
+            dataflow.complete_read(&request, &response);
+            events.push(BaseEvent::RowsRead(request.input));
+        }
+        events
+    }
+
+    /// Starts the merges and does the eviction that are due. Returns when to call this and `exchange_reads` again.
+    pub fn run_maintenance(
+        &mut self,
+        dataflow: &mut Dataflow,
+        backlog: &Backlog,
+        reader: &mut LogReader,
+        now: Instant,
+    ) -> Option<Instant> {
+        if self.maintenance_due_at.is_none_or(|time| time <= now) {
+            self.maintenance_due_at = Some(now + MAINTENANCE_INTERVAL);
+            self.deactivate_unread_inputs(dataflow, backlog, now);
+            self.start_merges(dataflow, backlog, reader, now);
+            self.resume_inputs(dataflow, reader);
+            self.eviction_pacer.start_interval(
+                dataflow,
+                self.limit_bytes(self.config.cache_bytes),
+                self.memory_pressure,
+                now,
+            );
+        }
+        self.eviction_pacer.evict_slice(dataflow);
+        if self.eviction_pacer.has_backlog() {
+            return Some(now);
+        }
+        let is_urgent = self.memory_pressure != MemoryPressure::Normal || !self.paused_inputs.is_empty();
+        self.store.get_next_deadline().into_iter().chain(self.maintenance_due_at.filter(|_| is_urgent)).min()
+    }
+
+    /// Returns whether the input has received rows.
+    fn ensure_receiving(&mut self, dataflow: &mut Dataflow, input: InputId) -> bool {
+        if let Some(BaseState::Receiving { has_rows }) = self.states.get(&input).map(|state| state.base) {
+            return has_rows;
+        }
+        // The arrangement and the base take their columns from the same application.
+        dataflow.load_rows(input, []);
+        self.running_merges.remove_input(input);
+        self.store.start_load(input, &dataflow.get_stored_layout(input));
+        false
+    }
+
+    fn handle_event(&mut self, dataflow: &mut Dataflow, event: StoreEvent, now: Instant) -> Option<BaseEvent> {
+        match event {
+            StoreEvent::Opened { bases } => {
+                self.is_open = true;
+                Some(BaseEvent::Opened(bases))
+            }
+            StoreEvent::Loaded { input } => {
+                self.states.get_mut(&input).filter(|state| state.base == BaseState::Sorting)?.base = BaseState::Ready;
+                self.merge_schedule.resume_request(input);
+                self.sorting_count -= 1;
+                None
+            }
+            StoreEvent::Read { request, response } => {
+                if let Some(PendingReads { count: count @ 2.., .. }) = self.pending_reads.remove(&request.input) {
+                    self.pending_reads.insert(request.input, PendingReads { count: count - 1, since: now });
+                }
+                match response.rows.len() < LARGE_RESPONSE_BYTES_MIN {
+                    true if request.is_urgent => self.small_responses.push_front((request, response)),
+                    true => self.small_responses.push_back((request, response)),
+                    false => self.large_responses.push_back((request, response)),
+                }
+                None
+            }
+            StoreEvent::Merged { input } => {
+                let state = self.states.get_mut(&input)?;
+                let is_last = self.running_merges.finish_merge(input);
+                let (BaseState::Merging { is_readable }, true) = (state.base, is_last) else { return None };
+                state.base = BaseState::Ready;
+                if !is_readable {
+                    self.pending_reads.remove(&input);
+                }
+                self.merge_schedule.resume_request(input);
+                dataflow.finish_merge(input);
+                Some(BaseEvent::RowsRead(input))
+            }
+            StoreEvent::BaseRead { base, request, result } => {
+                Some(BaseEvent::BaseRead { base, request: request.into(), result })
+            }
+            StoreEvent::Failed { input, cause } => {
+                tracing::error!(?input, %cause, "the rows on disk are unusable: reloading the input");
+                Some(BaseEvent::Failed(input))
+            }
+        }
+    }
+
+    fn limit_bytes(&self, bytes_max: usize) -> usize {
+        if self.memory_pressure == MemoryPressure::Normal { bytes_max } else { bytes_max / LOW_MEMORY_DIVISOR }
+    }
+
+    fn resume_inputs(&mut self, dataflow: &Dataflow, reader: &mut LogReader) {
+        if self.get_unmerged_bytes(dataflow) > self.limit_bytes(self.config.unwritten_bytes_max) {
+            return;
+        }
+        for input in self.paused_inputs.drain(..self.paused_inputs.len().min(RESUMED_INPUT_COUNT_MAX)) {
+            self.states.entry(input).and_modify(|state| state.is_paused = false);
+            reader.resume_input(input);
+        }
+    }
+
+    fn deactivate_unread_inputs(&mut self, dataflow: &Dataflow, backlog: &Backlog, now: Instant) {
+        for _ in 0..ACTIVITY_CHECK_COUNT_MAX {
+            let Some((time, input)) = self.activity_checks.pop_front_if(|(time, _)| *time <= now) else { return };
+            let Some(state) = self.states.get_mut(&input) else { continue };
+            let InputMode::Active { check_at, has_been_read } = &mut state.mode else { continue };
+            if *check_at != time {
+                continue;
+            }
+            let is_read = backlog.has_records(input) || !dataflow.list_readers(input).is_empty();
+            if std::mem::replace(has_been_read, is_read) || is_read {
+                *check_at = now + self.config.passive_delay;
+                self.activity_checks.push_back((*check_at, input));
+            } else {
+                state.mode = InputMode::Passive(None);
+            }
+        }
+    }
+
+    fn start_merges(&mut self, dataflow: &mut Dataflow, backlog: &Backlog, reader: &LogReader, now: Instant) {
+        for input in dataflow.take_newly_unmerged_inputs().into_iter().filter(|input| self.states.contains_key(input)) {
+            self.merge_schedule.request_merge(input, now + self.config.merge_delay);
+        }
+        self.merge_schedule.select_largest_inputs(
+            dataflow.get_total_unmerged_bytes() + self.passive_bytes,
+            self.limit_bytes(self.config.unmerged_bytes_max),
+            |input| dataflow.get_unmerged_bytes(input) + self.states[&input].get_passive_bytes(),
+            now,
+        );
+        for _ in 0..STARTED_MERGE_COUNT_MAX {
+            let Some((input, request)) = self.merge_schedule.take_due_input(now) else { return };
+            let state = &self.states[&input];
+            if state.base != BaseState::Ready {
+                continue;
+            }
+            // The history from the input's active time precedes the changes that it has kept since.
+            if state.get_passive_bytes() > 0 && !dataflow.compact_input(input, COMPACTED_UPDATE_COUNT_MAX) {
+                self.merge_schedule.resume_request(input);
+                continue;
+            }
+            self.merge_schedule.remove_request(input);
+            let segments = self.take_old_segments(input, request.is_urgent, now);
+            if segments.is_empty() && dataflow.get_unmerged_bytes(input) == 0 {
+                continue;
+            }
+            let UnmergedChanges { parts, mut version, mut last_change_position, is_record_partial } =
+                dataflow.start_merge(input).expect("an input with a base is stored");
+            let mut parts: Vec<Bytes> = parts.into_iter().map(Bytes::from).collect();
+            let is_readable = segments.is_empty();
+            if let Some(last_segment) = segments.last() {
+                version = last_segment.range.version;
+                last_change_position = version.position;
+                dataflow.skip_changes(input, version, last_change_position);
+                parts.extend(segments.into_iter().flat_map(|segment| segment.changes));
+            }
+            let is_whole_record = !is_record_partial && !backlog.is_record_queued(input, version);
+            let proof = reader.create_proof(version).filter(|_| is_whole_record);
+            self.running_merges.start_merge(input, &parts, false);
+            self.states.get_mut(&input).expect("found above").base = BaseState::Merging { is_readable };
+            self.store.merge(input, parts, BaseVersion { version, last_change_position, proof });
+        }
+    }
+
+    /// Returns the changes of a passive input that are due, and schedules the merge of the others.
+    fn take_old_segments(&mut self, input: InputId, is_urgent: bool, now: Instant) -> Vec<Segment> {
+        let Some(InputState { mode: InputMode::Passive(slot), .. }) = self.states.get_mut(&input) else {
+            return Vec::new();
+        };
+        let Some(changes) = slot else { return Vec::new() };
+        let previous_bytes = changes.get_bytes();
+        let kept_bytes_max = if is_urgent { previous_bytes / KEPT_CHANGES_DIVISOR } else { previous_bytes };
+        let segments = changes.take_old_segments(now, kept_bytes_max);
+        self.passive_bytes -= previous_bytes - changes.get_bytes();
+        match changes.get_start_time() {
+            Some(time) => {
+                self.merge_schedule.request_merge(input, time + STORED_HISTORY_DURATION + self.config.merge_delay)
+            }
+            None => *slot = None,
+        }
+        segments
+    }
+}

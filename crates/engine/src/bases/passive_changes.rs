@@ -1,0 +1,112 @@
+//! The recent changes of a passive input: one that no plan reads, as on the second replica of a partition.
+//!
+//! They are only appended to a buffer, so they cost no allocation, index entry or eviction per row. Older ones go to the
+//! store as they are. The others become the input's history once a view needs it.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use livejoin_data::{Change, ChangeReader, append_change};
+use livejoin_dataflow::StoredLayout;
+
+use crate::backlog::VersionRange;
+use crate::record_parts::OrderedParts;
+use crate::replica::STORED_HISTORY_DURATION;
+
+/// A segment ends with the record that exceeds these bytes. A larger record is kept without a copy.
+const SEGMENT_BYTES_MAX: usize = 16 << 10;
+/// It also ends with the first record after this time.
+const SEGMENT_DURATION_MAX: Duration = Duration::from_secs(10);
+
+/// The changes of consecutive records.
+pub(crate) struct Segment<Changes = OrderedParts> {
+    /// From the predecessor of the first record to the last record.
+    pub range: VersionRange,
+    pub changes: Changes,
+    started_at: Instant,
+}
+
+pub(super) struct PassiveChanges {
+    layout: StoredLayout,
+    /// Oldest first.
+    closed_segments: VecDeque<Segment>,
+    closed_bytes: usize,
+    open_segment: Option<Segment<Vec<u8>>>,
+}
+
+fn count_bytes(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
+impl PassiveChanges {
+    pub fn new(layout: StoredLayout) -> Self {
+        Self { layout, closed_segments: VecDeque::new(), closed_bytes: 0, open_segment: None }
+    }
+
+    pub fn get_bytes(&self) -> usize {
+        self.closed_bytes + self.open_segment.as_ref().map_or(0, |segment| segment.changes.len())
+    }
+
+    /// Returns when the oldest changes arrived, unless there are none.
+    pub fn get_start_time(&self) -> Option<Instant> {
+        let open_start = self.open_segment.as_ref().map(|segment| segment.started_at);
+        self.closed_segments.front().map(|segment| segment.started_at).or(open_start)
+    }
+
+    #[inline]
+    pub fn append_record(
+        &mut self,
+        range: VersionRange,
+        changes: OrderedParts,
+        now: Instant,
+        row_buffer: &mut Vec<u8>,
+    ) {
+        if count_bytes(&changes) >= SEGMENT_BYTES_MAX {
+            self.close_segment();
+            self.closed_bytes += count_bytes(&changes);
+            return self.closed_segments.push_back(Segment { range, changes, started_at: now });
+        }
+        if self.open_segment.as_ref().is_some_and(|it| it.started_at + SEGMENT_DURATION_MAX < now) {
+            self.close_segment();
+        }
+        let segment = self.open_segment.get_or_insert(Segment { range, changes: Vec::new(), started_at: now });
+        segment.range.version = range.version;
+        for Change { position, key, row } in changes.iter().flat_map(|part| ChangeReader::new(part)) {
+            let row = row.map(|row| self.layout.select_columns(row, row_buffer));
+            append_change(&mut segment.changes, Change { position, key, row });
+        }
+        if segment.changes.len() >= SEGMENT_BYTES_MAX {
+            self.close_segment();
+        }
+    }
+
+    /// Removes the segments that started `STORED_HISTORY_DURATION` ago or earlier, and more until at most `kept_bytes_max` remain.
+    pub fn take_old_segments(&mut self, now: Instant, kept_bytes_max: usize) -> Vec<Segment> {
+        self.close_segment();
+        let mut segments = Vec::new();
+        while let Some(segment) = self.closed_segments.pop_front_if(|segment| {
+            segment.started_at + STORED_HISTORY_DURATION <= now || self.closed_bytes > kept_bytes_max
+        }) {
+            self.closed_bytes -= count_bytes(&segment.changes);
+            segments.push(segment);
+        }
+        segments
+    }
+
+    pub fn into_segments(mut self) -> VecDeque<Segment> {
+        self.close_segment();
+        self.closed_segments
+    }
+
+    fn close_segment(&mut self) {
+        let Some(Segment { range, changes, started_at }) = self.open_segment.take() else { return };
+        self.closed_bytes += changes.len();
+        // The copy has no spare capacity.
+        self.closed_segments.push_back(Segment {
+            range,
+            changes: [Bytes::copy_from_slice(&changes)].into(),
+            started_at,
+        });
+    }
+}

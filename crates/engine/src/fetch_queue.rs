@@ -1,0 +1,93 @@
+//! The order in which an engine starts fetches.
+//!
+//! When an engine takes over the views of another, most belong to partitions that have not changed since their resume
+//! points. Their clients miss nothing yet, so they wait for the others, and move up with their partition's next change.
+//! They start one partition at a time, whose rows share blocks on disk. All other fetches start in turns of their tenants.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use livejoin_data::PartitionId;
+use livejoin_dataflow::FairQueue;
+use livejoin_progress::Version;
+use rustc_hash::FxHashMap;
+
+use crate::fetches::PendingFetch;
+
+/// The fetches of one turn. A typical connection has fewer, and is answered only once all of them are.
+const TURN_FETCH_COUNT_MAX: usize = 16;
+
+/// The unchanged partitions get at least one turn in this many.
+const UNCHANGED_TURN_PERIOD: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct FetchQueue {
+    by_tenant: FairQueue<PendingFetch>,
+    /// The resumes of partitions without a later change. No list is empty.
+    unchanged_resumes: BTreeMap<PartitionId, Vec<PendingFetch>>,
+    unchanged_count: usize,
+    last_started_partition: Option<PartitionId>,
+    last_changes: FxHashMap<PartitionId, Version>,
+    turn_count: u64,
+}
+
+impl FetchQueue {
+    pub fn get_length(&self) -> usize {
+        self.by_tenant.get_length() + self.unchanged_count
+    }
+
+    pub fn iter_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
+        self.by_tenant.iter_items().chain(self.unchanged_resumes.values().flatten())
+    }
+
+    #[inline]
+    pub fn handle_change(&mut self, partition: PartitionId, version: Version) {
+        self.last_changes.insert(partition, version);
+        for fetch in self.unchanged_resumes.remove(&partition).into_iter().flatten() {
+            self.unchanged_count -= 1;
+            self.by_tenant.push_back(fetch.tenant.clone(), fetch);
+        }
+    }
+
+    pub fn push_fetch(&mut self, fetch: PendingFetch) {
+        let resume_version = fetch.request.resume.map(|(_, version)| version);
+        let is_unchanged = |partition: &PartitionId| self.last_changes.get(partition).copied() <= resume_version;
+        match fetch.partition.filter(|partition| resume_version.is_some() && is_unchanged(partition)) {
+            Some(partition) => {
+                self.unchanged_count += 1;
+                self.unchanged_resumes.entry(partition).or_default().push(fetch);
+            }
+            None => self.by_tenant.push_back(fetch.tenant.clone(), fetch),
+        }
+    }
+
+    /// Returns a few fetches of one tenant or partition, or none if the queue is empty.
+    pub fn pop_fetches(&mut self) -> Vec<PendingFetch> {
+        self.turn_count += 1;
+        let is_unchanged_turn = self.by_tenant.is_empty() || self.turn_count.is_multiple_of(UNCHANGED_TURN_PERIOD);
+        let fetches = is_unchanged_turn.then(|| self.pop_unchanged_resumes()).flatten();
+        fetches.unwrap_or_else(|| pop_turn(&mut self.by_tenant))
+    }
+
+    fn pop_unchanged_resumes(&mut self) -> Option<Vec<PendingFetch>> {
+        let start = self.last_started_partition.map_or(Bound::Unbounded, Bound::Excluded);
+        let next_entry = self.unchanged_resumes.range((start, Bound::Unbounded)).next();
+        let partition = *next_entry.or(self.unchanged_resumes.first_key_value())?.0;
+        self.last_started_partition = Some(partition);
+        let waiting_fetches = self.unchanged_resumes.get_mut(&partition).expect("found above");
+        let fetches: Vec<_> = waiting_fetches.drain(..waiting_fetches.len().min(2 * TURN_FETCH_COUNT_MAX)).collect();
+        if waiting_fetches.is_empty() {
+            self.unchanged_resumes.remove(&partition);
+        }
+        self.unchanged_count -= fetches.len();
+        Some(fetches)
+    }
+}
+
+/// Returns a few fetches of the tenant whose turn it is.
+pub(crate) fn pop_turn(queue: &mut FairQueue<PendingFetch>) -> Vec<PendingFetch> {
+    let Some(turn) = queue.start_turn() else { return Vec::new() };
+    let fetches: Vec<_> = std::iter::from_fn(|| queue.pop_item(&turn)).take(TURN_FETCH_COUNT_MAX).collect();
+    queue.finish_turn(turn, fetches.len());
+    fetches
+}

@@ -1,0 +1,233 @@
+//! Decides which inputs the engine keeps loaded.
+//!
+//! The inputs of owned partitions are loaded in the background, so that a failover rebuilds views from memory. Any
+//! other input is leased when a fetch asks for it, because the gateway's placement may differ from the engine's, or
+//! when a gateway spreads the views of a hot partition.
+//!
+//! An engine gains partitions when another one fails, which is also when it has to rebuild that engine's views, and gains
+//! all of them while it is isolated. So an engine that has served views defers these loads, and runs a few at a time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use livejoin_data::{InputId, PartitionId, Schema};
+use livejoin_dataflow::Dataflow;
+use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority};
+use livejoin_sql::Application;
+use rustc_hash::FxHashSet;
+
+use crate::ownership::Ownership;
+
+/// An input that is not owned is released once it has had no plan for this long. A restarting engine is back sooner.
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+/// Bounds the time that one poll spends freeing rows.
+const RELEASE_COUNT_MAX: usize = 16;
+/// The number of inputs that are reloaded at a time after a deploy has added columns to them.
+const RELOAD_COUNT_MAX: usize = 4;
+/// An engine that has served views starts to load new partitions after this time, which exceeds a failover.
+const DEFERRED_LOAD_DELAY: Duration = Duration::from_secs(5);
+/// The number of deferred inputs that start to load at a time, once no other load is active.
+const DEFERRED_LOAD_COUNT_MAX: usize = 4;
+
+pub(crate) fn create_source(schema: &Schema, input: InputId) -> InputSource {
+    let is_partitioned = schema.get_table(input.get_table()).is_some_and(|table| table.partition_column.is_some());
+    InputSource { input, partition_count: if is_partitioned { schema.partition_count } else { 1 } }
+}
+
+/// Invariant: the reader follows exactly the leased inputs, and the owned ones that are not deferred.
+#[derive(Default)]
+pub(crate) struct InputManager {
+    ownership: Ownership,
+    /// When each input that is followed but not owned expires.
+    leases: BTreeMap<InputId, Instant>,
+    /// The leases in time order. One that no longer matches `leases` is skipped.
+    expirations: VecDeque<(InputId, Instant)>,
+    /// The owned inputs that are not loaded.
+    loading: FxHashSet<InputId>,
+    /// The owned inputs that the reader does not follow yet, and when to start loading them.
+    deferred: BTreeMap<InputId, InputSource>,
+    deferred_until: Option<Instant>,
+    /// Inputs that lack columns of the current application: waiting, needed by a fetch, and being reloaded.
+    stale: BTreeSet<InputId>,
+    urgently_stale: Vec<InputId>,
+    reloading: BTreeSet<InputId>,
+    /// The partitions in which a stream has been added, loaded, invalidated or released.
+    changed_partitions: BTreeSet<PartitionId>,
+}
+
+impl InputManager {
+    pub fn get_loading_count(&self) -> usize {
+        self.loading.len()
+    }
+
+    /// Returns the streams of `partition` that are loaded or will be.
+    pub fn list_streams(&self, partition: PartitionId) -> impl Iterator<Item = InputId> {
+        let streams = self.ownership.list_streams(partition);
+        streams.filter(|input| self.ownership.contains(*input) || self.leases.contains_key(input))
+    }
+
+    pub fn take_changed_partitions(&mut self) -> BTreeSet<PartitionId> {
+        std::mem::take(&mut self.changed_partitions)
+    }
+
+    /// The cost follows the inputs that the engine gains and loses.
+    pub fn set_owned_partitions(
+        &mut self,
+        reader: &mut LogReader,
+        application: &Application,
+        partitions: &[PartitionId],
+        has_served: bool,
+        now: Instant,
+    ) {
+        let previous = std::mem::replace(&mut self.ownership, Ownership::new(application, partitions));
+        for input in previous.list_difference(&self.ownership) {
+            self.record_change(input);
+            self.loading.remove(&input);
+            if self.deferred.remove(&input).is_none() {
+                self.extend_lease(input, now);
+            }
+        }
+        for input in self.ownership.list_difference(&previous) {
+            self.record_change(input);
+            self.loading.extend((!reader.is_input_loaded(input)).then_some(input));
+            let source = create_source(application.get_schema(), input);
+            match self.leases.remove(&input) {
+                Some(_) => {}
+                None if has_served => _ = self.deferred.insert(input, source),
+                None => reader.follow_input(source, Priority::Background),
+            }
+        }
+        self.deferred_until =
+            (!self.deferred.is_empty()).then(|| self.deferred_until.unwrap_or(now + DEFERRED_LOAD_DELAY));
+    }
+
+    /// Returns whether `input` is loaded, and otherwise loads it ahead of the background inputs.
+    pub fn require_input(&mut self, reader: &mut LogReader, schema: &Schema, input: InputId, now: Instant) -> bool {
+        if reader.is_input_loaded(input) {
+            return true;
+        }
+        self.deferred.remove(&input);
+        if !self.ownership.contains(input) && !self.leases.contains_key(&input) {
+            self.extend_lease(input, now);
+        }
+        reader.follow_input(create_source(schema, input), Priority::Urgent);
+        false
+    }
+
+    /// Loads the streams of `partition` in the background, or extends their leases.
+    pub fn lease_partition(&mut self, reader: &mut LogReader, schema: &Schema, partition: PartitionId, now: Instant) {
+        let streams = self.ownership.list_streams(partition).filter(|input| !self.ownership.contains(*input));
+        for input in streams.collect::<Vec<_>>() {
+            if !self.leases.contains_key(&input) {
+                reader.follow_input(create_source(schema, input), Priority::Background);
+            }
+            self.extend_lease(input, now);
+        }
+    }
+
+    pub fn iter_leased_inputs(&self) -> impl Iterator<Item = InputId> {
+        self.leases.keys().copied()
+    }
+
+    pub fn handle_input_loaded(&mut self, input: InputId) {
+        self.record_change(input);
+        self.loading.remove(&input);
+        self.reloading.remove(&input);
+    }
+
+    pub fn handle_input_invalidated(&mut self, input: InputId) {
+        self.record_change(input);
+        self.stale.remove(&input);
+        if self.ownership.contains(input) {
+            self.loading.insert(input);
+        }
+    }
+
+    pub fn set_stale_inputs(&mut self, inputs: impl IntoIterator<Item = InputId>) {
+        self.stale = inputs.into_iter().collect();
+    }
+
+    pub fn expedite_reload(&mut self, input: InputId) {
+        self.urgently_stale.extend(self.stale.take(&input));
+    }
+
+    /// Keeps further deferred loads from starting before `end`.
+    pub fn postpone_deferred_loads(&mut self, end: Instant) {
+        self.deferred_until = self.deferred_until.map(|time| time.max(end));
+    }
+
+    /// Starts the next deferred loads if they are due and the reader has no other. Returns when to call again.
+    pub fn start_deferred_loads(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
+        if now < self.deferred_until? {
+            return self.deferred_until;
+        }
+        if !reader.has_active_loads() {
+            for _ in 0..DEFERRED_LOAD_COUNT_MAX {
+                let Some((_, source)) = self.deferred.pop_first() else { break };
+                reader.follow_input(source, Priority::Background);
+            }
+        }
+        self.deferred_until.take_if(|_| self.deferred.is_empty());
+        None
+    }
+
+    /// Starts the reloads that fetches need, and a few others.
+    pub fn reload_stale_inputs(&mut self, reader: &mut LogReader) {
+        while let Some(input) = self.urgently_stale.pop() {
+            self.start_reload(reader, input);
+        }
+        while self.reloading.len() < RELOAD_COUNT_MAX
+            && let Some(input) = self.stale.pop_first()
+        {
+            self.start_reload(reader, input);
+        }
+    }
+
+    /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard.
+    pub fn release_expired_inputs(
+        &mut self,
+        reader: &mut LogReader,
+        dataflow: &Dataflow,
+        now: Instant,
+    ) -> Vec<InputId> {
+        let mut released_inputs = Vec::new();
+        for _ in 0..RELEASE_COUNT_MAX {
+            let Some((input, time)) = self.expirations.pop_front_if(|(_, time)| *time <= now) else { break };
+            if self.leases.get(&input) != Some(&time) {
+                continue;
+            }
+            if dataflow.list_readers(input).is_empty() {
+                self.record_change(input);
+                self.leases.remove(&input);
+                self.stale.remove(&input);
+                self.reloading.remove(&input);
+                reader.unfollow_input(input);
+                released_inputs.push(input);
+            } else {
+                self.extend_lease(input, now);
+            }
+        }
+        released_inputs
+    }
+
+    pub fn get_next_expiration(&self) -> Option<Instant> {
+        self.expirations.front().map(|(_, time)| *time)
+    }
+
+    fn record_change(&mut self, input: InputId) {
+        if let InputId::Stream(stream) = input {
+            self.changed_partitions.insert(stream.partition);
+        }
+    }
+
+    fn start_reload(&mut self, reader: &mut LogReader, input: InputId) {
+        self.reloading.insert(input);
+        reader.reload_input(input, InvalidationCause::Requested);
+    }
+
+    fn extend_lease(&mut self, input: InputId, now: Instant) {
+        self.record_change(input);
+        self.leases.insert(input, now + LEASE_DURATION);
+        self.expirations.push_back((input, now + LEASE_DURATION));
+    }
+}

@@ -1,0 +1,57 @@
+//! What an engine gives up near its memory budget: first cached rows and history, then new views and the largest lanes.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::MemoryPressure;
+use livejoin_progress::Version;
+use livejoin_protocol::client::error_code;
+use livejoin_protocol::view::EndCause;
+
+use crate::engine::Engine;
+
+/// A first result waits this long for memory before it is refused. A resume keeps waiting.
+pub(crate) const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The allocator returns freed memory after 1 s, so the effect of ending one lane shows only then.
+const LANE_END_INTERVAL: Duration = Duration::from_millis(1200);
+
+/// Under pressure, the history keeps one part in this many of its limit.
+const HISTORY_DIVISOR: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct MemoryState {
+    pub pressure: MemoryPressure,
+    lane_ended_at: Option<Instant>,
+}
+
+impl MemoryState {
+    pub fn limit_history_bytes(&self, history_bytes_max: usize) -> usize {
+        if self.pressure == MemoryPressure::Normal { history_bytes_max } else { history_bytes_max / HISTORY_DIVISOR }
+    }
+}
+
+pub(crate) fn create_memory_failure(version: Version, consequence: &str) -> EndCause {
+    let message = format!("the engine is at its memory budget (--memory-bytes-max), and {consequence}");
+    EndCause::Failed { version, code: error_code::UNAVAILABLE.to_owned(), message }
+}
+
+impl Engine {
+    /// Must be repeated while `pressure` is not normal, since a call ends at most one lane.
+    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure, now: Instant) {
+        self.memory.pressure = pressure;
+        let Some(replica) = &mut self.replica else { return };
+        replica.bases.iter_mut().for_each(|bases| bases.memory_pressure = pressure);
+        let is_due = self.memory.lane_ended_at.is_none_or(|time| time + LANE_END_INTERVAL <= now);
+        let Some((tenant, views)) =
+            (pressure == MemoryPressure::Exhausted && is_due).then(|| replica.dataflow.drop_largest_lane()).flatten()
+        else {
+            return;
+        };
+        tracing::warn!(%tenant, view_count = views.len(), "ending the largest views at the memory budget");
+        self.memory.lane_ended_at = Some(now);
+        self.metrics.failed_views.inc_by(views.len() as u64);
+        let version = self.reader.get_committed_frontier().get_complete_version();
+        let cause = create_memory_failure(version, "this tenant's views of the query were its largest");
+        views.into_iter().for_each(|view| replica.views.end_view(&mut self.gateways, view, &cause));
+    }
+}

@@ -1,0 +1,61 @@
+//! The inputs that placement and the application assign to an engine.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::{InputId, PartitionId, StreamId, TableId};
+use livejoin_sql::Application;
+
+/// A set of inputs whose size is that of its partitions plus its tables, not their product.
+#[derive(Default)]
+pub(crate) struct Ownership {
+    partitions: BTreeSet<PartitionId>,
+    /// The tables of which every partition has a stream.
+    confined_tables: BTreeSet<TableId>,
+    whole_tables: BTreeSet<TableId>,
+}
+
+impl Ownership {
+    pub fn new(application: &Application, partitions: &[PartitionId]) -> Self {
+        let mut ownership = Self { partitions: partitions.iter().copied().collect(), ..Self::default() };
+        for query in application.list_queries() {
+            let has_one_view = query.parameters.is_empty() && query.partition_value.is_none();
+            let has_views = match has_one_view {
+                true => ownership.partitions.contains(&query.get_partition(&[])),
+                false => !partitions.is_empty(),
+            };
+            for input in query.get_inputs(PartitionId(0)) {
+                match input {
+                    InputId::Stream(stream) => _ = ownership.confined_tables.insert(stream.table),
+                    InputId::Table(table) => ownership.whole_tables.extend(has_views.then_some(table)),
+                }
+            }
+        }
+        ownership
+    }
+
+    pub fn contains(&self, input: InputId) -> bool {
+        match input {
+            InputId::Stream(stream) => {
+                self.partitions.contains(&stream.partition) && self.confined_tables.contains(&stream.table)
+            }
+            InputId::Table(table) => self.whole_tables.contains(&table),
+        }
+    }
+
+    /// Returns the streams of `partition` that a query reads, whether or not the partition is owned.
+    pub fn list_streams(&self, partition: PartitionId) -> impl Iterator<Item = InputId> {
+        self.confined_tables.iter().map(move |&table| InputId::Stream(StreamId { table, partition }))
+    }
+
+    /// Returns the inputs that `other` lacks: whole tables first, since every partition may need them.
+    pub fn list_difference(&self, other: &Self) -> Vec<InputId> {
+        let mut inputs: Vec<_> =
+            self.whole_tables.difference(&other.whole_tables).copied().map(InputId::Table).collect();
+        let other_tables = &self.confined_tables - &other.confined_tables;
+        for &partition in &self.partitions {
+            let tables = if other.partitions.contains(&partition) { &other_tables } else { &self.confined_tables };
+            inputs.extend(tables.iter().map(|&table| InputId::Stream(StreamId { table, partition })));
+        }
+        inputs
+    }
+}

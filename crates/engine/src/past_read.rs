@@ -1,0 +1,155 @@
+//! One read of past results: a temporary dataflow that visits the positions of its requests in order.
+//!
+//! An input starts from an old base of the store, which is read key by key, and gets only the later changes from the log.
+//! Without a usable base, the log sends all its rows.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use livejoin_data::{ChangeReader, InputId};
+use livejoin_dataflow::{Dataflow, Evaluation, PlanId, ReadRequest, ReadResponse};
+use livejoin_progress::{Frontier, Version};
+use livejoin_store::BaseHandle;
+
+use crate::fetches::PendingFetch;
+use crate::past_results::PastResult;
+use crate::record_parts::merge_parts;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReadKey {
+    pub inputs: Vec<InputId>,
+    pub timeline: u32,
+}
+
+pub(crate) struct Request {
+    pub position: u64,
+    pub plan: PlanId,
+    pub fetch: PendingFetch,
+    pub evaluation: Option<Evaluation>,
+    /// Whether a read of an old base has failed for it.
+    pub has_base_failed: bool,
+}
+
+impl Request {
+    pub fn attach_result(mut self, result: PastResult) -> PendingFetch {
+        self.fetch.past_result = Some(Box::new((self.position, result)));
+        self.fetch
+    }
+}
+
+pub(crate) struct PastRead {
+    pub key: ReadKey,
+    /// In descending order of position.
+    pub requests: Vec<Request>,
+    dataflow: Dataflow,
+    /// The version of the rows in `dataflow`.
+    pub version: Version,
+    /// The base of each input that has not fallen back to rows from the log.
+    bases: BTreeMap<InputId, BaseHandle>,
+    unanswered_read_count: usize,
+    /// The unapplied changes of each input. Merged into one element when the input ends.
+    changes: BTreeMap<InputId, Vec<Bytes>>,
+    pub remaining_input_count: usize,
+    /// The rows that the log has sent.
+    pub loaded_bytes: usize,
+    pub is_expired: bool,
+}
+
+impl PastRead {
+    /// `version` is that of the oldest request.
+    pub fn new(
+        key: ReadKey,
+        requests: Vec<Request>,
+        dataflow: Dataflow,
+        version: Version,
+        bases: BTreeMap<InputId, BaseHandle>,
+    ) -> Self {
+        Self {
+            remaining_input_count: key.inputs.len(),
+            key,
+            requests,
+            dataflow,
+            version,
+            bases,
+            unanswered_read_count: 0,
+            changes: BTreeMap::new(),
+            loaded_bytes: 0,
+            is_expired: false,
+        }
+    }
+
+    pub fn add_rows(&mut self, input: InputId, rows: &Bytes) {
+        self.loaded_bytes += rows.len();
+        self.dataflow.load_rows(input, ChangeReader::new(rows));
+    }
+
+    pub fn add_changes(&mut self, input: InputId, changes: Bytes) {
+        self.changes.entry(input).or_default().push(changes);
+    }
+
+    /// `has_base` says whether the input's changes follow its base, instead of rows from the log.
+    pub fn finish_input(&mut self, input: InputId, has_base: bool) {
+        self.dataflow.finish_load(input, self.version, self.version.position);
+        if has_base {
+            self.dataflow.attach_base(input, false);
+        } else {
+            self.bases.remove(&input);
+        }
+        // A change that a retry repeats is applied twice in a row, which leaves the same rows.
+        self.changes.entry(input).and_modify(|parts| *parts = vec![merge_parts(parts)]);
+        self.remaining_input_count -= 1;
+    }
+
+    /// Returns whether it waits neither for the log nor for the disk.
+    pub fn is_runnable(&self) -> bool {
+        self.remaining_input_count == 0 && self.unanswered_read_count == 0
+    }
+
+    pub fn take_read_requests(&mut self) -> Vec<(BaseHandle, ReadRequest)> {
+        let requests = self.dataflow.take_read_requests();
+        self.unanswered_read_count += requests.len();
+        requests.into_iter().map(|request| (self.bases[&request.input].clone(), request)).collect()
+    }
+
+    pub fn has_base(&self, input: InputId, base: &BaseHandle) -> bool {
+        self.bases.get(&input) == Some(base)
+    }
+
+    pub fn complete_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
+        self.unanswered_read_count -= 1;
+        self.dataflow.complete_read(request, response);
+    }
+
+    /// Applies up to `row_count_max` changes per input, and returns whether the rows have reached `position`.
+    pub fn advance_rows(&mut self, position: u64, row_count_max: usize) -> bool {
+        let mut has_reached_position = true;
+        for (&input, parts) in &mut self.changes {
+            let mut reader = ChangeReader::new(&parts[0]);
+            let count = reader.clone().take(row_count_max).take_while(|change| change.position <= position).count();
+            has_reached_position &= count < row_count_max;
+            // The versions of these records only have to increase: an evaluation uses the positions of the changes.
+            let previous = self.version;
+            self.version.position += 1;
+            let result = self.dataflow.apply_changes(input, previous, self.version, reader.by_ref().take(count));
+            result.expect("the input is loaded at a lower version");
+            parts[0] = parts[0].slice_ref(&parts[0][parts[0].len() - reader.get_remaining_bytes()..]);
+        }
+        self.dataflow.compact(self.version, 0);
+        has_reached_position
+    }
+
+    /// Continues the evaluation of the oldest request for about `fuel` rows. The rows must have reached its position.
+    pub fn evaluate_next_request(&mut self, fuel: usize) -> Option<PastResult> {
+        let Request { position, plan, fetch, evaluation, .. } = self.requests.last_mut()?;
+        if evaluation.is_none() {
+            let Ok(started) =
+                self.dataflow.start_evaluation(*plan, &fetch.request.parameters, *position, &fetch.tenant)
+            else {
+                return Some(PastResult::Failed);
+            };
+            *evaluation = Some(started);
+        }
+        self.dataflow.step(&|_| Frontier::after(self.version), fuel, &mut |_, _| {});
+        Some(evaluation.as_ref()?.take_result()?.map_or(PastResult::Failed, PastResult::Rows))
+    }
+}

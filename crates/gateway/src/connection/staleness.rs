@@ -1,0 +1,131 @@
+//! Tells a client when its connection falls behind the upstream, and when it has caught up.
+//!
+//! A connection whose cursors are all attached is as current as the frontiers of their links. So while no link lags,
+//! only the *watched* connections are checked: those that wait for a fetch, and those that are not current.
+
+use std::time::{Duration, Instant};
+
+use livejoin_progress::Version;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
+use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
+
+use super::subscription::Subscription;
+use super::{Connection, ConnectionKind, Services};
+use crate::Termination;
+use crate::freshness::LAG_THRESHOLD;
+use crate::upstream::{EngineContact, VERSION_MAX};
+
+/// How far a connection's active subscriptions are behind.
+#[derive(Default)]
+pub(super) struct Lag {
+    /// The lowest frontier of the cursors, when they were last all attached.
+    frontier: Option<Version>,
+    /// Since when some cursor has been detached. That counts as lag even on a quiet log, since it may await a reset.
+    detached_since: Option<Instant>,
+    /// The cause that the client was told last.
+    reported_cause: Option<StaleCause>,
+    /// Whether the connection is in `Services::watched_connections`.
+    is_watched: bool,
+}
+
+impl Lag {
+    pub fn is_at_least(&self, threshold: Duration, services: &Services) -> bool {
+        self.detached_since.is_some_and(|since| since + threshold <= services.now)
+            || services.freshness.is_behind(self.frontier, threshold, services.now)
+    }
+
+    fn measure_frontier(&mut self, subscriptions: &[Subscription], services: &Services) {
+        let lower_frontier = |lowest: Version, subscription: &Subscription| {
+            subscription.get_frontier(&services.upstream).map(|frontier| frontier.min(lowest))
+        };
+        match subscriptions.iter().try_fold(VERSION_MAX, lower_frontier) {
+            Some(VERSION_MAX) => self.set_frontier(services.upstream.get_highest_frontier()),
+            Some(frontier) => self.set_frontier(Some(frontier)),
+            None => _ = self.detached_since.get_or_insert(services.now),
+        }
+    }
+
+    fn set_frontier(&mut self, frontier: Option<Version>) {
+        self.frontier = frontier.or(self.frontier);
+        self.detached_since = None;
+    }
+}
+
+impl Connection {
+    /// Includes the connection in the next check of staleness.
+    pub(super) fn watch_lag(&mut self, services: &mut Services) {
+        if !std::mem::replace(&mut self.lag.is_watched, true) {
+            self.lag.frontier = self.lag.frontier.max(services.lowest_frontier);
+            services.watched_connections.push(self.id);
+        }
+    }
+
+    /// Suspends lagging subscriptions and reports a change of staleness. The caller has emptied
+    /// `Services::watched_connections`. Returns the cause if any of the client's results is stale.
+    pub fn check_lag(&mut self, services: &mut Services) -> Result<Option<StaleCause>, Termination> {
+        let was_watched = std::mem::take(&mut self.lag.is_watched);
+        if self.kind == ConnectionKind::Query || self.credentials.is_none() {
+            return Ok(None);
+        }
+        if self.blocked_since.is_none() {
+            self.lag.measure_frontier(&self.active_subscriptions, services);
+            let has_suspended = self.suspend_lagging_subscriptions(services);
+            // The update that makes the connection current precedes the message that says so.
+            if has_suspended || self.is_queued || self.is_rejoin_due(services) {
+                self.advance_version(services)?;
+                self.lag.measure_frontier(&self.active_subscriptions, services);
+            }
+            self.report_staleness(services);
+        }
+        let is_detached = self.lag.detached_since.is_some();
+        let has_pending_groups = self.accepts_suspension && !self.pending_groups.is_empty();
+        let is_unchecked = was_watched && self.blocked_since.is_some();
+        if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked {
+            self.watch_lag(services);
+        }
+        Ok(self.lag.reported_cause.or_else(|| self.pending_groups.iter().find_map(|group| group.suspension)))
+    }
+
+    /// Precedes `subscribed`, so that a client never shows old first results as current.
+    pub(super) fn report_initial_staleness(&mut self, services: &mut Services) {
+        if self.lag.reported_cause.is_none() {
+            self.lag.measure_frontier(&self.active_subscriptions, services);
+            self.report_staleness(services);
+            if self.lag.reported_cause.is_some() {
+                self.watch_lag(services);
+            }
+        }
+    }
+
+    fn report_staleness(&mut self, services: &mut Services) {
+        let threshold = if self.lag.reported_cause.is_some() { LAG_THRESHOLD } else { STALENESS_THRESHOLD };
+        let table_wait = self.active_subscriptions.iter().find_map(Subscription::get_table_wait);
+        let cause = match table_wait {
+            Some(_) => Some(StaleCause::Table),
+            None => self.lag.is_at_least(threshold, services).then(|| services.find_stale_cause()),
+        };
+        if std::mem::replace(&mut self.lag.reported_cause, cause) != cause {
+            let staleness = table_wait.cloned().or(cause.map(Staleness::from));
+            services.output.append_message(&staleness.map_or(ServerMessage::Current, ServerMessage::Stale));
+        }
+    }
+}
+
+impl Services {
+    /// Returns why a result at `version` is stale, if it is.
+    pub fn find_staleness(&self, version: Option<Version>) -> Option<StaleCause> {
+        self.freshness.is_behind(version, STALENESS_THRESHOLD, self.now).then(|| self.find_stale_cause())
+    }
+
+    /// Returns the earliest stage that is behind, given that some result is.
+    fn find_stale_cause(&self) -> StaleCause {
+        if !self.freshness.is_behind(self.upstream.get_highest_frontier(), LAG_THRESHOLD, self.now) {
+            return StaleCause::Query;
+        }
+        match self.upstream.get_engine_contact(self.now) {
+            EngineContact::Following => self.freshness.find_stale_cause(self.now),
+            EngineContact::AllWithoutLog | EngineContact::SomeWithoutLog => StaleCause::Log,
+            EngineContact::Unreachable => StaleCause::NoEngine,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Takes the subscriptions that cannot advance out of a connection's version, for a client that accepts that.
+//!
+//! A suspended subscription becomes a pending group of its own, and keeps its cursors. It rejoins as any group is
+//! answered: at the connection's version, once its view and its guard can be read there. So suspension adds no way to
+//! choose a version, and costs no fetch.
+
+use std::time::Duration;
+
+use livejoin_progress::Version;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
+use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
+
+use super::subscription::Subscription;
+use super::{Connection, PendingGroup, Services};
+use crate::freshness::LAG_THRESHOLD;
+
+/// A suspended subscription rejoins below this lag. The distance from `LAG_THRESHOLD` prevents flapping.
+const REJOIN_LAG: Duration = Duration::from_secs(1);
+
+impl Connection {
+    /// Suspends the subscriptions whose query or guard reads a waiting table.
+    pub(super) fn suspend_waiting_subscriptions(&mut self, services: &mut Services) {
+        if !self.accepts_suspension {
+            return;
+        }
+        let is_waiting = |subscription: &mut Subscription| subscription.get_table_wait().is_some();
+        let mut subscriptions: Vec<_> = self.active_subscriptions.extract_if(.., is_waiting).collect();
+        for group in self.pending_groups.iter_mut().filter(|group| group.suspension.is_none()) {
+            subscriptions.extend(group.subscriptions.extract_if(.., is_waiting));
+        }
+        self.suspend_subscriptions(services, subscriptions);
+    }
+
+    /// Suspends the subscriptions that have lagged for `LAG_THRESHOLD` while they delay one that is current. Returns
+    /// whether there were any.
+    pub(super) fn suspend_lagging_subscriptions(&mut self, services: &mut Services) -> bool {
+        let Services { upstream, freshness, now, .. } = &*services;
+        let is_overdue =
+            |group: &PendingGroup| group.suspension.is_none() && group.requested_at + LAG_THRESHOLD <= *now;
+        let is_active_lagging = self.lag.is_at_least(LAG_THRESHOLD, services);
+        if !self.accepts_suspension
+            || !(is_active_lagging || self.pending_groups.iter().any(is_overdue))
+            || freshness.is_behind(upstream.get_highest_frontier(), STALENESS_THRESHOLD, *now)
+        {
+            return false;
+        }
+        let required_version = services.get_reachable_version(LAG_THRESHOLD);
+        let is_current = |subscription: &Subscription| subscription.get_frontier(upstream) >= required_version;
+        let mut subscriptions = Vec::new();
+        if is_active_lagging && self.iter_subscriptions().any(is_current) {
+            subscriptions.extend(self.active_subscriptions.extract_if(.., |subscription| !is_current(subscription)));
+        }
+        for group in &mut self.pending_groups {
+            if is_overdue(group) && group.subscriptions.iter().any(is_current) {
+                subscriptions.extend(group.subscriptions.extract_if(.., |subscription| !is_current(subscription)));
+            }
+        }
+        let has_suspended = !subscriptions.is_empty();
+        self.suspend_subscriptions(services, subscriptions);
+        has_suspended
+    }
+
+    fn suspend_subscriptions(&mut self, services: &mut Services, subscriptions: Vec<Subscription>) {
+        self.pending_groups.retain(|group| !group.subscriptions.is_empty());
+        for subscription in subscriptions {
+            let staleness = subscription.get_table_wait().cloned().unwrap_or(Staleness::from(StaleCause::Query));
+            let suspension = Some(staleness.cause);
+            services.metrics.suspended_subscriptions.inc();
+            services.output.append_message(&ServerMessage::Suspended { id: subscription.id, staleness });
+            let group = PendingGroup::new(vec![subscription], None, services.now);
+            self.pending_groups.push(PendingGroup { suspension, ..group });
+        }
+    }
+
+    /// A suspended group registers no wait for its frontier, because the version that it needs keeps rising.
+    pub(super) fn is_rejoin_due(&self, services: &Services) -> bool {
+        self.pending_groups.iter().any(|group| group.suspension.is_some() && group.has_caught_up(services))
+    }
+}
+
+impl PendingGroup {
+    pub(super) fn has_caught_up(&self, services: &Services) -> bool {
+        let required_version = services.get_reachable_version(REJOIN_LAG).unwrap_or(Version::INITIAL);
+        self.subscriptions.iter().all(|it| it.get_frontier(&services.upstream) >= Some(required_version))
+    }
+}
+
+impl Services {
+    /// Returns the version that a view needs to be less than `lag` behind, or the highest one that any view can have.
+    fn get_reachable_version(&self, lag: Duration) -> Option<Version> {
+        self.freshness.get_required_version(lag, self.now).min(self.upstream.get_highest_frontier())
+    }
+}

@@ -1,0 +1,40 @@
+//! Decides whether the gateway is cut off from the cluster, so that another gateway would serve its clients better.
+//!
+//! If every engine answers and none follows the log, the log itself is down. All gateways are then equally stale, so
+//! this one keeps its clients and still answers from the engines' last version.
+
+use std::time::{Duration, Instant};
+
+use crate::upstream::{EngineContact, Upstream};
+
+/// Exceeds an election in the log, and the restart of an only engine.
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub(crate) struct Isolation {
+    /// When an engine last reported that it follows the log.
+    followed_log_at: Option<Instant>,
+    /// Stays set until an engine follows the log, because the member list soon drops the unreachable engines.
+    is_isolated: bool,
+}
+
+impl Isolation {
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
+    }
+
+    pub fn update_state(&mut self, upstream: &Upstream, now: Instant) {
+        let contact = upstream.get_engine_contact(now);
+        self.followed_log_at = self.followed_log_at.max(upstream.get_log_followed_time());
+        if contact == EngineContact::Following {
+            if std::mem::take(&mut self.is_isolated) {
+                tracing::info!("reached an engine that follows the log; accepting clients again");
+            }
+        } else if now >= *self.followed_log_at.get_or_insert(now) + ISOLATION_TIMEOUT
+            && contact != EngineContact::AllWithoutLog
+            && !std::mem::replace(&mut self.is_isolated, true)
+        {
+            tracing::warn!(?contact, "cut off from the cluster; closing client connections");
+        }
+    }
+}

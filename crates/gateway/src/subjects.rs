@@ -1,0 +1,218 @@
+//! Shares a gateway's connections and result bytes among the subjects of tokens.
+//!
+//! A subject is refused once it holds as much as remains free. So one subject gets at most half, a second one half of the
+//! rest, and a new subject finds room, without a fixed quota that an idle gateway would enforce for nothing.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::client::error_code;
+use livejoin_sql::JsonObject;
+use slotmap::SecondaryMap;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{ClientError, ConnectionId, GatewayConfig};
+
+/// Smaller buffers are not counted, so that ordinary deliveries cost nothing.
+pub(crate) const CHARGED_BYTES_MIN: usize = 16 << 10;
+
+/// Returns `name=value`, with the value as JSON.
+pub(crate) fn format_claim(claims: &JsonObject, name: &str) -> Option<Arc<str>> {
+    Some(format!("{name}={}", claims.get(name)?.get()).into())
+}
+
+/// A token without `sub` is its own subject.
+pub(crate) fn format_subject(claims: &JsonObject, token: &str) -> Arc<str> {
+    format_claim(claims, "sub").unwrap_or_else(|| format!("token={:032x}", xxh3_128(token.as_bytes())).into())
+}
+
+/// What one subject holds. The counters are atomic only because `Bytes` requires a thread-safe owner.
+#[derive(Debug)]
+pub(crate) struct Account {
+    pub subject: Arc<str>,
+    connection_count: AtomicUsize,
+    held_bytes: AtomicUsize,
+    /// Of all accounts.
+    total_held_bytes: Arc<AtomicUsize>,
+}
+
+impl Account {
+    /// Returns `bytes`, which count toward the account until their last clone is dropped.
+    pub fn charge_bytes(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        self.held_bytes.fetch_add(bytes.len(), Relaxed);
+        self.total_held_bytes.fetch_add(bytes.len(), Relaxed);
+        Bytes::from_owner(ChargedBytes { bytes, account: self.clone() })
+    }
+}
+
+struct ChargedBytes {
+    bytes: Bytes,
+    account: Arc<Account>,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for ChargedBytes {
+    fn drop(&mut self) {
+        self.account.held_bytes.fetch_sub(self.bytes.len(), Relaxed);
+        self.account.total_held_bytes.fetch_sub(self.bytes.len(), Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Subjects {
+    /// Randomly seeded, because clients may choose their subject.
+    accounts: HashMap<Arc<str>, Arc<Account>>,
+    /// The authenticated connections.
+    connections: SecondaryMap<ConnectionId, Arc<Account>>,
+    total_held_bytes: Arc<AtomicUsize>,
+}
+
+impl Subjects {
+    /// Counts `connection` toward `subject`, instead of its previous one.
+    pub fn admit_connection(
+        &mut self,
+        connection: ConnectionId,
+        subject: Arc<str>,
+        config: &GatewayConfig,
+    ) -> Result<(), ClientError> {
+        if self.connections.get(connection).is_some_and(|account| account.subject == subject) {
+            return Ok(());
+        }
+        self.remove_connection(connection);
+        let account = self.accounts.entry(subject).or_insert_with_key(|subject| {
+            let (connection_count, held_bytes) = Default::default();
+            let total_held_bytes = self.total_held_bytes.clone();
+            Arc::new(Account { subject: subject.clone(), connection_count, held_bytes, total_held_bytes })
+        });
+        let free_count = config.max_connections.saturating_sub(self.connections.len());
+        let limit = config.max_subject_connections.unwrap_or(free_count);
+        let count = account.connection_count.load(Relaxed);
+        if count >= limit {
+            let message = format!("the token's subject has {count} connections to this gateway; its limit is {limit}");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        account.connection_count.fetch_add(1, Relaxed);
+        self.connections.insert(connection, account.clone());
+        Ok(())
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(account) = self.connections.remove(connection) {
+            account.connection_count.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Visits the accounts only once they far outnumber the connections.
+    pub fn remove_unused_accounts(&mut self) {
+        if self.accounts.len() > 2 * self.connections.len() {
+            self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
+        }
+    }
+
+    pub fn get_account(&self, connection: ConnectionId) -> Option<&Arc<Account>> {
+        self.connections.get(connection)
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn get_held_bytes(&self) -> usize {
+        self.total_held_bytes.load(Relaxed)
+    }
+
+    /// Returns `bytes`, which count toward the subject of `connection` if they are large.
+    pub fn charge_bytes(&self, connection: ConnectionId, bytes: Bytes) -> Bytes {
+        match (bytes.len() >= CHARGED_BYTES_MIN).then(|| self.get_account(connection)).flatten() {
+            Some(account) => account.charge_bytes(bytes),
+            None => bytes,
+        }
+    }
+
+    /// Like `charge_bytes`, for the buffer of `body`.
+    pub fn charge_change(&self, connection: ConnectionId, body: &mut ChangeBody) {
+        body.wrap_buffer(|bytes| self.charge_bytes(connection, bytes));
+    }
+
+    /// Fails if the subject of `connection` holds more bytes than remain free.
+    pub fn check_held_bytes(&self, connection: ConnectionId, config: &GatewayConfig) -> Result<(), ClientError> {
+        let held_bytes = self.get_account(connection).map_or(0, |account| account.held_bytes.load(Relaxed));
+        let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes());
+        if held_bytes > limit {
+            let message = format!("the token's subject has {held_bytes} bytes of unsent results; its limit is {limit}");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_progress::Version;
+    use livejoin_protocol::change::ChangeWriter;
+    use livejoin_protocol::view::Handle;
+    use slotmap::SlotMap;
+
+    use super::*;
+    use crate::catalog::PreparedQuery;
+    use crate::output::{ResultEntry, ResultsMessage};
+    use crate::{MessageBuffer, TextPart};
+
+    #[test]
+    fn hold_one_copy_of_a_result_for_all_its_subscriptions_and_refuse_only_its_subject() {
+        let config = GatewayConfig { max_unsent_bytes: 1 << 20, ..GatewayConfig::default() };
+        let (mut subjects, mut ids) = (Subjects::default(), SlotMap::<ConnectionId, ()>::default());
+        let [reader, other] = ["a", "b"].map(|subject| {
+            let id = ids.insert(());
+            subjects.admit_connection(id, subject.into(), &config).map(|()| id).unwrap()
+        });
+        let mut writer = ChangeWriter::default();
+        writer.append_delete(&vec![b'k'; 400 << 10]);
+        let mut body = writer.finish_body(&[]);
+        subjects.charge_change(reader, &mut body);
+        let members = body.get_members();
+        let (query, mut output) = (PreparedQuery::default(), MessageBuffer::default());
+        output.start_results(ResultsMessage::Update, Version::INITIAL);
+        for id in 0..256 {
+            let (handle, body) = (Handle { log_tag: 0, query_tag: 0, checksum: 0 }, &body);
+            let (kind, is_first, is_rewound) = (None, false, false);
+            output.append_result(ResultEntry { id, query: &query, handle, kind, is_first, is_rewound, body });
+        }
+        output.finish_results();
+        let (message, mut copied_bytes) = (output.iter().next().unwrap(), 0);
+        message.visit_parts(|part| match part {
+            TextPart::Inline(bytes) => copied_bytes += bytes.len(),
+            TextPart::Shared(bytes) => assert_eq!(bytes.as_ptr(), members.as_ptr()),
+        });
+        assert!(copied_bytes < 32 << 10 && message.get_length() == copied_bytes + 256 * members.len());
+        assert_eq!(subjects.check_held_bytes(reader, &config), Ok(()));
+
+        let _second_result = subjects.charge_bytes(reader, vec![b' '; 400 << 10].into());
+        assert_eq!(subjects.check_held_bytes(reader, &config).unwrap_err().code, error_code::RATE_LIMITED);
+        assert_eq!(subjects.check_held_bytes(other, &config), Ok(()));
+        drop((output, body));
+        assert_eq!(subjects.check_held_bytes(reader, &config), Ok(()));
+    }
+
+    #[test]
+    fn leave_connections_for_others_however_many_a_subject_opens() {
+        let config = GatewayConfig { max_connections: 64, ..GatewayConfig::default() };
+        let (mut subjects, mut ids) = (Subjects::default(), SlotMap::<ConnectionId, ()>::default());
+        let admitted_counts = ["a", "b", "c"].map(|subject| {
+            (0..100).filter(|_| subjects.admit_connection(ids.insert(()), subject.into(), &config).is_ok()).count()
+        });
+        assert_eq!(admitted_counts, [32, 16, 8]);
+        ids.keys().for_each(|id| subjects.remove_connection(id));
+        subjects.remove_unused_accounts();
+        assert!(subjects.accounts.is_empty());
+    }
+}

@@ -1,0 +1,151 @@
+//! Staleness, heartbeats, and a gateway that is cut off.
+
+use livejoin_cluster::Node;
+use livejoin_gateway::Termination;
+use livejoin_protocol::attestation::UpstreamState;
+use livejoin_protocol::client::{ClientMessage, StaleCause};
+use serde_json::json;
+
+use crate::harness::{Cluster, Table, Upstream};
+
+fn commit_for_ms(cluster: &mut Cluster, list_id: i64, duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        cluster.commit_change(list_id);
+        cluster.run_for_ms(100);
+    }
+}
+
+#[test]
+fn report_no_staleness_on_a_quiet_or_busy_database() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.run_for_ms(10_000);
+    commit_for_ms(&mut cluster, 1, 5000);
+    let engine_index = cluster.find_engine(0);
+    cluster.engines[engine_index].is_paused = true;
+    commit_for_ms(&mut cluster, 0, 5000);
+    assert_eq!(cluster.clients[client].staleness_changes, []);
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"], json!([]));
+}
+
+#[test]
+fn report_each_stall_of_the_writer_once_with_its_cause() {
+    for (upstream, cause) in [
+        (Upstream::NoWriter, StaleCause::NoWriter),
+        (Upstream::State(UpstreamState::Disconnected), StaleCause::UpstreamDisconnected),
+        (Upstream::State(UpstreamState::Loading), StaleCause::UpstreamLoading),
+        (Upstream::BehindByMs(3000), StaleCause::UpstreamBehind),
+        (Upstream::Uncommitted, StaleCause::Log),
+    ] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.upstream = upstream;
+        cluster.run_for_ms(1700);
+        assert_eq!(cluster.clients[client].staleness_changes, []);
+        cluster.run_for_ms(500);
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(cause)]);
+        let expected = json!([{"cause": cause, "message": cause.get_description(), "connection_count": 1}]);
+        assert_eq!(cluster.gateway.get_status(&cluster.network)["staleness"], expected);
+        assert_eq!(cluster.run_query("items", 0).unwrap()["stale"]["cause"], json!(cause));
+
+        let late_client = cluster.add_client(&[("items", 0)]);
+        assert!(cluster.take_transcript(late_client).starts_with(r#"{"type":"stale""#));
+        cluster.run_for_ms(5000);
+        cluster.upstream = Upstream::Reached;
+        cluster.run_for_ms(500);
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(cause), None]);
+        assert_eq!(cluster.run_query("items", 0).unwrap().get("stale"), None);
+        assert!(cluster.gateway.is_ready());
+    }
+}
+
+#[test]
+fn report_a_stalled_input_only_to_its_readers() {
+    let mut cluster = Cluster::start();
+    let [reader, bystander] = [0, 1].map(|list_id| cluster.add_client(&[("items", list_id)]));
+    cluster.stall_list(0);
+    cluster.commit_change(0);
+    cluster.run_for_ms(2300);
+    assert_eq!(cluster.clients[reader].staleness_changes, [Some(StaleCause::Query)]);
+    assert_eq!(cluster.run_query("items", 0).unwrap()["stale"]["cause"], "query");
+    cluster.take_transcript(reader);
+
+    cluster.clear_stalls();
+    cluster.run_for_ms(300);
+    let transcript = cluster.take_transcript(reader);
+    assert!(transcript.starts_with(r#"{"type":"update""#) && transcript.ends_with("{\"type\":\"current\"}\n"));
+    assert_eq!(cluster.clients[bystander].staleness_changes, []);
+}
+
+#[test]
+fn send_clients_elsewhere_while_cut_off_from_the_cluster() {
+    for has_local_engine in [false, true] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0), ("items", cluster.find_remote_list())]);
+        cluster.engines.iter_mut().for_each(|engine| engine.is_paused = true);
+        let local_index = cluster.find_engine(0);
+        cluster.engines[local_index].is_paused = !has_local_engine;
+        cluster.engines[local_index].is_cut_off = true;
+        cluster.run_for_ms(2700);
+        let cause = if has_local_engine { StaleCause::Log } else { StaleCause::NoEngine };
+        assert_eq!(cluster.clients[client].staleness_changes, [Some(cause)]);
+        let termination = Termination::Reconnect("the gateway is cut off from the cluster");
+        assert_eq!(cluster.clients[client].termination, Some(termination));
+
+        cluster.members = vec![cluster.members[local_index].clone()];
+        cluster.announce_members();
+        for _ in 0..400 {
+            assert!(!cluster.gateway.is_ready() && cluster.gateway.check_admission().is_err());
+            cluster.run_for_ms(100);
+        }
+        cluster.engines.iter_mut().for_each(|engine| *engine = Default::default());
+        cluster.run_for_ms(500);
+        cluster.connect_client(client);
+        cluster.run_for_ms(10);
+        cluster.assert_current(client);
+        assert_eq!(cluster.clients[client].resets, []);
+    }
+}
+
+#[test]
+fn keep_clients_while_only_the_log_is_down() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cut_off = true);
+    cluster.run_for_ms(20_000);
+    assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Log)]);
+    assert_eq!(cluster.clients[client].termination, None);
+    assert!(cluster.gateway.is_ready());
+    assert_eq!(cluster.run_query("items", 1).unwrap()["stale"]["cause"], "log");
+}
+
+#[test]
+fn send_heartbeats_only_on_request_and_only_while_quiet() {
+    let mut cluster = Cluster::start();
+    let [client, other] = [0, 1].map(|_| cluster.add_client(&[("items", 0)]));
+    let count_heartbeats = |cluster: &mut Cluster, index| cluster.take_transcript(index).matches("heartbeat").count();
+    cluster.send_message(client, ClientMessage::Heartbeat { interval_ms: 5000 });
+    cluster.run_for_ms(20_500);
+    assert_eq!([client, other].map(|index| count_heartbeats(&mut cluster, index)), [4, 0]);
+    commit_for_ms(&mut cluster, 0, 10_000);
+    assert_eq!(count_heartbeats(&mut cluster, client), 0);
+
+    cluster.commit_rows(Table::Items, 0, &Vec::from_iter((0..2000).map(|key| (key, [0, 0]))));
+    cluster.run_for_ms(5);
+    assert!(cluster.take_transcript(client).starts_with(r#"{"type":"heartbeat","next_bytes":"#));
+    cluster.send_message(client, ClientMessage::Heartbeat { interval_ms: 0 });
+    cluster.run_for_ms(10_000);
+    assert_eq!([client, other].map(|index| count_heartbeats(&mut cluster, index)), [0, 0]);
+}
+
+#[test]
+fn send_an_empty_update_instead_of_a_heartbeat() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.send_message(client, ClientMessage::Heartbeat { interval_ms: 5000 });
+    cluster.take_transcript(client);
+    commit_for_ms(&mut cluster, 1, 60_500);
+    let transcript = cluster.take_transcript(client);
+    assert_eq!(transcript.lines().count(), 12, "{transcript}");
+    assert!(transcript.matches("update").count() >= 3, "{transcript}");
+}

@@ -1,0 +1,134 @@
+//! Opens the files that a released binary wrote. `fixtures/write_fixtures.py` describes their contents.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use livejoin_test_postgres::TestPostgres;
+use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, wait_until};
+use crate::run_test;
+
+const RELEASE: &str = "76a3214";
+const LOG_NAMES: [&str; 3] = ["log-0", "log-1", "log-2"];
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+/// Returns what the released binary answered, for the writer `primary` or `postgres`.
+fn read_expected(writer: &str) -> Value {
+    let json = fs::read(get_fixture_path(RELEASE).join("expected.json")).unwrap();
+    serde_json::from_slice::<Value>(&json).unwrap()[writer].take()
+}
+
+fn replace_application(cluster: &Cluster, fixture_name: &str) {
+    fs::remove_file(cluster.get_path("schema.sql")).unwrap();
+    for entry in fs::read_dir(get_fixture_path(fixture_name)).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), cluster.get_path(entry.file_name().to_str().unwrap())).unwrap();
+    }
+}
+
+/// Returns a cluster of only log servers, which have opened the directories in the archive.
+async fn start_stored_log(archive_name: &str) -> Cluster {
+    let mut cluster = Cluster::start_cluster(&[]).await;
+    for name in LOG_NAMES {
+        cluster.stop_node(name, Signal::KILL).await;
+        fs::remove_dir_all(cluster.get_path(name)).unwrap();
+    }
+    let mut command = std::process::Command::new("tar");
+    command.arg("-xf").arg(get_fixture_path(RELEASE).join(archive_name)).current_dir(cluster.get_path(""));
+    assert!(command.status().unwrap().success());
+    cluster.start_nodes(&LOG_NAMES).await;
+    cluster
+}
+
+async fn run_query(cluster: &Cluster, body: Value) -> Value {
+    let token = cluster.run_command("token").await.unwrap();
+    let request = cluster.client.post(cluster.get_client_url("gateway-0") + "/v1/query").bearer_auth(token.trim());
+    request.json(&body).send().await.unwrap().json().await.unwrap()
+}
+
+async fn assert_rows(cluster: &Cluster, expected: &Value) {
+    for (query, expected_rows) in expected["rows"].as_object().unwrap() {
+        let answer = run_query(cluster, json!({"query": query})).await;
+        assert_eq!(&answer["rows"], expected_rows, "query {query}: {answer}");
+    }
+}
+
+async fn post_transaction(cluster: &Cluster, idempotency_key: &str, operations: Value) -> Value {
+    let request = cluster.create_request(Method::POST, "primary-0", "/v1/transactions");
+    let request = request.header("Idempotency-Key", idempotency_key).json(&json!({"operations": operations}));
+    request.send().await.unwrap().json().await.unwrap()
+}
+
+/// Checks that the primary finds stored rows by their keys, and that engines apply its changes to them.
+async fn assert_stored_rows_are_writable(cluster: &Cluster) {
+    let operations = json!([
+        {"op": "delete", "table": "labels", "key": {"team_id": 1, "name": "bug"}},
+        {"op": "update", "table": "labels", "key": {"team_id": 2, "name": "idea"}, "set": {"team_id": 3}},
+    ]);
+    let answer = post_transaction(cluster, "new", operations).await;
+    let result = run_query(cluster, json!({"query": "labels", "minimum_version": answer["version"]})).await;
+    assert_eq!(result["rows"], json!([[3, "idea"]]), "{answer}");
+}
+
+#[test]
+fn open_a_released_log_with_a_snapshot_a_deploy_and_a_rewind() {
+    run_test(async {
+        let mut cluster = start_stored_log("primary_log.tar.xz").await;
+        // The directory is unchanged since the first start, so the later deploy stays in use.
+        replace_application(&cluster, "application");
+        cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
+        let expected = read_expected("primary");
+        assert_rows(&cluster, &expected).await;
+        // The released binary accepted this query, whose guard tests another parameter than the query reads.
+        let request = json!({"query": "notes_of_author", "params": {"author": "Bob", "user_name": "alice"}});
+        let answer = run_query(&cluster, request).await;
+        assert!(answer["error"]["message"].as_str().unwrap().contains("has parameter \"user_name\""), "{answer}");
+        assert_eq!(post_transaction(&cluster, "last", json!([])).await["version"], expected["version"]);
+        assert_stored_rows_are_writable(&cluster).await;
+    });
+}
+
+#[test]
+fn restore_a_released_backup() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        fs::copy(get_fixture_path(RELEASE).join("backup"), cluster.get_path("backup")).unwrap();
+        cluster.run_command("restore --input=backup").await.unwrap();
+        replace_application(&cluster, "application");
+        cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
+        assert_rows(&cluster, &read_expected("primary")).await;
+        assert_stored_rows_are_writable(&cluster).await;
+    });
+}
+
+#[test]
+fn read_the_rows_and_the_checkpoint_of_a_released_postgres_source() {
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    let schema_sql =
+        "CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint NOT NULL, body text, created_at timestamptz);
+        INSERT INTO notes VALUES (9, 1)";
+    database.connect().batch_execute(schema_sql).unwrap();
+    run_test(async {
+        let mut cluster = start_stored_log("postgres_log.tar.xz").await;
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        let expected = read_expected("postgres");
+        assert_rows(&cluster, &expected).await;
+
+        // The database is another one, which the source can tell only from the checkpoint.
+        replace_application(&cluster, "postgres_application");
+        let mut command = cluster.create_command("postgres-source --name=source --app=.");
+        let log_file = fs::File::options().append(true).open(cluster.get_path("nodes.log")).unwrap();
+        let _source =
+            command.env(livejoin_postgres::URL_VARIABLE, database.get_url()).stderr(log_file).spawn().unwrap();
+        let has_new_rows =
+            async || run_query(&cluster, json!({"query": "notes"})).await["rows"] == json!([[9, 1, null, null]]);
+        wait_until("the source has copied the new database", has_new_rows).await;
+        let message = format!("the system identifier changed from {}", expected["system_id"].as_str().unwrap());
+        assert!(cluster.read_logs().contains(&message));
+    });
+}

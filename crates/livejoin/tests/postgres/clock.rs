@@ -1,0 +1,52 @@
+//! Queries that compare with `now()`, whose time is that of PostgreSQL's commits.
+
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
+use crate::database::{Database, query_flush_lsn, query_rows};
+use crate::recorder::{Recorder, sync_to_version};
+
+const SCHEMA: &str = "CREATE TABLE items (
+    id integer PRIMARY KEY, team_id integer, created_at timestamptz DEFAULT now(), due_at timestamp)";
+
+#[test]
+fn move_rows_into_a_window_while_the_database_is_quiet_and_across_a_failover() {
+    let database = Database::start(&format!("{SCHEMA}; ALTER DATABASE postgres SET TimeZone = 'Asia/Kathmandu'"));
+    database.execute(
+        "INSERT INTO items (id, due_at) VALUES (1, now() - interval '1 hour'), (2, now() + interval '1 hour')",
+    );
+    let query_sql = "SELECT id FROM items WHERE due_at < now() ORDER BY id";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, &["--log-servers=1", "--engines=1"]);
+    let recorder = Recorder::start(&cluster);
+    assert_eq!(recorder.get_rows(), [["1"]]);
+    let mut expected = recorder.get_rows();
+    for id in [3, 4] {
+        database.execute(&format!("INSERT INTO items (id, due_at) VALUES ({id}, now() + interval '2 seconds')"));
+        if id == 4 {
+            send_signal(&cluster.wait_for_source("streaming"), Signal::KILL);
+        }
+        expected.push(vec![id.to_string()]);
+        recorder.wait_for_rows(&cluster, &expected);
+        assert_eq!(query_rows(&mut database.server.connect(), query_sql), expected, "row {id} has entered early");
+    }
+    assert_eq!((recorder.get_reset_count(), cluster.list_snapshots().len()), (0, 1));
+}
+
+#[test]
+fn show_a_row_with_a_default_time_at_the_version_of_its_commit() {
+    let database = Database::start(SCHEMA);
+    let query_sql = "SELECT count(*), count(*) FILTER (WHERE created_at <= now()) AS past_count FROM items";
+    let mut cluster = Cluster::start(&database.server.get_url(), "SELECT id, created_at FROM items", SMALL_CLUSTER);
+    database.execute("INSERT INTO items VALUES (0)");
+    // The clock starts with the deploy of its first reader.
+    cluster.restart(query_sql, || {});
+    let (recorder, mut client) = (Recorder::start(&cluster), database.server.connect());
+    for id in 1..=20 {
+        client.batch_execute(&format!("INSERT INTO items VALUES ({id})")).unwrap();
+        let lsn = query_flush_lsn(&mut client);
+        let version = cluster.wait_for_status(&format!("?lsn={:X}/{:X}", lsn >> 32, lsn as u32)).sync_version.unwrap();
+        assert_ne!(sync_to_version(&cluster, version)["type"], "rewound");
+    }
+    recorder.wait_for_rows(&cluster, &vec![vec!["21".to_owned(); 2]]);
+    recorder.check_rows(|rows| assert_eq!(rows[0][0], rows[0][1]));
+}

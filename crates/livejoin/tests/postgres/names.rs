@@ -1,0 +1,115 @@
+//! Name resolution, user-defined objects that shadow built-in ones, and row level security.
+
+use std::fs;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::database::{Database, query_rows, try_connect};
+use crate::recorder::Recorder;
+use crate::script::Script;
+use crate::setup::{check_refusal, run_check};
+
+const TWO_SCHEMAS_SQL: &str = r#"
+    CREATE SCHEMA app; CREATE SCHEMA "Other";
+    CREATE TYPE app.level AS ENUM ('low', 'high'); CREATE TYPE public.level AS ENUM ('high', 'low');
+    CREATE TABLE app.documents (id bigint PRIMARY KEY, team_id bigint, title text, level app.level);
+    CREATE TABLE public.documents (id bigint PRIMARY KEY, team_id bigint, title text, level public.level);
+    CREATE TABLE "Other"."Notes" (id bigint PRIMARY KEY, title text);
+    CREATE TABLE public."app.documents" (id bigint PRIMARY KEY, title text);"#;
+
+const TWO_SCHEMAS_ROWS_SQL: &str = r#"
+    ALTER ROLE postgres SET search_path = app, public;
+    INSERT INTO app.documents VALUES (1, 1, 'app', 'low'); INSERT INTO public.documents VALUES (1, 1, 'public', 'low');
+    INSERT INTO "Other"."Notes" VALUES (1, 'note'); INSERT INTO "app.documents" VALUES (1, 'dotted');"#;
+
+const TWO_SCHEMAS_QUERY: &str = r#"
+    SELECT app.documents.title AS a, postgres.public.documents.title AS b, d.title AS c, "Other"."Notes".title AS d,
+        "app.documents".title AS e, d.level < 'high'::level AS f, public.documents.level < 'high'::public.level AS g,
+        pg_catalog.upper(d.title) AS h
+    FROM app.documents, public.documents, documents d, "Other"."Notes", "app.documents""#;
+
+#[test]
+fn read_the_tables_and_types_that_postgres_reads() {
+    for schema_sql in [String::new(), TWO_SCHEMAS_SQL.to_owned()] {
+        let database = Database::start(&format!("{TWO_SCHEMAS_SQL} {TWO_SCHEMAS_ROWS_SQL}"));
+        let directory = create_application(TWO_SCHEMAS_QUERY);
+        fs::write(directory.path().join("schema.sql"), schema_sql).unwrap();
+        let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
+        cluster.wait_for_manifest();
+        let mut script = Script::attach(database, cluster, TWO_SCHEMAS_QUERY);
+        script.check_followed("UPDATE public.documents SET title = 'changed'");
+        script.check_followed(
+            r#"INSERT INTO "Other"."Notes" VALUES (2, 'note'); DELETE FROM "Other"."Notes" WHERE id = 1"#,
+        );
+        script.check_results();
+    }
+}
+
+#[test]
+fn refuse_the_names_that_postgres_refuses() {
+    let database = Database::start(&format!("{TWO_SCHEMAS_SQL} {TWO_SCHEMAS_ROWS_SQL}"));
+    for (query_sql, expected_message) in [
+        ("SELECT id FROM pg_catalog.documents", "does not exist"),
+        ("SELECT id FROM \"Notes\"", "does not exist"),
+        ("SELECT id FROM other.\"Notes\"", "does not exist"),
+        ("SELECT id FROM elsewhere.app.documents", "does not exist"),
+        ("SELECT public.documents.id FROM documents", "no table or alias"),
+        ("SELECT public.documents.* FROM documents", "no table or alias"),
+        ("SELECT app.d.id FROM documents d", "no table or alias"),
+        ("SELECT documents.id FROM app.documents, public.documents", "is ambiguous"),
+        ("SELECT 1 AS a FROM app.documents, documents", "more than once"),
+        ("SELECT public.lower(title) FROM documents", "function public.lower"),
+        ("SELECT id::public.text FROM documents", "type \"public.text\""),
+    ] {
+        assert!(database.server.connect().batch_execute(query_sql).is_err(), "{query_sql}");
+        check_refusal(query_sql, &database.server.get_url(), expected_message);
+    }
+}
+
+#[test]
+fn refuse_only_the_queries_that_use_a_shadowing_object() {
+    let database = Database::start(
+        "CREATE TYPE level AS ENUM ('low');
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name varchar, title text, level level);
+        CREATE FUNCTION length(varchar) RETURNS int LANGUAGE sql RETURN 0;
+        CREATE FUNCTION is_similar(varchar, varchar) RETURNS boolean LANGUAGE sql RETURN true;
+        CREATE OPERATOR = (function = is_similar, leftarg = varchar, rightarg = varchar);
+        CREATE FUNCTION format_level(level) RETURNS json LANGUAGE sql RETURN '0'::json;
+        CREATE CAST (level AS json) WITH FUNCTION format_level",
+    );
+    let url = database.server.get_url();
+    check_refusal("SELECT length(name) FROM items", &url, "user-defined function length(character varying)");
+    check_refusal("SELECT id FROM items WHERE name = :name::varchar", &url, "user-defined operator =");
+    check_refusal("SELECT json_build_object('a', level) AS a FROM items", &url, "function format_level");
+    let query_sql =
+        "SELECT length(title) AS a, pg_catalog.length(name) AS b FROM items WHERE title = 'it''s' AND id = :id";
+    let (is_successful, output) = run_check(create_application(query_sql).path(), &url);
+    assert!(is_successful, "{output}");
+
+    let cluster = Cluster::start(&url, "SELECT md5(name) FROM items", SMALL_CLUSTER);
+    database.execute("CREATE FUNCTION md5(varchar) RETURNS text LANGUAGE sql RETURN ''");
+    cluster.wait_for_log_message("user-defined function md5");
+}
+
+#[test]
+fn refuse_row_level_security_until_the_application_replaces_it() {
+    const QUERY_SQL: &str = "SELECT id FROM items ORDER BY id";
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint) PARTITION BY HASH (id);
+        CREATE TABLE all_items PARTITION OF items FOR VALUES WITH (modulus 1, remainder 0); INSERT INTO items VALUES (1, 1)",
+    );
+    let url = database.server.get_url();
+    let cluster = Cluster::start(&url, QUERY_SQL, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    recorder.wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
+    database.execute("ALTER TABLE all_items ENABLE ROW LEVEL SECURITY; INSERT INTO items VALUES (2, 2)");
+    cluster.wait_for_log_message("replaced_by_queries");
+    assert_eq!(recorder.get_rows(), [["1"]]);
+    check_refusal(QUERY_SQL, &url, "replaced_by_queries = [\"items\"]");
+
+    let directory = create_application(QUERY_SQL);
+    fs::write(directory.path().join("livejoin.toml"), "[row_level_security]\nreplaced_by_queries = ['public.items']")
+        .unwrap();
+    let cluster = Cluster::spawn(directory, &url, &[SMALL_CLUSTER, &["--postgres-slot=second"]].concat());
+    cluster.wait_for_manifest();
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut try_connect(&url).unwrap(), QUERY_SQL));
+}

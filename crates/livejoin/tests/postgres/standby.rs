@@ -1,0 +1,70 @@
+//! A standby source reports whether it could take over, and does so when the active one cannot work.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, get_json, send_signal};
+use crate::database::{Database, query_rows};
+use crate::recorder::Recorder;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);";
+const QUERY: &str = "SELECT id FROM items ORDER BY id";
+const TWO_SOURCES: &[&str] = &["--log-servers=1", "--primaries=2", "--engines=1"];
+
+fn get_url(node: &Value, path: &str) -> String {
+    format!("{}{path}", node["http_url"].as_str().unwrap())
+}
+
+fn wait_for_unreadiness(cluster: &Cluster, node: &Value, expected_cause: &str) {
+    cluster.wait_until(&format!("the standby reports {expected_cause:?}"), || {
+        get_json(&get_url(node, "/v1/node")).is_some_and(|status| status.to_string().contains(expected_cause))
+    });
+    let response = block_on(async { create_http_client().get(get_url(node, "/readyz")).send().await });
+    assert_eq!(response.unwrap().status(), 503);
+}
+
+#[test]
+fn report_a_standby_whose_queries_do_not_compile_and_keep_the_deployed_ones() {
+    let database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), QUERY, TWO_SOURCES);
+    let recorder = Recorder::start(&cluster);
+    let standby = cluster.wait_for_source("standby");
+    fs::write(cluster.get_path("queries.sql"), "-- name: result\nSELECT absent_column FROM items;").unwrap();
+    send_signal(&standby, Signal::KILL);
+    wait_for_unreadiness(&cluster, &standby, "absent_column");
+
+    // Whichever source takes over now has the broken directory.
+    let active = cluster.wait_for_source("streaming");
+    send_signal(&active, Signal::KILL);
+    database.execute("INSERT INTO items VALUES (2, 1)");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    assert_eq!(recorder.get_reset_count(), 0);
+}
+
+#[test]
+fn report_a_standby_that_cannot_connect_until_it_can() {
+    let database = Database::start(&format!("{SCHEMA} CREATE ROLE source LOGIN SUPERUSER"));
+    let url = format!("postgresql://source@{}/postgres", database.port.get_address());
+    let cluster = Cluster::start(&url, QUERY, TWO_SOURCES);
+    let standby = cluster.wait_for_source("standby");
+    database.execute("ALTER ROLE source NOLOGIN");
+    wait_for_unreadiness(&cluster, &standby, "not permitted to log in");
+    database.execute("ALTER ROLE source LOGIN");
+    cluster.wait_for_readiness();
+}
+
+#[test]
+fn hand_over_to_a_standby_when_only_the_active_source_cannot_connect() {
+    let database = Database::start(&format!("{SCHEMA} CREATE ROLE source LOGIN SUPERUSER"));
+    let url = format!("postgresql://source@{}/postgres", database.port.get_address());
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    let _standby = cluster.spawn_source(&database.server.get_url());
+    database.execute("ALTER ROLE source NOLOGIN");
+    database.execute("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'source'");
+    database.execute("INSERT INTO items VALUES (2, 1)");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+    assert_eq!((recorder.get_reset_count(), cluster.count_copies()), (0, 1));
+}

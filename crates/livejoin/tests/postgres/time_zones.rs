@@ -1,0 +1,95 @@
+//! The database's `TimeZone`, named zones, and the other settings that results depend on.
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application};
+use crate::database::{Database, query_rows};
+use crate::recorder::Recorder;
+use crate::setup::{check_refusal, run_check};
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, created_at timestamptz, zone text);
+    INSERT INTO items VALUES (1, 1, '2024-03-10 07:30Z', 'UTC'), (2, 1, '2024-03-10 10:30Z', 'Asia/Kathmandu'),
+        (3, 1, '2024-07-01 22:30Z', 'pdt'), (4, 1, '2424-07-01 22:30Z', 'UTC+3');";
+
+#[test]
+fn count_by_the_days_of_the_database_and_follow_each_change_of_its_zone() {
+    let query_sql =
+        "SELECT created_at::date AS day, count(*), count(*) FILTER (WHERE created_at >= date '2024-03-10') AS late,
+        min(created_at)::text AS first, json_agg(created_at + interval '1 day' ORDER BY id)::text AS next
+        FROM items GROUP BY 1 ORDER BY 1";
+    let database = Database::start(&format!("{SCHEMA} ALTER DATABASE postgres SET TimeZone = 'America/Los_Angeles'"));
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    let mut expected = query_rows(&mut database.server.connect(), query_sql);
+    assert_eq!(expected[0][..3], ["2024-03-09", "1", "0"]);
+    recorder.wait_for_rows(&cluster, &expected);
+    // `CET` is also an abbreviation, which has no daylight saving time.
+    for statements in [
+        &["ALTER ROLE postgres SET TimeZone = 'CET'"][..],
+        &[
+            "ALTER ROLE postgres RESET TimeZone; ALTER DATABASE postgres RESET TimeZone",
+            "ALTER SYSTEM SET TimeZone = 'AAA-3:30BBB,M3.1.0,M10.5.0'",
+            "SELECT pg_reload_conf()",
+        ],
+    ] {
+        statements.iter().for_each(|sql| database.execute(sql));
+        let previous = expected;
+        expected = cluster.wait_for("the new zone applies", || {
+            let rows = query_rows(&mut database.server.connect(), query_sql);
+            (rows != previous && !rows[0][3].ends_with("+00")).then_some(rows)
+        });
+        recorder.wait_for_rows(&cluster, &expected);
+    }
+    assert_eq!(cluster.list_snapshots().len(), 1, "a change of the zone copies no table");
+}
+
+#[test]
+fn convert_with_every_zone_of_the_database() {
+    let database = Database::start(&format!(
+        "{SCHEMA} INSERT INTO items SELECT 10 + row_number() OVER (), 1, instant, name
+        FROM pg_timezone_names, unnest('{{1700-07-01, 1944-06-06, 2000-10-10, 2024-03-31 01:30, 2080-02-01, 2999-07-01}}'::timestamptz[]) instant
+        WHERE name NOT LIKE 'posix/%'"
+    ));
+    let query_sql = "SELECT id, (created_at AT TIME ZONE zone)::text AS local_time,
+        (created_at AT TIME ZONE 'Europe/Berlin' AT TIME ZONE zone)::text AS instant,
+        date_trunc('day', created_at, zone)::text AS midnight FROM items ORDER BY id";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
+}
+
+#[test]
+fn compute_a_generated_column_with_a_named_zone() {
+    let database = Database::start(&format!(
+        "{SCHEMA} ALTER TABLE items ADD day date GENERATED ALWAYS AS ((created_at AT TIME ZONE 'Asia/Tokyo')::date) STORED"
+    ));
+    let query_sql = "SELECT id, day FROM items ORDER BY id";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
+}
+
+#[test]
+fn refuse_only_the_queries_that_depend_on_an_unsupported_setting() {
+    let database = Database::start(SCHEMA);
+    let url = database.server.get_url();
+    for (setting, expression) in [
+        ("DateStyle = German", "'at ' || created_at"),
+        ("IntervalStyle = iso_8601", "json_build_array(created_at - created_at)"),
+        ("IntervalStyle = sql_standard", "created_at + interval '-1 day 2 hours'"),
+        ("extra_float_digits = 0", "(id / 3.0::float8)::text"),
+        ("transform_null_equals = on", "zone = NULL"),
+        ("standard_conforming_strings = off", r"zone || '\n'"),
+        ("array_nulls = off", "'{a,NULL}'::text[]"),
+    ] {
+        database.execute(&format!("ALTER DATABASE postgres SET {setting}"));
+        let name = setting.split(' ').next().unwrap();
+        check_refusal(&format!("SELECT {expression} AS value FROM items"), &url, &format!("the database's {name}"));
+    }
+    let query_sql = "SELECT to_json(created_at), created_at - created_at AS age, id / 3.0::float8 AS third FROM items";
+    let (is_successful, output) = run_check(create_application(query_sql).path(), &url);
+    assert!(is_successful, "{output}");
+    for zone in ["Europe/Berln", "MSK"] {
+        check_refusal(
+            &format!("SELECT created_at AT TIME ZONE '{zone}' FROM items"),
+            &url,
+            "not recognized; use a name",
+        );
+    }
+}

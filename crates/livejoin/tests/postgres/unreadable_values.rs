@@ -1,0 +1,234 @@
+//! Values that PostgreSQL accepts and the source cannot hold fail only the views that read them.
+
+use std::fs;
+use std::sync::Once;
+use std::time::Duration;
+
+use livejoin_progress::Version;
+use livejoin_test_postgres::postgres::Client;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::cluster::{
+    Cluster, SMALL_CLUSTER, block_on, create_application, create_http_client, create_token, send_signal,
+};
+use crate::database::{Database, query_flush_lsn, query_rows, query_text, try_connect};
+use crate::recorder::{
+    Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version, wait_for_result_position,
+};
+use crate::script::Script;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+const SCHEMA_SQL: &str = "
+    CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, state text, body jsonb, raw json, tags integer[], note text);
+    CREATE TABLE links (id bigint PRIMARY KEY, team_id bigint, item_id bigint);
+    CREATE TABLE shapes (id integer[] PRIMARY KEY, name text);
+    INSERT INTO items SELECT id, id % 2, 'open', '1', '1', '{1}', 'a' FROM generate_series(1, 40) id;
+    INSERT INTO links VALUES (1, 1, 1), (2, 0, 2); INSERT INTO shapes VALUES ('{1}', 'line');
+    UPDATE items SET body = (repeat('[', 300) || repeat(']', 300))::jsonb WHERE id = 1";
+
+/// The row with id 1 is unreadable in the snapshot, and becomes so in further columns through the stream.
+const BREAK_SQL: &str = r#"
+    UPDATE items SET raw = '"\u0000"', tags = '{{1},{2}}', note = repeat('x', 17 << 20) WHERE id = 1;
+    UPDATE items SET state = 'closed' WHERE id = 1;
+    INSERT INTO shapes VALUES ('{{1}}', 'a'), ('{{2}}', 'b'), ('{{3}}', 'c'); DELETE FROM shapes WHERE name = 'c'"#;
+
+const REPAIR_SQL: &str = "
+    UPDATE items SET body = '2', raw = '2', tags = '{2}', note = 'b' WHERE id = 1;
+    UPDATE shapes SET id = ARRAY[ascii(name)]";
+
+/// Each query, with the column that its error must name, if it fails.
+#[rustfmt::skip]
+const CASES: &[(&str, Option<&str>)] = &[
+    ("SELECT id, body FROM items WHERE team_id = 1 ORDER BY id", Some("body")),
+    ("SELECT id, body, raw, tags, note FROM items WHERE team_id = 0 ORDER BY id", None),
+    ("SELECT id, state FROM items WHERE team_id = 1 ORDER BY id", None),
+    ("SELECT id, raw FROM items WHERE id = 1", Some("raw")),
+    ("SELECT id, raw FROM items WHERE state <> 'closed' ORDER BY id", None),
+    ("SELECT id FROM items WHERE note > 'b' ORDER BY id", Some("note")),
+    ("SELECT id FROM items WHERE note IS NULL", Some("note")),
+    ("SELECT count(tags), sum(length(note)) FROM items", Some("tags")),
+    ("SELECT id FROM items WHERE tags = '{1}' ORDER BY id", None),
+    ("SELECT id, note FROM items ORDER BY id DESC LIMIT 3", None),
+    ("SELECT id, note FROM items ORDER BY id LIMIT 3", Some("note")),
+    ("SELECT id FROM items WHERE note <> 'a' ORDER BY id LIMIT 3", Some("note")),
+    ("SELECT id FROM items WHERE note > 'b' AND id < 30 ORDER BY id DESC LIMIT 3", Some("note")),
+    ("SELECT id FROM items WHERE note < 'b' AND id > 1 ORDER BY id LIMIT 3", None),
+    ("SELECT i.id FROM items i JOIN links l ON l.item_id = i.id WHERE i.note > 'b' ORDER BY i.id LIMIT 1", Some("note")),
+    ("SELECT id FROM items ORDER BY note, id", Some("note")),
+    ("SELECT l.id, i.body FROM links l JOIN items i ON i.id = l.item_id WHERE l.id = 2", None),
+    ("SELECT l.id FROM links l JOIN items i ON i.id = l.item_id AND i.note <> 'a' WHERE l.id = 1", Some("note")),
+    ("SELECT (SELECT count(i.note) FROM items i WHERE i.team_id = l.team_id) AS n FROM links l WHERE l.id = 1", Some("note")),
+    ("SELECT (SELECT count(i.note) FROM items i WHERE i.team_id = l.team_id) AS n FROM links l WHERE l.id = 2", None),
+    ("SELECT name FROM shapes ORDER BY name", None),
+    ("SELECT id FROM shapes ORDER BY id", Some("id")),
+];
+
+/// Returns the rows of the query `name` after the last commit of `client`, or its error.
+fn run_query(cluster: &Cluster, client: &mut Client, name: &str) -> Result<Rows, String> {
+    let request = json!({"query": name, "params": {}, "minimum_version": Version::new(1, query_flush_lsn(client))});
+    let url = format!("{}/v1/query", cluster.get_gateway_url());
+    let response: Value = block_on(async {
+        let request = create_http_client().post(url).timeout(QUERY_TIMEOUT).bearer_auth(create_token()).json(&request);
+        request.send().await.unwrap().json().await.unwrap()
+    });
+    let rows = response["rows"].as_array().ok_or_else(|| response["error"]["message"].as_str().unwrap())?;
+    Ok(convert_rows(rows.iter().map(|row| row.as_array().unwrap().as_slice())))
+}
+
+#[test]
+fn fail_a_live_view_when_the_value_arrives() {
+    let database = Database::start(SCHEMA_SQL);
+    let query_sql =
+        "SELECT l.id FROM links l JOIN items i ON i.id = l.item_id WHERE l.team_id = 1 AND i.tags IS NOT NULL";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    let update = Once::new();
+    let response = exchange_messages(&cluster, &[create_subscribe_message(Value::Null)], |response| {
+        if response["version"].is_array() {
+            let update_sql = "UPDATE items SET tags = '[0:0]={1}' WHERE id = 1";
+            update.call_once(|| std::thread::scope(|scope| _ = scope.spawn(|| database.execute(update_sql))));
+        }
+        response.to_string().contains("query_failed")
+    });
+    assert!(response.to_string().contains("key (id)=(1)"), "{response}");
+}
+
+#[test]
+fn fail_only_the_views_that_read_the_value() {
+    check_cases(SMALL_CLUSTER, |_| {});
+}
+
+#[test]
+fn fail_the_same_views_when_rows_are_read_from_disk() {
+    check_cases(&[SMALL_CLUSTER, &["--engine-arg=--cache-bytes=0"]].concat(), |cluster| {
+        restart_engine(cluster, |_| {})
+    });
+}
+
+/// Pauses the engine, calls `while_stopped` with it, and kills it.
+fn restart_engine(cluster: &Cluster, while_stopped: impl FnOnce(&Value)) {
+    let find_engine = || cluster.list_nodes().into_iter().find(|node| node["role"] == "engine").unwrap();
+    let engine = find_engine();
+    cluster.pause_node(&engine);
+    while_stopped(&engine);
+    send_signal(&engine, Signal::KILL);
+    cluster.wait_until("the engine has restarted", || find_engine()["pid"] != engine["pid"]);
+    cluster.wait_for_readiness();
+}
+
+/// Calls `after_change` between each change and its queries.
+fn check_cases(arguments: &[&str], after_change: impl Fn(&Cluster)) {
+    let database = Database::start(SCHEMA_SQL);
+    let directory = create_application("SELECT 1 AS one FROM items, links, shapes LIMIT 1");
+    let mut queries_sql = fs::read_to_string(directory.path().join("queries.sql")).unwrap();
+    queries_sql.extend(CASES.iter().enumerate().map(|(index, (sql, _))| format!("-- name: q{index}\n{sql};\n")));
+    fs::write(directory.path().join("queries.sql"), queries_sql).unwrap();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), arguments);
+    cluster.wait_for_manifest();
+    let mut client = database.server.connect();
+    for change_sql in [BREAK_SQL, REPAIR_SQL] {
+        change_sql.split(';').for_each(|sql| client.batch_execute(sql).unwrap());
+        wait_for_result_position(&cluster, query_flush_lsn(&mut client));
+        after_change(&cluster);
+        for (index, (sql, failing_column)) in CASES.iter().enumerate() {
+            let result = run_query(&cluster, &mut client, &format!("q{index}"));
+            match failing_column.filter(|_| change_sql == BREAK_SQL) {
+                Some(column) => {
+                    let (table, key) = if column == "id" { ("shapes", "?") } else { ("items", "1") };
+                    let expected = format!(
+                        "column \"{column}\" of table \"{table}\" cannot be read in the row with key (id)=({key})"
+                    );
+                    assert!(result.as_ref().is_err_and(|message| message.contains(&expected)), "{sql}: {result:?}");
+                }
+                None => assert_eq!(result, Ok(query_rows(&mut client, sql)), "{sql}"),
+            }
+        }
+    }
+    assert_eq!(cluster.get_timeline(), 1);
+}
+
+/// The engine reads only a range of each large key, and the row is in none of them.
+#[test]
+fn fail_only_the_pages_of_a_key_whose_order_has_an_unreadable_value() {
+    const PAGE_CASES: [&str; 5] = [
+        "SELECT id FROM items WHERE team_id = $ ORDER BY tags LIMIT 3",
+        "SELECT id FROM items WHERE team_id = $ AND tags > '{9000}' ORDER BY tags LIMIT 3",
+        "SELECT id FROM items WHERE team_id = $ ORDER BY state, tags DESC LIMIT 3",
+        "SELECT min(tags) FROM items WHERE team_id = $",
+        "SELECT id FROM items WHERE team_id = $ AND tags BETWEEN '{5000}' AND '{5010}' ORDER BY id",
+    ];
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, state bigint, tags integer[]);
+        INSERT INTO items SELECT id, id % 2, id / 1000, ARRAY[id] FROM generate_series(1, 40000) id",
+    );
+    let directory = create_application("SELECT id, tags FROM items WHERE team_id = 0 ORDER BY tags LIMIT 3");
+    let cases = Vec::from_iter(PAGE_CASES.iter().flat_map(|sql| ["0", "1"].map(|team| sql.replace('$', team))));
+    let mut queries_sql = fs::read_to_string(directory.path().join("queries.sql")).unwrap();
+    queries_sql.extend(cases.iter().enumerate().map(|(index, sql)| format!("-- name: q{index}\n{sql};\n")));
+    fs::write(directory.path().join("queries.sql"), queries_sql).unwrap();
+    let arguments = [SMALL_CLUSTER, &["--engine-arg=--cache-bytes=0"]].concat();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), &arguments);
+    cluster.wait_for_manifest();
+    let mut script =
+        Script::attach(database, cluster, "SELECT id, tags FROM items WHERE team_id = 0 ORDER BY tags LIMIT 3");
+    for (tags, is_readable) in [("{{1},{2}}", false), ("{0}", true)] {
+        script.check_followed(&format!("UPDATE items SET tags = '{tags}' WHERE id = 20001"));
+        let Script { cluster, client, .. } = &mut script;
+        // Without its disk, the engine loads the row straight into its base.
+        restart_engine(cluster, |engine| fs::remove_dir_all(engine["data_dir"].as_str().unwrap()).unwrap());
+        for (index, sql) in cases.iter().enumerate() {
+            let result = run_query(cluster, client, &format!("q{index}"));
+            match is_readable || index % 2 == 0 {
+                true => assert_eq!(result, Ok(query_rows(client, sql)), "{sql}"),
+                false => assert!(result.as_ref().is_err_and(|it| it.contains("key (id)=(20001)")), "{sql}: {result:?}"),
+            }
+        }
+    }
+    script.check_results();
+}
+
+#[test]
+fn follow_huge_unread_values_and_messages() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, attachment bytea)";
+    let mut script = Script::start(schema_sql, "SELECT id FROM items ORDER BY id", &[]);
+    script.commit_transaction("INSERT INTO items VALUES (1, 1, repeat('x', 65 << 20)::bytea)");
+    let lsn = script.commit_transaction(
+        "INSERT INTO items VALUES (2, 1); SELECT pg_logical_emit_message(true, 'other', repeat('x', 129 << 20))",
+    );
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert_eq!(script.cluster.get_timeline(), 1);
+}
+
+#[test]
+fn convert_every_byte_that_has_a_character() {
+    for (encoding, valid_bytes) in [("WIN1252", "80e9"), ("SQL_ASCII", "e282acc3a9")] {
+        let database = Database::start("");
+        database.execute(&format!("CREATE DATABASE legacy ENCODING '{encoding}' TEMPLATE template0"));
+        let url = database.server.get_url() + "?dbname=legacy";
+        let mut client = try_connect(&url).unwrap();
+        let insert_sql = |id: u32| {
+            let convert = |hex| format!("convert_from('\\x{hex}', '{encoding}')");
+            format!("INSERT INTO items VALUES ({id}, 1, {}, {})", convert(valid_bytes), convert("81"))
+        };
+        let table_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, \"é\" text, note text)";
+        client.batch_execute(&format!("{table_sql}; {}", insert_sql(1))).unwrap();
+        let query_sql = "SELECT \"é\" FROM items ORDER BY id;\n-- name: notes\nSELECT note FROM items";
+        let cluster = Cluster::start(&url, query_sql, SMALL_CLUSTER);
+        client.batch_execute(&insert_sql(2)).unwrap();
+        assert_eq!(run_query(&cluster, &mut client, "result"), Ok(vec![vec!["€é".to_owned()]; 2]));
+        assert!(run_query(&cluster, &mut client, "notes").unwrap_err().contains("does not convert to UTF-8"));
+        assert_eq!(cluster.get_timeline(), 1);
+    }
+}
+
+#[test]
+fn reach_an_insert_position_that_no_commit_has_flushed() {
+    let mut script = Script::start(SCHEMA_SQL, "SELECT id FROM links ORDER BY id", &[]);
+    for setup_sql in ["SELECT pg_switch_wal()", "BEGIN; INSERT INTO links VALUES (3)"] {
+        script.client.batch_execute(setup_sql).unwrap();
+        let lsn = query_text(&mut script.client, "SELECT pg_current_wal_insert_lsn()");
+        let version = script.cluster.wait_for_status(&format!("?lsn={lsn}")).sync_version.unwrap();
+        assert_ne!(sync_to_version(&script.cluster, version)["type"], "rewound");
+    }
+}

@@ -1,0 +1,78 @@
+//! Following a database neither blocks its writes nor weakens their durability.
+
+use crate::cluster::create_application;
+use crate::database::{Database, query_flush_lsn, query_integer, query_text};
+use crate::script::Script;
+use crate::setup::run_check;
+
+const SCHEMA_SQL: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)";
+const SLOT_LSN_SQL: &str = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = 'livejoin'";
+const WAITING_INSERTS_SQL: &str =
+    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'INSERT%'";
+
+#[test]
+fn never_stand_in_for_a_synchronous_standby() {
+    let mut script = Script::start(SCHEMA_SQL, "SELECT id FROM items ORDER BY id", &[]);
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let Script { database, cluster, client, recorder, .. } = &mut script;
+    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
+    let standby_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    database.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    database.execute("SELECT pg_reload_conf()");
+    let local_sql = "SET synchronous_commit = local; INSERT INTO items SELECT max(id) + 1, 1 FROM items";
+
+    // Without a standby, a commit must keep waiting while the source passes it.
+    cluster.wait_until("the setting applies", || query_text(client, "SHOW synchronous_standby_names") == "*");
+    let mut writer = database.server.connect();
+    let insert = std::thread::spawn(move || writer.batch_execute("INSERT INTO items VALUES (0, 1)").unwrap());
+    cluster.wait_until("the commit waits", || query_integer(client, WAITING_INSERTS_SQL) == 1);
+    for _ in 0..30 {
+        database.execute(&format!("{local_sql}; SELECT pg_sleep(0.1)"));
+    }
+    recorder.wait_for_rows(cluster, &(0..32).map(|id| vec![id.to_string()]).collect());
+    assert_eq!(query_integer(client, WAITING_INSERTS_SQL), 1);
+
+    // The standby connects after the source, so among equal priorities PostgreSQL would prefer the source.
+    standby.resume_on_port(standby_port.get_address().port());
+    cluster.wait_until("the standby releases the commit", || insert.is_finished());
+    let lsn = query_flush_lsn(client);
+    let mut writer = database.server.connect();
+    let inserts = std::thread::spawn(move || {
+        (100..120).for_each(|id| writer.batch_execute(&format!("INSERT INTO items VALUES ({id}, 1)")).unwrap());
+    });
+    cluster.wait_until("later commits return", || inserts.is_finished());
+    cluster.wait_until("the slot advances", || query_integer(client, SLOT_LSN_SQL) > lsn);
+}
+
+#[test]
+fn never_wait_for_a_lock_to_publish_a_table() {
+    let database = Database::start(SCHEMA_SQL);
+    let mut client = database.server.connect();
+    client.batch_execute("BEGIN; LOCK items IN SHARE UPDATE EXCLUSIVE MODE").unwrap();
+    let (is_successful, output) =
+        run_check(create_application("SELECT id FROM items").path(), &database.server.get_url());
+    assert!(!is_successful && output.contains("another session has locked a table"), "{output}");
+}
+
+#[test]
+fn unpublish_a_table_that_loses_its_primary_key_or_its_last_query() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL}; CREATE TABLE unread (id bigint PRIMARY KEY); CREATE PUBLICATION livejoin FOR TABLE items, unread"
+    );
+    let mut script = Script::start(&schema_sql, "SELECT id FROM items ORDER BY id", &[]);
+    script.recorder.expect_refusal();
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let Script { cluster, client, .. } = &mut script;
+    let published_sql = "SELECT string_agg(tablename, ' ') FROM pg_publication_tables";
+    cluster.wait_until("the unread table is removed", || query_text(client, published_sql) == "items");
+    for (break_sql, repair_sql) in [
+        ("ALTER TABLE items DROP CONSTRAINT items_pkey", "ALTER TABLE items ADD PRIMARY KEY (id)"),
+        ("ALTER TABLE items REPLICA IDENTITY NOTHING", "ALTER TABLE items REPLICA IDENTITY DEFAULT"),
+    ] {
+        let Script { cluster, client, .. } = &mut script;
+        client.batch_execute(break_sql).unwrap();
+        cluster.wait_until("an update succeeds", || client.batch_execute("UPDATE items SET id = id + 1").is_ok());
+        script.check_copied(&[repair_sql]);
+    }
+    script.check_results();
+}

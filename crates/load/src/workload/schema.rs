@@ -1,0 +1,42 @@
+//! The two SQL schemas that can store the workload's data.
+
+use serde::Serialize;
+
+use crate::model::Table;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Schema {
+    /// Every table has `team_id`, which is the partition column
+    Boards,
+    /// No partition column and no `livejoin.toml`; with guards, labels, watchers, and issues that change project
+    Normalized,
+}
+
+impl Schema {
+    /// Returns the tables that transactions change.
+    pub fn list_written_tables(self) -> &'static [Table] {
+        match self {
+            Self::Boards => &[Table::Users, Table::Issues, Table::Comments],
+            Self::Normalized => &[Table::Users, Table::Issues, Table::Comments, Table::IssueLabels, Table::Watchers],
+        }
+    }
+
+    /// Returns the columns of `table` in the order in which `RowGenerator` writes them.
+    pub(super) fn list_columns(self, table: Table) -> Vec<&'static str> {
+        let mut columns = match table {
+            Table::Users => vec!["id", "display_name", "avatar_url"],
+            Table::Issues => vec!["id", "project_id", "assignee_id", "status", "priority", "title", "description"],
+            Table::Comments => vec!["id", "issue_id", "author_id", "body"],
+            Table::Memberships => vec!["team_id", "user_id"],
+            Table::Projects => vec!["id", "team_id", "name"],
+            Table::Labels => vec!["id", "name"],
+            Table::IssueLabels => vec!["issue_id", "label_id"],
+            Table::Watchers => vec!["issue_id", "user_id"],
+        };
+        if self == Self::Boards {
+            columns.insert(1, "team_id");
+        }
+        columns
+    }
+}

@@ -1,0 +1,85 @@
+//! Tests everything that a source needs from a database, and reports all problems at once.
+
+use std::collections::BTreeMap;
+
+use livejoin_data::Schema;
+use livejoin_sql::{Application, ApplicationSource};
+
+use crate::catalog::{Catalog, CatalogTable};
+use crate::connection::{Connection, PostgresUrl};
+use crate::error::{Result, SourceError};
+use crate::mapping::Mapping;
+use crate::setup::{SlotName, check_server, check_version, publish_listed_tables};
+use crate::shadowing;
+
+const APPLICATION_NAME: &str = "livejoin-check";
+
+pub struct CheckReport {
+    pub application: Application,
+    pub replicated_table_names: Vec<String>,
+    /// PostgreSQL's estimates, by the name of the table.
+    pub row_counts: BTreeMap<String, u64>,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Default)]
+struct Problems(Vec<String>);
+
+impl Problems {
+    fn take_value<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.0.push(error.to_string())).ok()
+    }
+}
+
+/// Leaves no change behind.
+pub async fn check_database(
+    url: &PostgresUrl,
+    slot_name: &SlotName,
+    source: &ApplicationSource,
+) -> anyhow::Result<CheckReport> {
+    let mut connection = Connection::open_for_queries(url, APPLICATION_NAME).await?;
+    check_version(&mut connection).await?;
+    let mut problems = Problems::default();
+    let slot = problems.take_value(check_server(&mut connection, slot_name).await).flatten();
+    problems.take_value(Connection::open_for_replication(url, APPLICATION_NAME).await);
+    let catalog = Catalog::read(&mut connection, slot_name, source).await;
+    let mapping = problems.take_value(catalog.and_then(|it| Mapping::build_partial(it, source, &Schema::default())));
+    if let Some(mapping) = &mapping {
+        problems.take_value(mapping.check_complete(source));
+        problems.take_value(shadowing::check_queries(&mut connection, &mapping.application).await);
+        problems.take_value(try_publishing(&mut connection, mapping, slot_name).await);
+    }
+    let Some(mapping) = mapping.filter(|_| problems.0.is_empty()) else {
+        return Err(SourceError::Setup(problems.0.join("\n")).into());
+    };
+
+    let replicated_table_names: Vec<_> = mapping.tables.iter().map(|mapping| mapping.table.name.clone()).collect();
+    let mut warnings = Vec::new();
+    if let Some(pid) = slot.and_then(|slot| slot.active_pid) {
+        warnings.push(format!("slot \"{}\" is in use by backend {pid}", slot_name.as_str()));
+    }
+    if connection.query_text("SHOW max_slot_wal_keep_size").await? == "-1" {
+        warnings.push(
+            "max_slot_wal_keep_size is not set, so the slot keeps WAL without limit while no source runs".to_owned(),
+        );
+    }
+    let row_counts = mapping.tables.iter().map(|it| (it.table.name.clone(), it.upstream.estimated_row_count)).collect();
+    Ok(CheckReport {
+        application: Application::clone(&mapping.application),
+        replicated_table_names,
+        row_counts,
+        warnings,
+    })
+}
+
+/// Includes the tables that only lack a privilege, so that the printed statement is complete.
+async fn try_publishing(connection: &mut Connection, mapping: &Mapping, slot_name: &SlotName) -> Result<()> {
+    let is_publishable = |table: &&CatalogTable| {
+        !table.has_inheritance && table.list_storage_relations().all(|it| it.is_logged && it.has_usable_identity)
+    };
+    let tables: Vec<_> = mapping.tables.iter().map(|mapping| &mapping.upstream).filter(is_publishable).collect();
+    connection.execute("BEGIN").await?;
+    let result = publish_listed_tables(connection, mapping, &tables, slot_name).await;
+    connection.execute("ROLLBACK").await?;
+    result
+}

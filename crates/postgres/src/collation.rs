@@ -1,0 +1,189 @@
+//! Reads the database's collations, and records what the database itself answers for the probe strings.
+//!
+//! Every process that compiles a query compares its own library with these answers; see [`livejoin_data::Collation`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use livejoin_data::{
+    CollationDefinition, CollationProvider, Collations, ForeignType, GlibcFallback, Probe, ProbeResult, TextCast,
+};
+use serde::Deserialize;
+
+use crate::catalog::CatalogType;
+use crate::connection::{Connection, quote_literal};
+use crate::error::Result;
+
+// The fixed object ids of the types `name` and `character`.
+const NAME_TYPE_ID: u32 = 19;
+const CHARACTER_TYPE_ID: u32 = 1042;
+
+/// What the database's text semantics depend on.
+#[derive(Debug, Default)]
+pub(crate) struct TextCatalog {
+    pub collations: Collations,
+    casts: Casts,
+}
+
+/// The result of `collation.sql`.
+#[derive(Deserialize)]
+struct Description {
+    encoding: Option<String>,
+    default: CatalogCollation,
+    named: Vec<CatalogCollation>,
+    #[serde(flatten)]
+    casts: Casts,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct Casts {
+    /// The types whose cast to `text` is a function, and so can differ from their text form.
+    text_cast_type_ids: BTreeSet<u32>,
+    /// The types with a cast that `to_json` uses.
+    non_string_json_type_ids: BTreeSet<u32>,
+}
+
+#[derive(Deserialize)]
+struct CatalogCollation {
+    /// Includes the schema if the collation is not on the search path, or if a query names it so.
+    name: String,
+    /// Quoted for use in SQL.
+    qualified_name: String,
+    provider: char,
+    is_deterministic: bool,
+    collate: Option<String>,
+    ctype: Option<String>,
+    locale: Option<String>,
+    has_rules: bool,
+    version: Option<String>,
+}
+
+impl TextCatalog {
+    /// `query_names` are the names that follow `COLLATE` in the queries.
+    pub async fn read(connection: &mut Connection, query_names: &[String]) -> Result<Self> {
+        let names = serde_json::to_string(query_names).expect("the names are strings");
+        let sql = include_str!("collation.sql").replace("(:names)", &format!("({})", quote_literal(&names)));
+        let Description { encoding, default, named, casts } = connection.query_json(&sql).await?;
+        let default = default.build_definition(connection, encoding.as_deref()).await?;
+        let mut collations = Collations { default, encoding, ..Collations::default() };
+        for collation in named.into_iter().filter(|collation| !Collations::is_c_name(&collation.name)) {
+            let definition = collation.build_definition(connection, collations.encoding.as_deref()).await?;
+            collations.named.insert(collation.name, definition);
+        }
+        Ok(Self { collations, casts })
+    }
+
+    /// Describes `data_type`, which is not supported and is read in its text form.
+    pub fn describe_foreign_type(&self, data_type: &CatalogType) -> ForeignType {
+        let CatalogType { id, name, is_array, .. } = data_type;
+        let text_cast = match *id {
+            _ if *is_array => TextCast::Unchanged,
+            NAME_TYPE_ID => TextCast::Unchanged,
+            CHARACTER_TYPE_ID => TextCast::WithoutTrailingSpaces,
+            _ if self.casts.text_cast_type_ids.contains(id) => TextCast::Other,
+            _ => TextCast::Unchanged,
+        };
+        ForeignType {
+            name: if *is_array { format!("{name}[]") } else { name.clone() },
+            text_cast,
+            is_json_string: !is_array && !self.casts.non_string_json_type_ids.contains(id),
+        }
+    }
+}
+
+impl CatalogCollation {
+    async fn build_definition(
+        &self,
+        connection: &mut Connection,
+        encoding: Option<&str>,
+    ) -> Result<CollationDefinition> {
+        let mut definition = CollationDefinition {
+            is_nondeterministic: !self.is_deterministic,
+            ..CollationDefinition::new(self.select_provider(encoding))
+        };
+        match definition.provider {
+            CollationProvider::Libc { .. } | CollationProvider::Icu { .. } => {
+                definition.version.clone_from(&self.version);
+                let result = self.run_probe(connection).await?;
+                definition.probe_checksum = Some(result.compute_checksum());
+                if self.provider == 'c' && self.version.as_deref().is_none_or(GlibcFallback::supports_version) {
+                    definition.glibc_fallback = Some(self.read_glibc_fallback(connection, &definition, &result).await?);
+                }
+            }
+            CollationProvider::Builtin { .. } => {
+                let result = ProbeResult { initcap: String::new(), ..self.run_probe(connection).await? };
+                definition.provider = result.build_builtin_provider();
+                definition.probe_checksum = Some(result.compute_checksum());
+            }
+            _ => {}
+        }
+        Ok(definition)
+    }
+
+    /// A `Builtin` provider is returned with empty tables.
+    fn select_provider(&self, encoding: Option<&str>) -> CollationProvider {
+        let provider = match (self.provider, self.locale.as_deref()) {
+            _ if self.has_rules => CollationProvider::Unsupported { cause: "ICU rules are not supported".to_owned() },
+            ('c', _) => CollationProvider::from_libc_locales(
+                self.collate.clone().unwrap_or_default(),
+                self.ctype.clone().unwrap_or_default(),
+            ),
+            ('i', Some(locale)) => CollationProvider::Icu { locale: locale.to_owned() },
+            ('b', Some("C")) => CollationProvider::C,
+            ('b', Some("C.UTF-8")) => {
+                CollationProvider::Builtin { lowercase_pairs: String::new(), uppercase_pairs: String::new() }
+            }
+            ('b', Some(locale @ "PG_UNICODE_FAST")) => CollationProvider::BytesOnly {
+                cause: format!("the case mapping of {locale} is not supported; add COLLATE \"pg_c_utf8\""),
+            },
+            (provider, locale) => CollationProvider::Unsupported {
+                cause: format!("provider {provider} with locale \"{}\" is not supported", locale.unwrap_or_default()),
+            },
+        };
+        match encoding {
+            Some(encoding) if provider != CollationProvider::C => CollationProvider::Unsupported {
+                cause: format!("the database's encoding is {encoding}; convert the database to UTF8"),
+            },
+            _ => provider,
+        }
+    }
+
+    /// The database sorts 58,000 characters, so a process asks once per `definition`.
+    async fn read_glibc_fallback(
+        &self,
+        connection: &mut Connection,
+        definition: &CollationDefinition,
+        probe: &ProbeResult,
+    ) -> Result<GlibcFallback> {
+        static FALLBACKS: Mutex<BTreeMap<CollationDefinition, GlibcFallback>> = Mutex::new(BTreeMap::new());
+        let lock_fallbacks = || FALLBACKS.lock().expect("no holder panics");
+        if let Some(fallback) = lock_fallbacks().get(definition) {
+            return Ok(fallback.clone());
+        }
+        let characters = quote_literal(&String::from_iter(GlibcFallback::list_characters()));
+        let sql = format!(
+            "SELECT to_json(ARRAY(
+                SELECT text FROM string_to_table({characters}, NULL) text
+                ORDER BY text COLLATE {}, text COLLATE pg_catalog.\"C\"))",
+            self.qualified_name
+        );
+        let fallback = GlibcFallback::new(probe, &connection.query_json::<Vec<char>>(&sql).await?);
+        lock_fallbacks().insert(definition.clone(), fallback.clone());
+        Ok(fallback)
+    }
+
+    async fn run_probe(&self, connection: &mut Connection) -> Result<ProbeResult> {
+        let Probe { order_texts, case_text } = Probe::get();
+        let order_texts = quote_literal(&serde_json::to_string(order_texts).expect("the probe has only strings"));
+        let (case_text, collation) = (quote_literal(case_text), &self.qualified_name);
+        let sql = format!(
+            "SELECT json_build_object(
+                'order', ARRAY(
+                    SELECT number - 1 FROM json_array_elements_text({order_texts}) WITH ORDINALITY probe (text, number)
+                    ORDER BY text COLLATE {collation}, text COLLATE pg_catalog.\"C\"),
+                'lower', lower(text), 'upper', upper(text), 'initcap', initcap(text))
+            FROM (SELECT {case_text}::text COLLATE {collation} AS text) probe"
+        );
+        connection.query_json(&sql).await
+    }
+}

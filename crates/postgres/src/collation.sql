@@ -1,0 +1,43 @@
+-- Describes the default collation, those of the columns, and those in the JSON array :names, as one JSON value.
+--
+-- Fields that later versions added or renamed are read through `to_jsonb`.
+WITH named AS (
+    SELECT c.*, to_jsonb(c) AS fields, format('%I.%I', nspname, collname) AS qualified_name, name
+    FROM pg_collation c
+    JOIN pg_namespace n ON n.oid = collnamespace
+    CROSS JOIN LATERAL (VALUES (collname::text), (nspname || '.' || collname)) names (name)
+    WHERE collprovider <> 'd'
+        AND (name IN (SELECT json_array_elements_text(:names)) OR c.oid IN (SELECT attcollation FROM pg_attribute)
+            AND (name = collname) = pg_collation_is_visible(c.oid))
+        AND (name <> collname OR pg_collation_is_visible(c.oid))
+)
+SELECT json_build_object(
+    'encoding', nullif(current_setting('server_encoding'), 'UTF8'),
+    'default', json_build_object(
+        'name', 'default',
+        'qualified_name', 'pg_catalog."default"',
+        'provider', datlocprovider,
+        'is_deterministic', true,
+        'collate', datcollate,
+        'ctype', datctype,
+        'locale', coalesce(fields ->> 'datlocale', fields ->> 'daticulocale'),
+        'has_rules', fields ->> 'daticurules' IS NOT NULL,
+        'version', pg_database_collation_actual_version(d.oid)),
+    'named', ARRAY(
+        SELECT json_build_object(
+            'name', name,
+            'qualified_name', qualified_name,
+            'provider', collprovider,
+            'is_deterministic', collisdeterministic,
+            'collate', collcollate,
+            'ctype', collctype,
+            'locale', coalesce(named.fields ->> 'colllocale', named.fields ->> 'colliculocale'),
+            'has_rules', named.fields ->> 'collicurules' IS NOT NULL,
+            'version', pg_collation_actual_version(named.oid))
+        FROM named),
+    'text_cast_type_ids', ARRAY(
+        SELECT castsource::bigint FROM pg_cast WHERE casttarget = 'text'::regtype AND castmethod = 'f'),
+    'non_string_json_type_ids', ARRAY(
+        SELECT castsource::bigint FROM pg_cast WHERE casttarget IN ('json'::regtype, 'jsonb'::regtype)))
+FROM pg_database d CROSS JOIN LATERAL to_jsonb(d) fields
+WHERE datname = current_database()

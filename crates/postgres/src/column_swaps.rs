@@ -1,0 +1,57 @@
+//! Finds the columns whose name may have belonged to another column for a while.
+//!
+//! After two columns swap their names and swap back, their catalog rows only have new versions, as after a `SET DEFAULT`.
+//! But the catalog's index of names has an entry for each row version that a rename wrote, and the slot's `catalog_xmin`
+//! keeps those until the source has passed the change. So the name has at least three entries, and the table has one for
+//! the temporary name. Entries are counted as in `session::name_guard`.
+
+use std::collections::BTreeMap;
+
+use crate::catalog::CatalogTable;
+use crate::connection::{Connection, format_id_array};
+use crate::error::Result;
+
+const ENTRY_COUNT_SQL: &str =
+    "pg_stat_get_xact_tuples_returned('pg_catalog.pg_attribute_relid_attnam_index'::regclass)";
+
+/// With these, the order by name makes a scan use the index of names.
+const PLANNER_SETTINGS: [&str; 3] = ["enable_seqscan", "enable_bitmapscan", "enable_sort"];
+
+/// The column's own versions before and after, and that of the other column.
+const SWAPPED_NAME_ENTRY_COUNT: u64 = 3;
+
+/// Returns an SQL expression for the entries of the table `id` that satisfy `condition`, without the visible ones.
+fn build_hidden_count_sql(condition: &str) -> String {
+    format!(
+        "-{ENTRY_COUNT_SQL} - (SELECT count(*) FROM (
+            SELECT FROM pg_attribute WHERE attrelid = id AND {condition} ORDER BY attname OFFSET 0) visible
+        ) + {ENTRY_COUNT_SQL}"
+    )
+}
+
+/// Sets `CatalogColumn::is_name_reused`.
+pub(crate) async fn mark_reused_names(connection: &mut Connection, tables: &mut [CatalogTable]) -> Result<()> {
+    let (table_count_sql, name_count_sql) = (build_hidden_count_sql("true"), build_hidden_count_sql("attname = name"));
+    let ids = format_id_array(tables.iter().map(|table| table.id));
+    let [disable_sql, restore_sql] =
+        ["off", "DEFAULT"].map(|value| PLANNER_SETTINGS.map(|name| format!("SET LOCAL {name} = {value};")).concat());
+    // A scan retires entries, so the table is counted first: a difference can then only be too large.
+    let sql = format!(
+        "{disable_sql}
+        WITH tables AS MATERIALIZED (SELECT id, {table_count_sql} AS table_count FROM unnest({ids}) id),
+        names AS MATERIALIZED (
+            SELECT id, table_count, number, {name_count_sql} AS name_count FROM tables, LATERAL (
+                SELECT attnum, attname FROM pg_attribute WHERE attrelid = id OFFSET 0) columns (number, name)
+            WHERE table_count >= {SWAPPED_NAME_ENTRY_COUNT})
+        SELECT coalesce(json_object_agg(id, numbers), '{{}}') FROM (
+            SELECT id, coalesce(array_agg(number) FILTER (WHERE name_count + 1 >= {SWAPPED_NAME_ENTRY_COUNT}), '{{}}')
+            FROM names GROUP BY id HAVING sum(name_count) < min(table_count)) suspects (id, numbers);
+        {restore_sql}"
+    );
+    let suspects: BTreeMap<u32, Vec<i16>> = connection.query_json(&sql).await?;
+    for table in tables {
+        let Some(numbers) = suspects.get(&table.id) else { continue };
+        table.columns.iter_mut().for_each(|column| column.is_name_reused = numbers.contains(&(column.number as i16)));
+    }
+    Ok(())
+}

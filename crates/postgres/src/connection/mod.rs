@@ -1,0 +1,247 @@
+//! Connections to PostgreSQL, with the session settings that fix the text form of values.
+
+mod confirmation;
+mod encoding;
+mod parameters;
+mod startup;
+mod tls;
+mod wire;
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use fallible_iterator::FallibleIterator;
+use pg_walstream::{format_lsn, parse_lsn, system_time_to_postgres_timestamp};
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+use serde::de::DeserializeOwned;
+
+use self::confirmation::Confirmation;
+use self::encoding::Converter;
+use self::parameters::Parameters;
+pub(crate) use self::wire::ServerError;
+use self::wire::Wire;
+use crate::error::{Reload, Result, SourceError};
+
+/// `transaction_timeout` exists from PostgreSQL 17 on. A setting that is set to its own value keeps it when the server
+/// reloads its configuration.
+const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
+    SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
+    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
+    SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
+
+/// Turns the server's conversion of text off.
+const UNCONVERTED_SQL: &str = "SET client_encoding = SQL_ASCII";
+
+/// A libpq connection string: a URL, or pairs of keywords and values. It may hold a password, so it is never formatted.
+#[derive(Clone)]
+pub struct PostgresUrl(String);
+
+impl PostgresUrl {
+    pub fn expose_text(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Accepts any text, because an argument parser would print a rejected value with its password.
+impl FromStr for PostgresUrl {
+    type Err = std::convert::Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(text.to_owned()))
+    }
+}
+
+impl fmt::Debug for PostgresUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PostgresUrl(..)")
+    }
+}
+
+pub(crate) struct Connection {
+    wire: Wire,
+    confirmation: Confirmation,
+    converter: Option<Arc<Converter>>,
+    /// See [`Converter::convert_message`].
+    is_in_segment: bool,
+}
+
+/// The rows of the last statement that returns any, with values in text form.
+#[derive(Default)]
+pub(crate) struct QueryResult {
+    column_count: usize,
+    values: Vec<Option<Bytes>>,
+}
+
+impl QueryResult {
+    pub fn get_row_count(&self) -> usize {
+        self.values.len() / self.column_count.max(1)
+    }
+
+    /// Returns `None` for NULL, and outside the result.
+    pub fn get_bytes(&self, row: usize, column: usize) -> Option<&[u8]> {
+        self.values.get(row * self.column_count + column).filter(|_| column < self.column_count)?.as_deref()
+    }
+
+    pub fn get_value(&self, row: usize, column: usize) -> Option<String> {
+        self.get_bytes(row, column).map(|bytes| String::from_utf8_lossy(bytes).into_owned())
+    }
+}
+
+impl Connection {
+    pub async fn open_for_queries(url: &PostgresUrl, application_name: &str) -> Result<Self> {
+        Self::open(url, application_name, "false").await
+    }
+
+    /// Opens a connection that accepts replication commands as well as SQL.
+    pub async fn open_for_replication(url: &PostgresUrl, application_name: &str) -> Result<Self> {
+        Self::open(url, application_name, "database").await.map_err(|error| {
+            SourceError::Setup(format!(
+                "cannot open a replication connection: {error}\n\
+                 It needs a role with the REPLICATION attribute (ALTER ROLE ... REPLICATION), a free slot under \
+                 max_wal_senders, and no connection pooler in between."
+            ))
+        })
+    }
+
+    async fn open(url: &PostgresUrl, application_name: &str, replication_mode: &str) -> Result<Self> {
+        let parameters = Parameters::parse(&url.0, |name| std::env::var(name).ok())
+            .map_err(|cause| SourceError::Setup(format!("invalid connection parameters for PostgreSQL: {cause}")))?;
+        let settings =
+            [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
+        let wire = startup::open_session(&parameters, &settings).await;
+        let wire = wire.map_err(|error| SourceError::Setup(error.to_string()))?;
+        let mut connection = Self {
+            wire,
+            confirmation: Confirmation::new(url, application_name),
+            converter: None,
+            is_in_segment: false,
+        };
+        connection.execute(SESSION_SETTINGS).await?;
+        connection.converter = Converter::read(&mut connection).await?;
+        Ok(connection)
+    }
+
+    /// After an error of the statement, the connection stays usable.
+    pub async fn execute(&mut self, sql: &str) -> Result<QueryResult> {
+        self.wire.send_messages(|output| frontend::query(sql, output)).await?;
+        let mut result = QueryResult::default();
+        let mut statement_error = None;
+        loop {
+            match self.wire.receive_message().await {
+                Ok(Message::RowDescription(_)) => result = QueryResult::default(),
+                Ok(Message::DataRow(body)) => {
+                    let mut ranges = body.ranges();
+                    result.column_count = ranges.size_hint().0;
+                    while let Some(range) = ranges.next()? {
+                        result.values.push(range.map(|range| body.buffer_bytes().slice(range)));
+                    }
+                }
+                Ok(Message::ReadyForQuery(_)) => return statement_error.map_or(Ok(result), Err),
+                Ok(_) => {}
+                Err(SourceError::Server(error)) if error.is_recoverable() => {
+                    statement_error = Some(SourceError::Server(error));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// As `execute`, for the rows of a table: text that has no UTF-8 form is returned as invalid UTF-8.
+    pub async fn fetch_rows(&mut self, sql: &str) -> Result<QueryResult> {
+        let Some(converter) = self.converter.clone() else { return self.execute(sql).await };
+        let mut result = self.execute(&format!("{UNCONVERTED_SQL}; {sql}; SET client_encoding = UTF8")).await?;
+        result.values.iter_mut().flatten().for_each(|value| *value = converter.convert_text(value.clone()));
+        Ok(result)
+    }
+
+    /// Returns whether another session waits for a lock on a table that this one has read. Writes queue behind it.
+    pub async fn is_blocking_others(&mut self) -> Result<bool> {
+        let sql = "SELECT FROM pg_locks
+            WHERE NOT granted AND locktype = 'relation' AND pg_backend_pid() = ANY(pg_blocking_pids(pid))";
+        self.query_json(&format!("SELECT to_json(EXISTS ({sql}))")).await
+    }
+
+    /// Starts the stream of `slot_name`. `options` are those of its output plugin.
+    pub async fn start_replication(&mut self, slot_name: &str, lsn: u64, options: &[(&str, &str)]) -> Result<()> {
+        if self.converter.is_some() {
+            self.execute(UNCONVERTED_SQL).await?;
+        }
+        let options: Vec<_> = options.iter().map(|(name, value)| format!("{name} {}", quote_literal(value))).collect();
+        let slot_name = quote_identifier(slot_name);
+        let command =
+            format!("START_REPLICATION SLOT {slot_name} LOGICAL {} ({})", format_lsn(lsn), options.join(", "));
+        self.wire.send_messages(|output| frontend::query(&command, output)).await?;
+        while !matches!(self.wire.receive_message().await?, Message::CopyOutResponse(_)) {}
+        Ok(())
+    }
+
+    /// Returns the next message of the replication stream. Cancellation-safe.
+    ///
+    /// An error that would recur at the same LSN asks for a reload, whose new slot starts after it.
+    pub async fn receive_copy_data(&mut self) -> Result<Bytes> {
+        loop {
+            let message = self.wire.receive_message().await.map_err(|error| match error {
+                SourceError::Server(error) if error.is_deterministic() => {
+                    Reload::new(format!("PostgreSQL cannot decode its WAL: {error}")).into()
+                }
+                error => error,
+            });
+            match message? {
+                Message::CopyData(body) => {
+                    let Some(converter) = &self.converter else { return Ok(body.into_bytes()) };
+                    return converter.convert_message(body.into_bytes(), &mut self.is_in_segment);
+                }
+                Message::ParameterStatus(_) => {}
+                _ => return Err(SourceError::Response("the replication stream has ended".to_owned())),
+            }
+        }
+    }
+
+    /// Resets `wal_sender_timeout`. Repeated calls advance the slot to `durable_lsn`, which may be 0.
+    pub async fn send_status(&mut self, durable_lsn: u64) -> Result<()> {
+        let mut flush_lsns = self.confirmation.poll_lsn(durable_lsn).into_iter().chain([0]);
+        let time_us = system_time_to_postgres_timestamp(SystemTime::now()) as u64;
+        let append_status = |flush_lsn: u64, output: &mut _| {
+            // The write, flush and apply LSNs, the time, and no request for a reply.
+            let status = [b"r", [0, flush_lsn, 0, time_us].map(u64::to_be_bytes).as_flattened(), &[0]].concat();
+            frontend::CopyData::new(&status[..]).map(|message| message.write(output))
+        };
+        self.wire.send_messages(|output| flush_lsns.try_for_each(|lsn| append_status(lsn, output))).await
+    }
+
+    /// Returns the first value of the last row.
+    pub async fn query_text(&mut self, sql: &str) -> Result<String> {
+        let result = self.execute(sql).await?;
+        get_text(&result, result.get_row_count().saturating_sub(1), 0)
+    }
+
+    pub async fn query_json<T: DeserializeOwned>(&mut self, sql: &str) -> Result<T> {
+        serde_json::from_str(&self.query_text(sql).await?).map_err(|error| SourceError::Response(error.to_string()))
+    }
+}
+
+pub(crate) fn get_text(result: &QueryResult, row: usize, column: usize) -> Result<String> {
+    result.get_value(row, column).ok_or_else(|| SourceError::Response(format!("row {row} has no column {column}")))
+}
+
+pub(crate) fn get_lsn(result: &QueryResult, column: usize) -> Result<u64> {
+    Ok(parse_lsn(&get_text(result, 0, column)?)?)
+}
+
+pub(crate) fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub(crate) fn format_id_array(ids: impl Iterator<Item = u32>) -> String {
+    format!("'{{{}}}'::oid[]", ids.map(|id| id.to_string()).collect::<Vec<_>>().join(","))
+}

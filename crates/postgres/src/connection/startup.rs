@@ -1,0 +1,216 @@
+//! Opens a session: chooses the host, negotiates TLS, and authenticates.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256};
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream};
+
+use super::parameters::{Host, Parameters};
+use super::tls::{compute_channel_binding, connect_tls};
+use super::wire::Wire;
+
+/// Unlike libpq's, these defaults notice a dead peer within about 15 s.
+const CONNECT_TIMEOUT_S: u32 = 10;
+const KEEPALIVE_IDLE_S: u32 = 5;
+const KEEPALIVE_INTERVAL_S: u32 = 2;
+const KEEPALIVE_COUNT: u32 = 5;
+const TCP_USER_TIMEOUT_MS: u32 = 15_000;
+
+/// Tries each host in order. `settings` are sent with the startup message.
+pub(super) async fn open_session(parameters: &Parameters, settings: &[(&str, &str)]) -> Result<Wire> {
+    let timeout = match parameters.get_integer("connect_timeout", CONNECT_TIMEOUT_S) {
+        0 => Duration::MAX,
+        seconds => Duration::from_secs(seconds.into()),
+    };
+    let mut errors = Vec::new();
+    for host in &parameters.hosts {
+        let startup = Startup { parameters, host, settings };
+        let result = tokio::time::timeout(timeout, startup.try_tls_modes()).await;
+        match result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}"))) {
+            Ok(wire) => return Ok(wire),
+            Err(error) => errors.push(format!("cannot connect to {}, port {}: {error:#}", host.address, host.port)),
+        }
+    }
+    bail!(errors.join("\n"))
+}
+
+struct Startup<'a> {
+    parameters: &'a Parameters,
+    host: &'a Host,
+    settings: &'a [(&'a str, &'a str)],
+}
+
+impl Startup<'_> {
+    async fn try_tls_modes(&self) -> Result<Wire> {
+        let Host { address, port, .. } = self.host;
+        if address.starts_with('/') {
+            let socket = UnixStream::connect(format!("{address}/.s.PGSQL.{port}")).await?;
+            return self.start_session(Wire::new(socket), None).await;
+        }
+        let mode = self.parameters.get_value("sslmode").unwrap_or_default();
+        let mut socket = self.connect_socket().await?;
+        let uses_tls = !matches!(mode, "disable" | "allow") && self.request_tls(&mut socket).await?;
+        ensure!(
+            uses_tls || matches!(mode, "disable" | "allow" | "prefer"),
+            "sslmode is {mode}, and the server has no TLS"
+        );
+        let first_error = match self.start_tcp_session(socket, uses_tls).await {
+            Err(error) if mode == "allow" || mode == "prefer" && uses_tls => error,
+            result => return result,
+        };
+        let mut socket = self.connect_socket().await?;
+        if !uses_tls && !self.request_tls(&mut socket).await? {
+            return Err(first_error);
+        }
+        let result = self.start_tcp_session(socket, !uses_tls).await;
+        result.with_context(|| format!("{first_error:#}; and {} TLS", if uses_tls { "without" } else { "with" }))
+    }
+
+    async fn connect_socket(&self) -> Result<TcpStream> {
+        let socket = TcpStream::connect((self.host.address.as_str(), self.host.port)).await?;
+        socket.set_nodelay(true)?;
+        // A value of 0 selects the system's default.
+        let find_value = |keyword, default| Some(self.parameters.get_integer(keyword, default)).filter(|&it| it != 0);
+        let mut keepalive = TcpKeepalive::new();
+        if let Some(seconds) = find_value("keepalives_idle", KEEPALIVE_IDLE_S) {
+            keepalive = keepalive.with_time(Duration::from_secs(seconds.into()));
+        }
+        if let Some(seconds) = find_value("keepalives_interval", KEEPALIVE_INTERVAL_S) {
+            keepalive = keepalive.with_interval(Duration::from_secs(seconds.into()));
+        }
+        if let Some(count) = find_value("keepalives_count", KEEPALIVE_COUNT) {
+            keepalive = keepalive.with_retries(count);
+        }
+        if find_value("keepalives", 1).is_some() {
+            SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        }
+        #[cfg(target_os = "linux")]
+        SockRef::from(&socket).set_tcp_user_timeout(
+            find_value("tcp_user_timeout", TCP_USER_TIMEOUT_MS).map(|value| Duration::from_millis(value.into())),
+        )?;
+        Ok(socket)
+    }
+
+    /// Returns whether the server expects a TLS handshake. Reads one byte, so that no later one bypasses TLS.
+    async fn request_tls(&self, socket: &mut TcpStream) -> Result<bool> {
+        if self.parameters.get_value("sslnegotiation") == Some("direct") {
+            return Ok(true);
+        }
+        let mut request = BytesMut::new();
+        frontend::ssl_request(&mut request);
+        socket.write_all(&request).await?;
+        match socket.read_u8().await? {
+            b'S' => Ok(true),
+            b'N' => Ok(false),
+            byte => bail!("the server answered the request for TLS with byte {byte:#04x}"),
+        }
+    }
+
+    async fn start_tcp_session(&self, socket: TcpStream, uses_tls: bool) -> Result<Wire> {
+        if !uses_tls {
+            return self.start_session(Wire::new(socket), None).await;
+        }
+        let socket = connect_tls(socket, self.parameters, self.host).await?;
+        let binding = compute_channel_binding(&socket);
+        self.start_session(Wire::new(socket), binding).await
+    }
+
+    async fn start_session(&self, mut wire: Wire, channel_binding: Option<Vec<u8>>) -> Result<Wire> {
+        let Parameters { user, database, settings, .. } = self.parameters;
+        let mut fields = vec![("user", user.as_str()), ("database", database)];
+        fields.extend(self.parameters.get_value("options").map(|options| ("options", options)));
+        fields.extend(settings.iter().map(|(name, value)| (*name, value.as_str())));
+        fields.extend(self.settings);
+        wire.send_messages(|output| frontend::startup_message(fields, output)).await?;
+        self.authenticate_user(&mut wire, channel_binding).await?;
+
+        let mut status = BTreeMap::new();
+        loop {
+            match wire.receive_message().await? {
+                Message::ParameterStatus(body) => {
+                    _ = status.insert(body.name()?.to_owned(), body.value().is_ok_and(|it| it == "on"))
+                }
+                Message::BackendKeyData(_) => {}
+                Message::ReadyForQuery(_) => break,
+                _ => bail!("the server sent an unexpected message after authentication"),
+            }
+        }
+        let is_on = |name: &str| status.get(name) == Some(&true);
+        match self.parameters.get_value("target_session_attrs") {
+            Some("primary" | "read-write") if is_on("in_hot_standby") => bail!("the server is a standby"),
+            Some("read-write") if is_on("default_transaction_read_only") => bail!("the session is read-only"),
+            _ => Ok(wire),
+        }
+    }
+
+    /// Checks the server's method against `require_auth` and `channel_binding` before it sends any secret.
+    async fn authenticate_user(&self, wire: &mut Wire, channel_binding: Option<Vec<u8>>) -> Result<()> {
+        let binding_mode = self.parameters.get_value("channel_binding");
+        let channel_binding = channel_binding.filter(|_| binding_mode != Some("disable"));
+        let request = wire.receive_message().await?;
+        let (method, is_bound) = match &request {
+            Message::AuthenticationOk => ("none", false),
+            Message::AuthenticationCleartextPassword => ("password", false),
+            Message::AuthenticationMd5Password(_) => ("md5", false),
+            Message::AuthenticationSasl(body)
+                if body.mechanisms().any(|name| Ok(name.starts_with(SCRAM_SHA_256)))? =>
+            {
+                (
+                    "scram-sha-256",
+                    channel_binding.is_some() && body.mechanisms().any(|name| Ok(name == SCRAM_SHA_256_PLUS))?,
+                )
+            }
+            _ => bail!("the server asks for an authentication method other than SCRAM, md5, password and cert"),
+        };
+        let is_allowed = self.parameters.is_method_allowed(method).map_err(anyhow::Error::msg)?;
+        ensure!(is_allowed, "the server's authentication method is {method}, which require_auth excludes");
+        ensure!(
+            is_bound || binding_mode != Some("require"),
+            "channel_binding is require, and the server's authentication method {method} has no binding to a TLS connection"
+        );
+        if method == "none" {
+            return Ok(());
+        }
+        let mut password = self.parameters.find_password(self.host).map_err(anyhow::Error::msg)?;
+        if let Message::AuthenticationMd5Password(body) = &request {
+            password = md5_hash(self.parameters.user.as_bytes(), password.as_bytes(), body.salt());
+        }
+        if let Message::AuthenticationSasl(_) = request {
+            let (mechanism, binding) = match channel_binding {
+                Some(hash) if is_bound => (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(hash)),
+                Some(_) => (SCRAM_SHA_256, ChannelBinding::unrequested()),
+                None => (SCRAM_SHA_256, ChannelBinding::unsupported()),
+            };
+            exchange_scram(wire, mechanism, ScramSha256::new(password.as_bytes(), binding)).await?;
+        } else {
+            wire.send_messages(|output| frontend::password_message(password.as_bytes(), output)).await?;
+        }
+        ensure!(
+            matches!(wire.receive_message().await?, Message::AuthenticationOk),
+            "the server did not accept the password"
+        );
+        Ok(())
+    }
+}
+
+async fn exchange_scram(wire: &mut Wire, mechanism: &str, mut scram: ScramSha256) -> Result<()> {
+    wire.send_messages(|output| frontend::sasl_initial_response(mechanism, scram.message(), output)).await?;
+    let Message::AuthenticationSaslContinue(body) = wire.receive_message().await? else {
+        bail!("the server did not continue the SCRAM exchange")
+    };
+    scram.update(body.data())?;
+    wire.send_messages(|output| frontend::sasl_response(scram.message(), output)).await?;
+    let Message::AuthenticationSaslFinal(body) = wire.receive_message().await? else {
+        bail!("the server did not finish the SCRAM exchange")
+    };
+    Ok(scram.finish(body.data())?)
+}

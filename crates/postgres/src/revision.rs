@@ -1,0 +1,200 @@
+//! Decides whether a table's stored rows are still exact after a change of the catalog.
+//!
+//! Row versions in the catalog reveal a change even after it was reverted, but most changes of a column's row leave its
+//! values alone. PostgreSQL changes values without a replication message only by rewriting the table, which gives it a
+//! new file, and only for a column whose row it updates. So a column is suspect if both have happened between two
+//! observations. The compared state moves with each observation, so a `SET DEFAULT` and a later `TRUNCATE` are no match.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use livejoin_data::{DataType, Row};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Relation;
+use crate::mapping::TableMapping;
+
+/// Everything that the stored rows of one table depend on, at one observation of the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TableRevision {
+    relation_id: u32,
+    /// Of the primary key constraint, the publication and the event trigger.
+    dependency_revision: String,
+    primary_key: Vec<usize>,
+    partition_column: Option<usize>,
+    stream_count: u32,
+    /// The table, and the partitions whose rows are stored.
+    pub relations: BTreeMap<u32, RelationRevision>,
+    /// The stored columns, by index.
+    pub columns: BTreeMap<usize, ColumnRevision>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RelationRevision {
+    attachment_xid: Option<String>,
+    revision: String,
+    /// `None` for a partitioned table.
+    pub file_id: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ColumnRevision {
+    name: String,
+    /// Without the modifiers and labels, which limit values but do not affect their encoding.
+    data_type: DataType,
+    /// The id of an enum, or of a type that is read as text.
+    type_id: Option<u32>,
+    /// Stays true, since the stream may still have NULLs from before a `SET NOT NULL`.
+    pub is_nullable: bool,
+    /// Whether an unreadable value was stored since the table was copied. A later query may be unable to look rows up by the column.
+    #[serde(default)]
+    has_unreadable_value: bool,
+    /// The version of the column's catalog row, then the ids of its generation expressions in ascending order.
+    revision: String,
+    /// The versions of an enum's labels in the order of their creation, or the setting that selects the text form.
+    type_revision: Option<String>,
+}
+
+impl From<&Relation> for RelationRevision {
+    fn from(relation: &Relation) -> Self {
+        Self {
+            attachment_xid: relation.attachment_xid.clone(),
+            revision: relation.revision.clone(),
+            file_id: relation.file_id,
+        }
+    }
+}
+
+impl TableRevision {
+    pub fn new(mapping: &TableMapping) -> Self {
+        let TableMapping { table, upstream, .. } = mapping;
+        let describe_column = |index: usize| {
+            let column = upstream.get_column(index);
+            let is_built_in = column.data_type.labels.is_none() && column.data_type.resolve_type().is_some();
+            let revision = ColumnRevision {
+                name: column.name.clone(),
+                data_type: table.columns[index].data_type.remove_constraints(),
+                type_id: (!is_built_in).then_some(column.data_type.id),
+                is_nullable: column.is_nullable,
+                has_unreadable_value: false,
+                revision: column.revision.clone(),
+                type_revision: column.data_type.revision.clone(),
+            };
+            (index, revision)
+        };
+        Self {
+            relation_id: upstream.id,
+            dependency_revision: upstream.dependency_revision.clone(),
+            primary_key: table.primary_key.clone(),
+            partition_column: table.partition_column,
+            stream_count: mapping.stream_count,
+            relations: upstream.relations.iter().map(|relation| (relation.id, relation.into())).collect(),
+            columns: mapping.list_stored_columns().map(describe_column).collect(),
+        }
+    }
+
+    /// Returns the revision that rows stored under `self` have under `mapping`, or why they are not exact there.
+    ///
+    /// The result lacks new partitions: only the stream can tell whether they started empty.
+    pub fn advance_to(&self, mapping: &TableMapping) -> Result<Self, String> {
+        mapping.check_replicable()?;
+        let mut next = Self::new(mapping);
+        if next.relation_id != self.relation_id {
+            return Err("its name refers to another table".to_owned());
+        }
+        if next.primary_key != self.primary_key || next.dependency_revision != self.dependency_revision {
+            return Err("its primary key, the publication or the event trigger has changed".to_owned());
+        }
+        if next.partition_column != self.partition_column || next.stream_count != self.stream_count {
+            return Err("its partitioning in livejoin.toml has changed".to_owned());
+        }
+        next.relations.retain(|id, _| self.relations.contains_key(id));
+        let mut is_rewritten = true;
+        for (id, old) in &self.relations {
+            match next.relations.get(id) {
+                Some(new) if new.attachment_xid != old.attachment_xid => {
+                    return Err(format!("partition {id} was detached"));
+                }
+                Some(new) if new.revision != old.revision => {
+                    return Err(format!("relation {id} was renamed, moved, given another owner or published anew"));
+                }
+                // A change of a column's type rewrites every partition.
+                Some(new) => is_rewritten &= new.file_id.is_none() || new.file_id != old.file_id,
+                None => return Err(format!("partition {id} was detached or dropped")),
+            }
+        }
+        for (index, new) in &mut next.columns {
+            let old = self.columns.get(index).ok_or_else(|| format!("column \"{}\" is not stored", new.name))?;
+            if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index).is_name_reused)
+            {
+                return Err(format!("column \"{}\" {change}", old.name));
+            }
+            new.is_nullable |= old.is_nullable;
+            new.has_unreadable_value = old.has_unreadable_value;
+            new.check_readable(*index, mapping)?;
+        }
+        Ok(next)
+    }
+
+    pub fn has_unreadable_values(&self) -> bool {
+        self.columns.values().any(|column| column.has_unreadable_value)
+    }
+
+    /// Records the unreadable values of `row`, which is about to be stored. Fails if `mapping` looks rows up by one,
+    /// which can happen if `row` was encoded under an earlier mapping. Returns whether `row` has the table's first.
+    pub fn record_unreadable_values(self: &mut Arc<Self>, mapping: &TableMapping, row: &[u8]) -> Result<bool, String> {
+        let mut is_first = false;
+        for (index, _) in Row::new(row).iter_encoded().enumerate().filter(|(_, value)| value.is_unreadable()) {
+            is_first |= !self.has_unreadable_values();
+            if let Some(column) = Arc::make_mut(self).columns.get_mut(&index) {
+                column.has_unreadable_value = true;
+                column.check_readable(index, mapping)?;
+            }
+        }
+        Ok(is_first)
+    }
+}
+
+impl ColumnRevision {
+    fn check_readable(&self, index: usize, mapping: &TableMapping) -> Result<(), String> {
+        if self.has_unreadable_value && mapping.requires_readable_values(index) {
+            return Err(format!(
+                "column \"{}\" has had an unreadable value, and a query looks rows up by it",
+                self.name
+            ));
+        }
+        Ok(())
+    }
+
+    fn find_change(&self, old: &Self, is_table_rewritten: bool, is_name_reused: bool) -> Option<&'static str> {
+        let (new_xmin, new_expressions) = self.revision.split_once(' ').unwrap_or((&self.revision, ""));
+        let (old_xmin, old_expressions) = old.revision.split_once(' ').unwrap_or((&old.revision, ""));
+        let is_enum = matches!(self.data_type.get_element_type().unwrap_or(&self.data_type), DataType::Enum(_));
+        let has_same_text_form = match (&self.type_revision, &old.type_revision) {
+            (Some(new), Some(old)) if is_enum => is_list_extended(new, old),
+            (_, None) if is_enum => true,
+            (new, old) => new == old,
+        };
+        if self.name != old.name {
+            Some("was renamed")
+        } else if is_name_reused && new_xmin != old_xmin {
+            Some("may have swapped its name with another column, and swapped back")
+        } else if self.data_type != old.data_type || self.type_id != old.type_id {
+            Some("has another type")
+        } else if is_table_rewritten && new_xmin != old_xmin {
+            Some("was altered, and the table was rewritten")
+        } else if !is_list_extended(new_expressions, old_expressions) {
+            Some("has another generation expression")
+        } else if !has_same_text_form {
+            Some("has a renamed enum label or another text form")
+        } else {
+            None
+        }
+    }
+}
+
+/// Returns whether the words of `list` start with those of `prefix`.
+fn is_list_extended(list: &str, prefix: &str) -> bool {
+    let mut words = list.split_whitespace();
+    prefix.split_whitespace().all(|word| words.next() == Some(word))
+}

@@ -1,0 +1,183 @@
+//! Checks the catalog before each batch, and compiles the application again when the catalog or its files have changed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use livejoin_data::Schema;
+use livejoin_sql::ApplicationSource;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::SessionConfig;
+use super::link::SourceLink;
+use super::publication::list_needed_relation_ids;
+use super::revert_guard::TableStates;
+use super::schema_guard::SchemaGuard;
+use crate::catalog::Catalog;
+use crate::connection::Connection;
+use crate::error::{Result, SourceError};
+use crate::mapping::Mapping;
+use crate::settings::UpstreamSettings;
+use crate::setup::LOCK_NOT_AVAILABLE;
+use crate::shadowing;
+use crate::source::{CompiledSources, Sources};
+use crate::tables::CatalogCheck;
+
+/// The guard does not watch a table that is missing, or a privilege. So while a query or a table has an error, the
+/// catalog is read periodically: at most once per this interval, and for at most one part in this many of the time.
+const RETRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
+const RETRY_DURATION_FACTOR: u32 = 10;
+
+/// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
+const LOCK_TIMEOUT_SQL: &str = "SET lock_timeout = 100";
+
+pub(super) struct CatalogWatcher {
+    guard: SchemaGuard,
+    /// When to read the catalog although the guard reports no change.
+    read_at: Option<Instant>,
+    /// Set while a lock keeps the catalog from being read.
+    is_blocked: bool,
+    /// Those of the current application.
+    pub settings: watch::Sender<UpstreamSettings>,
+    pub needed_relation_ids: watch::Sender<BTreeSet<u32>>,
+}
+
+impl CatalogWatcher {
+    pub fn new(guard: SchemaGuard, sources: &CompiledSources) -> Self {
+        let read_at = sources.has_error().then(|| Instant::now() + RETRY_INTERVAL_MIN);
+        Self {
+            guard,
+            read_at,
+            is_blocked: false,
+            settings: watch::Sender::new(sources.current.settings.clone()),
+            needed_relation_ids: watch::Sender::new(list_needed_relation_ids(sources)),
+        }
+    }
+
+    /// Makes the next check compile the source's newest files.
+    pub fn request_read(&mut self) {
+        self.read_at = Some(Instant::now());
+    }
+
+    pub fn is_read_due(&self) -> bool {
+        self.read_at.is_some_and(|time| time <= Instant::now())
+    }
+
+    /// Brings the source's view of the catalog up to every commit that was flushed before this call.
+    pub async fn check_catalog(
+        &mut self,
+        connection: &mut Connection,
+        link: &SourceLink,
+        config: &SessionConfig,
+    ) -> Result<CatalogCheck> {
+        let outcome = self.guard.check_catalog(connection).await?;
+        let mut check = outcome.check;
+        self.report_reverts(link).await?;
+        if outcome.has_changed && !self.is_blocked || self.is_read_due() {
+            self.read_catalog(connection, link, config).await?;
+            self.report_reverts(link).await?;
+        }
+        if self.is_blocked {
+            check.altered_table_ids.extend(self.guard.list_changed_tables(connection).await?);
+        }
+        Ok(check)
+    }
+
+    async fn report_reverts(&mut self, link: &SourceLink) -> Result<()> {
+        let (suspects, states) = (self.guard.reverts.take_suspects(), self.guard.reverts.take_update());
+        if suspects.is_empty() && states.is_none() {
+            return Ok(());
+        }
+        link.call(move |ingest| {
+            suspects.into_iter().for_each(|(relation_id, cause)| ingest.discard_table(relation_id, cause));
+            states.into_iter().for_each(|states| ingest.set_table_states(states));
+        })
+        .await
+    }
+
+    async fn read_catalog(
+        &mut self,
+        connection: &mut Connection,
+        link: &SourceLink,
+        config: &SessionConfig,
+    ) -> Result<()> {
+        let started_at = Instant::now();
+        let (sources, schema) = link.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
+        connection.execute(LOCK_TIMEOUT_SQL).await?;
+        let result =
+            compile_sources(connection, config, &sources, &schema, self.guard.reverts.get_states().clone()).await;
+        self.is_blocked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
+        if self.is_blocked {
+            connection.execute("ROLLBACK").await?;
+        }
+        connection.execute("SET lock_timeout = 0").await?;
+        let retry_at = Instant::now() + RETRY_INTERVAL_MIN.max(RETRY_DURATION_FACTOR * started_at.elapsed());
+        if self.is_blocked {
+            self.read_at = Some(retry_at);
+            return Ok(());
+        }
+        let (sources, guard) = result?;
+        self.read_at = sources.has_error().then_some(retry_at);
+        self.settings.send_replace(sources.current.settings.clone());
+        let needed_ids = list_needed_relation_ids(&sources);
+        if *self.needed_relation_ids.borrow() != needed_ids {
+            self.needed_relation_ids.send_replace(needed_ids);
+        }
+        link.call(move |ingest| ingest.set_sources(sources)).await??;
+        self.guard.replace_with(connection, guard).await
+    }
+}
+
+/// Compiles `sources` against one snapshot of the catalog, and reads the guard of that snapshot.
+pub(super) async fn compile_sources(
+    connection: &mut Connection,
+    config: &SessionConfig,
+    sources: &Sources,
+    previous: &Schema,
+    table_states: TableStates,
+) -> Result<(CompiledSources, SchemaGuard)> {
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+    let current = read_mapping(connection, config, &sources.current, previous, sources.is_first_deploy).await?;
+    let mut target = None;
+    if let Some((id, source)) = &sources.target {
+        connection.execute("SAVEPOINT target").await?;
+        target = Some((*id, separate_refusal(read_mapping(connection, config, source, previous, true).await)?));
+        connection.execute("ROLLBACK TO target").await?;
+    }
+    let target_tables = target.iter().flat_map(|(_, result)| result).flat_map(|mapping| &mapping.tables);
+    let tables: Vec<_> = current.tables.iter().chain(target_tables).cloned().collect();
+    let guard = SchemaGuard::read(connection, &tables, &config.slot_name, table_states).await?;
+    connection.execute("COMMIT").await?;
+
+    shadowing::check_queries(connection, &current.application).await?;
+    if let Some((_, result @ Ok(_))) = &mut target {
+        let mapping = result.clone().expect("the pattern has matched");
+        *result = separate_refusal(shadowing::check_queries(connection, &mapping.application).await.map(|()| mapping))?;
+    }
+    Ok((CompiledSources { current, target }, guard))
+}
+
+/// Separates the errors of the files, which fail a deploy, from those of the connection, which end the session.
+fn separate_refusal<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Err(SourceError::Setup(message)) => Ok(Err(message)),
+        Err(error) if error.get_sql_state().is_some_and(|state| state != LOCK_NOT_AVAILABLE) => {
+            Ok(Err(error.to_string()))
+        }
+        result => result.map(Ok),
+    }
+}
+
+/// With `is_strict`, every query has to compile.
+pub(super) async fn read_mapping(
+    connection: &mut Connection,
+    config: &SessionConfig,
+    source: &ApplicationSource,
+    previous: &Schema,
+    is_strict: bool,
+) -> Result<Arc<Mapping>> {
+    let catalog = Catalog::read(connection, &config.slot_name, source).await?;
+    let build_mapping = if is_strict { Mapping::build } else { Mapping::build_partial };
+    build_mapping(catalog, source, previous).map(Arc::new)
+}

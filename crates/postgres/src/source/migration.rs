@@ -1,0 +1,150 @@
+//! The calls by which a session reports catalog changes, copies single tables and deploys applications.
+
+use std::sync::Arc;
+
+use livejoin_data::TableId;
+use livejoin_progress::Version;
+use livejoin_sql::ApplicationSource;
+
+use super::checkpoint::{StoredTable, TableState};
+use super::deployment::{DeployId, Sources};
+use super::ingest::Ingest;
+use crate::error::Reload;
+use crate::mapping::{Mapping, TableMapping};
+use crate::tables::{CopiedRow, CopySnapshot, Mappings};
+
+/// The session pauses a copy while the log lacks this many of its rows.
+const PENDING_ROW_COUNT_MAX: usize = 50_000;
+
+/// `Sources`, compiled against one state of the catalog.
+pub(crate) struct CompiledSources {
+    pub current: Arc<Mapping>,
+    pub target: Option<(DeployId, Result<Arc<Mapping>, String>)>,
+}
+
+impl CompiledSources {
+    /// Returns whether a query does not compile, or a table cannot be replicated.
+    pub fn has_error(&self) -> bool {
+        self.current.find_error().is_some() || self.target.as_ref().is_some_and(|(_, result)| result.is_err())
+    }
+}
+
+pub(crate) enum BackfillStart {
+    /// The session reads the rows of its snapshot with this mapping, and passes them on under this id.
+    Started(TableId, Arc<TableMapping>),
+    /// The stream has delivered a commit that the snapshot does not see yet.
+    SnapshotTooOld,
+    /// The table has changed, or needs no copy any more.
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CopyState {
+    /// With the number of rows that it accepts at once.
+    AcceptsRows(usize),
+    Full,
+    Discarded,
+}
+
+impl Ingest<'_> {
+    pub fn take_sources(&mut self) -> Sources {
+        self.active.deployment.has_new_sources = false;
+        self.active.deployment.get_sources(self.replica.get_application().is_none())
+    }
+
+    /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile.
+    pub(super) fn accept_sources(&mut self, sources: CompiledSources) -> Mappings {
+        let deployment = &mut self.active.deployment;
+        let result =
+            sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
+        let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
+        deployment.directory_error.take_if(|_| target.is_some());
+        Mappings { current: sources.current, target }
+    }
+
+    /// Continues the stream with a newer catalog or other files. Must precede the messages that the catalog covers.
+    pub fn set_sources(&mut self, sources: CompiledSources) -> Result<(), Reload> {
+        self.active.get_snapshot_mut().check_publication(&sources.current)?;
+        let mappings = self.accept_sources(sources);
+        self.active.get_stream_mut().tables.set_mappings(self.replica, mappings);
+        Ok(())
+    }
+
+    /// Discards the rows of the table that has `relation_id` in PostgreSQL.
+    pub fn discard_table(&mut self, relation_id: u32, cause: &str) {
+        self.active.get_stream_mut().tables.discard_table(self.replica, relation_id, cause);
+        self.active.update_revisions();
+    }
+
+    pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
+        self.clear_target();
+        self.active.deployment.request_deploy(source)
+    }
+
+    pub fn take_deploy_outcome(&mut self, id: DeployId) -> Option<Result<Version, String>> {
+        self.active.deployment.take_outcome(id, self.writer.get_committed_state().head.version)
+    }
+
+    fn clear_target(&mut self) {
+        if let Some(stream) = &mut self.active.stream {
+            stream.tables.clear_target(self.replica);
+        }
+    }
+
+    /// Reports that the table of `mapping` cannot be copied until an operator acts. That fails a deploy which needs it.
+    pub fn report_copy_failure(&mut self, mapping: &TableMapping, error: String) {
+        if self.active.get_stream_mut().tables.is_needed_by_target(mapping) {
+            self.active.deployment.fail_deploy(error);
+            // The directory is tried again.
+            self.active.deployment.has_new_sources = true;
+            self.clear_target();
+        } else {
+            self.active.get_stream_mut().tables.set_copy_error(mapping, error);
+        }
+    }
+
+    pub fn list_missing_tables(&mut self) -> Vec<Arc<TableMapping>> {
+        // Before the session's first commit, its history is not proven.
+        let stream = self.active.get_stream_mut();
+        if stream.is_adopted() { stream.tables.list_missing_tables() } else { Vec::new() }
+    }
+
+    /// No batch may be applied between taking `snapshot` and this call. Every transaction that changed the table before
+    /// it was published, or before this session, must have ended before `snapshot`.
+    pub fn start_backfill(&mut self, requested: &TableMapping, snapshot: CopySnapshot) -> BackfillStart {
+        let (stream, origin) = (self.active.stream.as_mut(), &mut self.active.origin);
+        let tables = &mut stream.expect("the session has started its stream").tables;
+        if !tables.is_snapshot_current(requested, &snapshot) {
+            return BackfillStart::SnapshotTooOld;
+        }
+        let Some((id, mapping)) = tables.start_backfill(self.replica, origin, requested, snapshot) else {
+            return BackfillStart::Cancelled;
+        };
+        origin.stored_tables.push(StoredTable { id, stream_count: mapping.stream_count, state: TableState::Live });
+        self.active.is_origin_changed = true;
+        self.metrics.table_copies.inc();
+        BackfillStart::Started(id, mapping)
+    }
+
+    pub fn get_copy_state(&mut self, id: TableId) -> CopyState {
+        match self.active.get_stream_mut().tables.get_pending_count(id) {
+            Some(..PENDING_ROW_COUNT_MAX) if self.has_disk_capacity() => {
+                CopyState::AcceptsRows(self.get_fetch_row_count())
+            }
+            Some(_) => CopyState::Full,
+            None => CopyState::Discarded,
+        }
+    }
+
+    pub fn add_copied_rows(&mut self, id: TableId, rows: &[CopiedRow]) {
+        self.metrics.snapshot_rows.inc_by(rows.len() as u64);
+        let started_at = self.environment.get_time();
+        self.active.get_stream_mut().tables.add_copied_rows(self.replica, id, rows);
+        self.active.fetch_size.record_step(self.environment.get_time() - started_at);
+    }
+
+    /// `result` tells whether the session has read every row of the snapshot.
+    pub fn finish_copy(&mut self, id: TableId, result: Result<(), String>) {
+        self.active.get_stream_mut().tables.finish_copy(self.replica, id, result);
+    }
+}

@@ -1,0 +1,44 @@
+//! Derives the time that `now()` returns from PostgreSQL's commit timestamps.
+//!
+//! A transaction commits after its own `now()`, so a row with `DEFAULT now()` is never in the future at its version. A tick is
+//! a marker, which has a position and a timestamp like any commit. The source's own clock only decides when to request one.
+
+use std::time::Instant;
+
+use livejoin_writer::TICK_INTERVAL;
+
+use super::ingest::Ingest;
+use crate::decoder::Commit;
+
+/// 2000-01-01, from which PostgreSQL counts.
+const POSTGRES_EPOCH_UNIX_US: i64 = 946_684_800_000_000;
+
+/// When the source last received a commit or requested a tick.
+#[derive(Default)]
+pub(super) struct TickTimer(Option<Instant>);
+
+impl Commit {
+    pub(super) fn get_unix_time_us(&self) -> i64 {
+        self.time_us + POSTGRES_EPOCH_UNIX_US
+    }
+}
+
+impl Ingest<'_> {
+    /// Gives the writer's newest commit the time of `commit`, if a query reads it.
+    pub(super) fn write_commit_time(&mut self, commit: &Commit) {
+        if self.replica.has_clock_readers() {
+            self.replica.advance_clock(self.writer, commit.get_unix_time_us());
+            self.active.tick_timer.0 = Some(self.environment.get_time());
+        }
+    }
+
+    /// Returns true at most once per `TICK_INTERVAL`.
+    pub(super) fn take_tick_request(&mut self) -> bool {
+        let (now, timer) = (self.environment.get_time(), &mut self.active.tick_timer.0);
+        let is_due = self.replica.has_clock_readers() && timer.is_none_or(|time| now >= time + TICK_INTERVAL);
+        if is_due {
+            *timer = Some(now);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,62 @@
+//! Tests whether a standby could take over: it must reach the log's database, and its queries must compile there.
+//!
+//! The check commits nothing, so it cannot disturb the active source.
+
+use std::time::Duration;
+
+use livejoin_data::Schema;
+use livejoin_runtime::RemoteHandle;
+use livejoin_sql::ApplicationSource;
+
+use crate::catalog::Catalog;
+use crate::connection::{Connection, PostgresUrl};
+use crate::error::{Result, SourceError};
+use crate::mapping::Mapping;
+use crate::setup::{SlotName, check_server};
+use crate::shadowing;
+use crate::source::Source;
+
+const APPLICATION_NAME: &str = "livejoin-standby";
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const FAILED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(crate) struct StandbyCheck {
+    pub url: PostgresUrl,
+    pub slot_name: SlotName,
+    pub source: ApplicationSource,
+}
+
+impl StandbyCheck {
+    /// Reports a result to the source periodically, while it is a standby. Returns when the node has stopped.
+    pub async fn repeat_checks(self, handle: RemoteHandle<Source>) {
+        while let Ok(needs_check) = handle.call(|source, _| source.needs_standby_check()).await {
+            if !needs_check {
+                tokio::time::sleep(STATE_POLL_INTERVAL).await;
+                continue;
+            }
+            let result = match tokio::time::timeout(CHECK_TIMEOUT, self.check_upstream()).await {
+                Ok(result) => result.map_err(|error| error.to_string()),
+                Err(_) => Err(format!("PostgreSQL did not answer within {CHECK_TIMEOUT:?}")),
+            };
+            let interval = if result.is_ok() { CHECK_INTERVAL } else { FAILED_CHECK_INTERVAL };
+            _ = handle.send(move |source, _| source.set_standby_check(result)).await;
+            tokio::time::sleep(interval).await;
+        }
+    }
+
+    async fn check_upstream(&self) -> Result<()> {
+        let mut connection = Connection::open_for_queries(&self.url, APPLICATION_NAME).await?;
+        if check_server(&mut connection, &self.slot_name).await?.is_none() {
+            let name = self.slot_name.as_str();
+            return Err(SourceError::Setup(format!(
+                "slot \"{name}\" does not exist; --postgres and --postgres-slot must be those of the active source"
+            )));
+        }
+        Connection::open_for_replication(&self.url, APPLICATION_NAME).await?;
+        let catalog = Catalog::read(&mut connection, &self.slot_name, &self.source).await?;
+        let mapping = Mapping::build(catalog, &self.source, &Schema::default())?;
+        shadowing::check_queries(&mut connection, &mapping.application).await
+    }
+}

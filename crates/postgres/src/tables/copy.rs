@@ -1,0 +1,475 @@
+//! The rows of one PostgreSQL table under one table id, and the changes that are on their way there.
+//!
+//! A transaction's writes normally wait in memory, and reach the replica and the log with its commit. A backfill, and a
+//! transaction that is too large for that, *spill*: they write to the replica at once, through a [`TableStage`]. From
+//! the commit of a spilled transaction until the stage is flushed, the copy is *behind*, and no query may read it.
+//!
+//! An `Err` names why the rows can no longer be made exact. The owner then discards the copy.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::sync::Arc;
+
+use livejoin_data::{Bump, Change, Row, StreamId, TableId};
+use livejoin_writer::{LogWriter, PartitionedRow, Replica, RowAccess, RowStore, TableStage};
+use pg_walstream::ColumnInfo;
+use rustc_hash::FxHashMap;
+
+use super::backfill::{Backfill, CopySnapshot};
+use super::layout::TupleLayout;
+use super::membership::UnconfirmedPartitions;
+use super::writes::{ROW_OVERHEAD_BYTES, TableWrites, Write};
+use crate::decoder::{Commit, RowChange, TransactionId};
+use crate::event_trigger::RelationReport;
+use crate::mapping::TableMapping;
+use crate::revision::TableRevision;
+use crate::rows::Cell;
+use crate::visibility::XidSnapshot;
+
+/// A transaction that changes more rows of one table is staged. Otherwise it is one record for the engines.
+const BUFFERED_ROW_COUNT_MAX: usize = 50_000;
+
+/// A row of a snapshot.
+pub(crate) struct CopiedRow {
+    pub key: Vec<u8>,
+    pub row: Vec<u8>,
+}
+
+impl CopiedRow {
+    /// Prefetches the next `rows` of `table`, if `index` starts a batch.
+    pub fn prefetch_batch(replica: &Replica, table: TableId, rows: &[Self], index: usize) {
+        if index.is_multiple_of(RowStore::PREFETCH_ROW_COUNT) {
+            let batch = rows[index..].iter().take(RowStore::PREFETCH_ROW_COUNT);
+            replica.get_store().prefetch_rows(batch.map(|row| RowAccess {
+                table,
+                key: &row.key,
+                insert_partition: None,
+            }));
+        }
+    }
+}
+
+pub(super) struct TableCopy {
+    pub id: TableId,
+    /// Whether the deployed application names it. Otherwise it is staged, to replace the live copy.
+    pub is_live: bool,
+    /// See `Table::original_id`.
+    pub original_id: Option<TableId>,
+    pub mapping: Arc<TableMapping>,
+    pub revision: Arc<TableRevision>,
+    unconfirmed_partitions: UnconfirmedPartitions,
+    layouts: FxHashMap<u32, TupleLayout>,
+    /// By the id of the open transaction.
+    buffers: BTreeMap<u32, TableWrites>,
+    /// The writes of the newest commit that the replica and the log still lack.
+    committed_writes: btree_map::IntoIter<Vec<u8>, Write>,
+    /// Buffers on their way to `stage`. Like `committed_writes`, they are applied before the next message.
+    spilled_writes: Vec<btree_map::IntoIter<Vec<u8>, Write>>,
+    /// The open transactions that have written to `stage`.
+    spilled_xids: BTreeSet<u32>,
+    stage: Option<TableStage>,
+    backfill: Option<Backfill>,
+    is_behind: bool,
+    /// Whether `stage` has a truncation, which the router does not see.
+    is_truncated: bool,
+    /// Whether a row has had the table's first unreadable value since the last commit.
+    has_first_unreadable_value: bool,
+}
+
+impl TableCopy {
+    /// Creates the live copy whose rows the replica has under `id`.
+    pub fn new(id: TableId, mapping: Arc<TableMapping>, revision: TableRevision) -> Self {
+        Self {
+            id,
+            is_live: true,
+            original_id: None,
+            mapping,
+            revision: Arc::new(revision),
+            unconfirmed_partitions: UnconfirmedPartitions::default(),
+            layouts: FxHashMap::default(),
+            buffers: BTreeMap::new(),
+            committed_writes: Default::default(),
+            spilled_writes: Vec::new(),
+            spilled_xids: BTreeSet::new(),
+            stage: None,
+            backfill: None,
+            is_behind: false,
+            is_truncated: false,
+            has_first_unreadable_value: false,
+        }
+    }
+
+    pub fn start_backfill(
+        replica: &mut Replica,
+        id: TableId,
+        mapping: Arc<TableMapping>,
+        snapshot: CopySnapshot,
+    ) -> Self {
+        Self {
+            is_live: false,
+            stage: Some(TableStage::start_backfill(replica, id, mapping.stream_count)),
+            backfill: Some(Backfill::new(snapshot)),
+            is_behind: true,
+            ..Self::new(id, mapping.clone(), TableRevision::new(&mapping))
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.mapping.table.name
+    }
+
+    /// Returns why the rows in the log are not known to be exact at its newest position.
+    pub fn find_wait_reason(&self) -> Option<&'static str> {
+        if self.is_behind {
+            Some("a large transaction is being applied to it")
+        } else {
+            (!self.unconfirmed_partitions.is_empty()).then_some("a partition is being attached to it")
+        }
+    }
+
+    /// Returns whether the replica has the same rows as the log.
+    pub fn is_logged(&self) -> bool {
+        self.stage.is_none()
+    }
+
+    /// A routing through a staged table is not exact, so its queries must already be waiting.
+    pub fn is_routable(&self) -> bool {
+        self.is_live && !self.is_truncated && (self.is_logged() || self.is_behind)
+    }
+
+    /// Returns whether the catalog has a partition whose report the stream has not delivered.
+    pub fn has_unreported_partition(&self) -> bool {
+        self.mapping.upstream.relations.len() > self.revision.relations.len()
+    }
+
+    /// Returns whether the copy needs a further commit to make progress.
+    pub fn needs_commit(&self) -> bool {
+        let has_changes = self.stage.as_ref().is_some_and(|stage| !stage.is_flushed());
+        let can_finish = self.spilled_xids.is_empty() && self.backfill.as_ref().is_none_or(|it| it.is_copied);
+        self.is_behind && (has_changes || can_finish)
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.stage.as_ref().map_or(0, TableStage::get_pending_count)
+    }
+
+    pub fn list_relation_ids(&self) -> impl Iterator<Item = u32> {
+        self.revision.relations.keys().copied().chain(self.unconfirmed_partitions.list_ids())
+    }
+
+    fn has_relation(&self, id: u32) -> bool {
+        self.revision.relations.contains_key(&id) || self.unconfirmed_partitions.list_ids().any(|other| other == id)
+    }
+
+    /// Continues under `mapping`, which may store fewer columns.
+    pub fn set_mapping(&mut self, mapping: &Arc<TableMapping>) -> Result<(), String> {
+        let revision = self.revision.advance_to(mapping)?;
+        // The rows of a running copy, and its patches, have the old columns.
+        if self.backfill.is_some() && mapping.copied_columns != self.mapping.copied_columns {
+            return Err("queries read other columns than its copy has".to_owned());
+        }
+        self.revision = Arc::new(revision);
+        self.mapping = mapping.clone();
+        self.layouts.clear();
+        Ok(())
+    }
+
+    pub fn forget_layout(&mut self, relation_id: u32) {
+        self.layouts.remove(&relation_id);
+    }
+
+    /// `snapshot` is that of the newest catalog check.
+    pub fn confirm_partitions(&mut self, snapshot: &XidSnapshot) -> Result<(), String> {
+        if self.unconfirmed_partitions.is_empty() {
+            return Ok(());
+        }
+        self.unconfirmed_partitions.confirm_partitions(&self.mapping, snapshot, Arc::make_mut(&mut self.revision))
+    }
+
+    /// Returns whether the copy's snapshot already has the changes of the transaction `xid`.
+    fn is_copied(&self, xid: u32) -> bool {
+        self.backfill.as_ref().is_some_and(|backfill| backfill.snapshot.xids.has_ended(xid))
+    }
+
+    /// Returns whether the copy got a new partition.
+    pub fn apply_report(&mut self, xid: u32, report: &RelationReport, publication: &str) -> Result<bool, String> {
+        let is_known = self.has_relation(report.id);
+        if self.is_copied(xid) || !(is_known || report.parent_ids.iter().any(|&id| self.has_relation(id))) {
+            return Ok(false);
+        }
+        report.check_published(publication)?;
+        if !is_known {
+            self.unconfirmed_partitions.add_report(&self.mapping, report, xid)?;
+        }
+        Ok(!is_known)
+    }
+
+    /// Returns the key whose row `change` is likely to replace. The layout may be missing or outdated.
+    pub fn predict_key(&self, change: &RowChange, arena: &Bump) -> Option<Vec<u8>> {
+        let tuple = change.old_tuple.as_ref().or(change.new_tuple.as_ref())?;
+        let cells = &*arena.alloc_slice_fill_iter(self.layouts.get(&change.relation_id)?.list_cells(tuple, None));
+        self.mapping.encode_key(|index| cells[index], arena).ok()
+    }
+
+    pub fn apply_row_change(
+        &mut self,
+        replica: &mut Replica,
+        writer: TransactionId,
+        change: &RowChange,
+        columns: &[ColumnInfo],
+        arena: &Bump,
+    ) -> Result<(), String> {
+        if self.is_copied(writer.xid) {
+            return Ok(());
+        }
+        let RowChange { relation_id, old_tuple, new_tuple } = change;
+        if !self.layouts.contains_key(relation_id) {
+            self.layouts.insert(*relation_id, TupleLayout::build(&self.mapping, *relation_id, columns)?);
+        }
+        let (mapping, layout) = (self.mapping.clone(), &self.layouts[relation_id]);
+        let list_cells = |tuple| &*arena.alloc_slice_fill_iter(layout.list_cells(tuple, old_tuple.as_ref()));
+        let encode_key = |cells: &[Cell<'_>]| mapping.encode_key(|index| cells[index], arena);
+        let old_key = old_tuple.as_ref().map(|tuple| encode_key(list_cells(tuple))).transpose()?;
+        let Some(cells) = new_tuple.as_ref().map(list_cells) else {
+            self.write_row(replica, writer, old_key.expect("a delete has the old key"), None);
+            self.limit_buffer(replica, writer.xid);
+            return Ok(());
+        };
+
+        let mut old_row = None;
+        if cells.iter().any(|cell| matches!(cell, Cell::Unchanged)) {
+            let old_key = old_key.clone().map_or_else(|| encode_key(cells), Ok)?;
+            old_row = match self.buffers.get(&writer.xid) {
+                Some(writes) => writes.get_row(replica.get_store(), self.id, &old_key),
+                None => replica.get_store().get_row(self.id, &old_key).map(|stored| stored.row),
+            };
+            if old_row.is_none()
+                && let (Some(backfill @ Backfill { is_copied: false, .. }), Some(stage)) =
+                    (&mut self.backfill, &mut self.stage)
+            {
+                let new_key = encode_key(cells)?;
+                stage.write_row(replica, &old_key, None);
+                stage.write_row(replica, &new_key, None);
+                backfill.add_patch(&old_key, new_key, cells);
+                self.spilled_xids.insert(writer.xid);
+                return Ok(());
+            }
+        }
+        let row = mapping.encode_row(|index| cells[index], old_row.as_deref().map(Row::new), arena)?;
+        self.check_nulls(cells)?;
+        self.has_first_unreadable_value |= self.revision.record_unreadable_values(&mapping, &row)?;
+        let new_key = mapping.extract_key(&row);
+        if let Some(old_key) = old_key.filter(|old_key| *old_key != new_key) {
+            self.write_row(replica, writer, old_key, None);
+        }
+        self.write_row(replica, writer, new_key, Some(row));
+        self.limit_buffer(replica, writer.xid);
+        Ok(())
+    }
+
+    fn limit_buffer(&mut self, replica: &mut Replica, xid: u32) {
+        if self.buffers.get(&xid).is_some_and(|writes| writes.rows.len() > BUFFERED_ROW_COUNT_MAX) {
+            self.spill_transaction(replica, xid);
+        }
+    }
+
+    /// Plans rely on `NOT NULL`, which may have been dropped and set again between two catalog checks.
+    fn check_nulls(&self, cells: &[Cell<'_>]) -> Result<(), String> {
+        let mut columns = self.mapping.copied_columns.iter().zip(cells);
+        match columns.find(|(index, cell)| matches!(cell, Cell::Null) && !self.revision.columns[index].is_nullable) {
+            Some((&index, _)) => Err(format!("column \"{}\" had a NULL", self.mapping.table.columns[index].name)),
+            None => Ok(()),
+        }
+    }
+
+    fn write_row(&mut self, replica: &mut Replica, writer: TransactionId, key: Vec<u8>, write: Write) {
+        if let Some(backfill) = &mut self.backfill {
+            backfill.remove_patch(&key);
+            self.spilled_xids.insert(writer.xid);
+        }
+        if self.spilled_xids.contains(&writer.xid) {
+            self.stage_row(replica, &key, write.as_deref());
+        } else {
+            let writes = self.buffers.entry(writer.xid).or_default();
+            writes.write_row(replica.get_store(), self.id, writer, key, write);
+        }
+    }
+
+    fn stage_row(&mut self, replica: &mut Replica, key: &[u8], row: Option<&[u8]>) {
+        let row = row.map(|row| PartitionedRow { partition: self.mapping.get_partition(row), row });
+        self.stage.as_mut().expect("the copy has a stage").write_row(replica, key, row);
+    }
+
+    /// A truncation of at most `bytes_max` is buffered as deletes.
+    pub fn apply_truncation(
+        &mut self,
+        replica: &mut Replica,
+        writer: TransactionId,
+        relation_ids: &[u32],
+        bytes_max: usize,
+    ) -> Result<(), String> {
+        if self.is_copied(writer.xid) || !relation_ids.iter().any(|&id| self.has_relation(id)) {
+            return Ok(());
+        }
+        let relation_ids = BTreeSet::from_iter(relation_ids);
+        let is_complete = self.unconfirmed_partitions.is_empty()
+            && self.revision.relations.iter().all(|(id, it)| it.file_id.is_none() || relation_ids.contains(id));
+        // Stored rows do not record which of PostgreSQL's partitions holds them.
+        if !is_complete {
+            return Err("some of its partitions were truncated".to_owned());
+        }
+        if self.backfill.is_some() {
+            return Err("it was truncated during its copy".to_owned());
+        }
+        let store = replica.get_store();
+        if self.spilled_xids.contains(&writer.xid)
+            || store.get_row_count(self.id) > BUFFERED_ROW_COUNT_MAX.min(bytes_max / ROW_OVERHEAD_BYTES)
+        {
+            self.buffers.remove(&writer.xid);
+            self.spill_transaction(replica, writer.xid);
+            self.stage.as_mut().expect("the transaction has spilled").truncate_table(replica);
+            self.is_truncated = true;
+            return Ok(());
+        }
+        let writes = self.buffers.entry(writer.xid).or_default();
+        let stored_keys = self.mapping.list_streams(self.id).flat_map(|stream| store.iterate_keys(stream));
+        let keys: Vec<_> = writes.rows.keys().cloned().chain(stored_keys.map(Cow::into_owned)).collect();
+        keys.into_iter().for_each(|key| writes.write_row(store, self.id, writer, key, None));
+        Ok(())
+    }
+
+    /// Lists the open transactions that have buffered writes, with their bytes.
+    pub fn list_buffers(&self) -> impl Iterator<Item = (u32, usize)> {
+        self.buffers.iter().map(|(xid, writes)| (*xid, writes.byte_count))
+    }
+
+    /// Moves the writes of the open transaction `xid` to the stage, where its further writes go too. The owner then
+    /// calls `continue_writes` until `has_pending_writes` is false.
+    pub fn spill_transaction(&mut self, replica: &mut Replica, xid: u32) {
+        self.stage.get_or_insert_with(|| TableStage::start_update(replica, self.id, self.mapping.stream_count));
+        if self.spilled_xids.insert(xid) {
+            tracing::info!(table = self.get_name(), xid, "a large transaction is staged");
+        }
+        self.stage_buffer(xid);
+    }
+
+    fn stage_buffer(&mut self, xid: u32) {
+        self.spilled_writes.extend(self.buffers.remove(&xid).map(|writes| writes.rows.into_iter()));
+    }
+
+    pub fn abort_transaction(&mut self, aborted: TransactionId) -> Result<(), String> {
+        if self.spilled_xids.contains(&aborted.xid) {
+            return Err("a large transaction was rolled back".to_owned());
+        }
+        if aborted.subtransaction_xid == aborted.xid {
+            self.buffers.remove(&aborted.xid);
+        } else if let Some(writes) = self.buffers.get_mut(&aborted.xid) {
+            writes.abort_subtransaction(aborted.subtransaction_xid);
+        }
+        Ok(())
+    }
+
+    /// Must precede `start_commit` and the deploy before it. Returns whether the copy needs that deploy: it has
+    /// fallen behind, or has its first unreadable value.
+    ///
+    /// While a spilled transaction runs, it locks its rows, so other commits pass it. One that `snapshot` reports as
+    /// ended may have been aborted by a crash, which the stream reports late. No commit passes it in a routed table,
+    /// since routes would be resolved through its uncommitted rows.
+    pub fn prepare_commit(&mut self, replica: &Replica, xid: u32, snapshot: &XidSnapshot) -> bool {
+        let has_ended = self.spilled_xids.iter().any(|&spilled| spilled == xid || snapshot.has_ended(spilled));
+        let has_deferred_routing = !self.is_logged() && replica.get_router().is_table_routed(self.id);
+        let has_fallen_behind = (has_ended || has_deferred_routing) && !std::mem::replace(&mut self.is_behind, true);
+        std::mem::take(&mut self.has_first_unreadable_value) || has_fallen_behind
+    }
+
+    /// The owner then calls `continue_writes` until `has_pending_writes` is false.
+    pub fn start_commit(&mut self, commit: &Commit) {
+        let xid = commit.transaction_id;
+        self.spilled_xids.remove(&xid);
+        self.backfill.take_if(|backfill| backfill.is_copied && commit.end_lsn >= backfill.snapshot.lsn_max);
+        if self.is_behind {
+            self.stage_buffer(xid);
+        } else {
+            self.committed_writes = self.buffers.remove(&xid).unwrap_or_default().rows.into_iter();
+        }
+    }
+
+    pub fn has_pending_writes(&self) -> bool {
+        self.committed_writes.len() > 0 || !self.spilled_writes.is_empty()
+    }
+
+    /// Stages up to `row_count_max` writes, or adds them to the newest commit of `writer`. Returns the number of changes
+    /// that it added there.
+    pub fn continue_writes(&mut self, replica: &mut Replica, writer: &mut LogWriter, row_count_max: usize) -> u64 {
+        // Open transactions lock their keys, so the order of their buffers does not matter.
+        if let Some(mut writes) = self.spilled_writes.pop() {
+            writes
+                .by_ref()
+                .take(row_count_max)
+                .for_each(|(key, write)| self.stage_row(replica, &key, write.as_deref()));
+            self.spilled_writes.extend(Some(writes).filter(|writes| writes.len() > 0));
+            return 0;
+        }
+        let position = writer.get_version().position;
+        let mut change_count = 0;
+        for (key, write) in self.committed_writes.by_ref().take(row_count_max) {
+            let old_partition = replica.get_store().find_row(self.id, &key).map(|(partition, _)| partition);
+            let new_partition = write.as_deref().map(|row| self.mapping.get_partition(row));
+            let delete = old_partition.filter(|_| old_partition != new_partition).map(|partition| (partition, None));
+            let put = new_partition.map(|partition| (partition, write.as_deref()));
+            for (partition, row) in delete.into_iter().chain(put) {
+                let stream = StreamId { table: self.id, partition };
+                let change = Change { position, key: &key, row };
+                replica.apply_change(stream, change);
+                writer.add_change(stream, change);
+                change_count += 1;
+            }
+        }
+        change_count
+    }
+
+    /// Adds up to about `bytes_target` of staged changes to the newest commit of `writer`, and returns their bytes.
+    pub fn flush_stage(&mut self, replica: &mut Replica, writer: &mut LogWriter, bytes_target: usize) -> usize {
+        let Some(stage) = self.stage.as_mut().filter(|_| self.is_behind) else { return 0 };
+        let byte_count = stage.flush_changes(replica.get_store(), writer, bytes_target);
+        let is_complete =
+            self.spilled_xids.is_empty() && self.backfill.is_none() && !replica.get_router().has_deferred_rows(self.id);
+        if let Some(stage) = self.stage.take_if(|stage| is_complete && stage.is_flushed()) {
+            stage.finish_stage(replica, writer.get_version().position);
+            self.is_behind = false;
+            self.is_truncated = false;
+        }
+        byte_count
+    }
+
+    pub fn add_copied_rows(&mut self, replica: &mut Replica, rows: &[CopiedRow]) -> Result<(), String> {
+        let (Some(backfill), Some(stage)) = (&mut self.backfill, &mut self.stage) else {
+            unreachable!("a copy delivers no rows after its end");
+        };
+        let mapping = &self.mapping;
+        for (index, CopiedRow { key, row }) in rows.iter().enumerate() {
+            CopiedRow::prefetch_batch(replica, self.id, rows, index);
+            self.revision.record_unreadable_values(mapping, row)?;
+            stage.add_copied_row(replica, key, PartitionedRow { partition: mapping.get_partition(row), row });
+            if let Some(patch) = backfill.take_patch(key) {
+                let row = &mapping.encode_row(|index| patch.get_cell(index), Some(Row::new(row)), &Bump::new())?;
+                self.revision.record_unreadable_values(mapping, row)?;
+                let patched_row = PartitionedRow { partition: mapping.get_partition(row), row };
+                stage.write_row(replica, &mapping.extract_key(row), Some(patched_row));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish_copy(&mut self) -> Result<(), String> {
+        let (Some(backfill), Some(stage)) = (&mut self.backfill, &mut self.stage) else {
+            unreachable!("a copy ends once");
+        };
+        if backfill.has_patches() {
+            return Err("its copy lacks a row that was updated later".to_owned());
+        }
+        backfill.is_copied = true;
+        stage.finish_copy();
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Finds a table's copied columns in the tuples of one relation.
+
+use pg_walstream::{ColumnInfo, TupleData};
+
+use crate::mapping::TableMapping;
+use crate::rows::Cell;
+
+/// The index in a relation's tuples of each of `TableMapping::copied_columns`.
+pub(super) struct TupleLayout(Vec<usize>);
+
+impl TupleLayout {
+    /// The stream names columns as they were named at the time of the change, and lists them in the order of their
+    /// numbers. A name that belonged to another column then is out of place, and is refused.
+    pub fn build(mapping: &TableMapping, relation_id: u32, columns: &[ColumnInfo]) -> Result<Self, String> {
+        let relation = mapping.upstream.relations.iter().find(|relation| relation.id == relation_id);
+        let find_column_index =
+            |column: &ColumnInfo| relation?.column_names.iter().position(|name| name.as_deref() == Some(&*column.name));
+        let find_tuple_index = |index: &usize| {
+            let name = &mapping.table.columns[*index].name;
+            let is_key = mapping.table.primary_key.contains(index);
+            let tuple_index = columns.iter().position(|column| *column.name == **name && (column.is_key() || !is_key));
+            let tuple_index = tuple_index.ok_or_else(|| format!("its changes lack column \"{name}\""))?;
+            let Some(column_index) = find_column_index(&columns[tuple_index]) else { return Ok(tuple_index) };
+            let (earlier, later) = columns.split_at(tuple_index);
+            let is_in_order = tuple_index <= column_index
+                && earlier.iter().filter_map(find_column_index).all(|other| other < column_index)
+                && later.iter().filter_map(find_column_index).all(|other| other >= column_index);
+            if is_in_order { Ok(tuple_index) } else { Err(format!("another column was named \"{name}\" for a while")) }
+        };
+        mapping.copied_columns.iter().map(find_tuple_index).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Returns the copied cells of `tuple`. A TOAST value that it omits is taken from `old_tuple`, if that has it.
+    pub fn list_cells<'a>(
+        &self,
+        tuple: &'a TupleData,
+        old_tuple: Option<&'a TupleData>,
+    ) -> impl ExactSizeIterator<Item = Cell<'a>> {
+        self.0.iter().map(move |&index| match tuple.get_column(index) {
+            Some(column) if column.is_text() => Cell::Text(column.as_bytes()),
+            Some(column) if column.is_unchanged() => {
+                let old_column = old_tuple.and_then(|tuple| tuple.get_column(index)).filter(|column| column.is_text());
+                old_column.map_or(Cell::Unchanged, |column| Cell::Text(column.as_bytes()))
+            }
+            _ => Cell::Null,
+        })
+    }
+}

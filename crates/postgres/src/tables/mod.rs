@@ -1,0 +1,360 @@
+//! The stored copies of PostgreSQL's tables during one replication session. No I/O.
+//!
+//! A table that queries read has a *live* copy, unless its rows have become inexact. Then the copy is discarded, and
+//! the table waits. A table that lacks a live copy, or whose copy lacks a column for a pending deploy, gets a *staged*
+//! one, which is backfilled under a new id while the stream continues. One deploy switches to it.
+//!
+//! Whatever changes the application sets `is_deploy_due`. The owner then adds nothing to the log before the next commit,
+//! and precedes that commit by the deploy.
+
+mod backfill;
+mod copy;
+mod layout;
+mod membership;
+mod switch;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use livejoin_data::{Bump, TableId};
+use livejoin_writer::{LogWriter, Replica, RowAccess};
+use pg_walstream::ColumnInfo;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub(crate) use self::backfill::CopySnapshot;
+pub(crate) use self::copy::CopiedRow;
+use self::copy::TableCopy;
+pub(crate) use self::switch::TableIds;
+use crate::decoder::{Change, Commit, RowChange, TransactionId};
+use crate::event_trigger::parse_reports;
+use crate::mapping::{Mapping, TableMapping};
+use crate::revision::TableRevision;
+use crate::visibility::XidSnapshot;
+
+/// The applications of a session, compiled against one state of the catalog.
+#[derive(Clone)]
+pub(crate) struct Mappings {
+    /// Its queries are deployed.
+    pub current: Arc<Mapping>,
+    /// Replaces `current` once all its tables are stored.
+    pub target: Option<Arc<Mapping>>,
+}
+
+/// What the session found in the catalog after it had received a batch of messages.
+#[derive(Clone, Debug)]
+pub(crate) struct CatalogCheck {
+    pub snapshot: XidSnapshot,
+    /// PostgreSQL's ids of the tables that a transaction has altered which may have committed without being visible.
+    pub altered_table_ids: BTreeSet<u32>,
+}
+
+pub(crate) struct Tables {
+    mappings: Mappings,
+    copies: Vec<TableCopy>,
+    /// The indexes in `copies`, by the id of a table or partition.
+    routes: FxHashMap<u32, Vec<usize>>,
+    relation_columns: FxHashMap<u32, Vec<ColumnInfo>>,
+    check: CatalogCheck,
+    transactions: DeliveredTransactions,
+    /// Why a table has no live copy, by its name.
+    discard_causes: BTreeMap<String, String>,
+    is_deploy_due: bool,
+    transaction_bytes_max: usize,
+    arena: Bump,
+}
+
+/// The transactions that the stream has delivered, and that a new snapshot might not see.
+#[derive(Default)]
+struct DeliveredTransactions {
+    /// The relations that each open transaction has changed.
+    open_relation_ids: BTreeMap<u32, FxHashSet<u32>>,
+    committed_xids: Vec<u32>,
+}
+
+impl Mappings {
+    /// Returns the mapping for which tables are staged.
+    fn get_newest(&self) -> &Arc<Mapping> {
+        self.target.as_ref().unwrap_or(&self.current)
+    }
+}
+
+impl Tables {
+    /// `revisions` describes the tables of the deployed application whose rows are exact.
+    pub fn new(
+        replica: &mut Replica,
+        mappings: Mappings,
+        revisions: &BTreeMap<TableId, Arc<TableRevision>>,
+        transaction_bytes_max: usize,
+    ) -> Self {
+        let deployed = replica.get_application().expect("a stream follows a snapshot").get_schema().clone();
+        let create_copy = |mapping: &Arc<TableMapping>| {
+            let table = deployed.find_table(&mapping.table.name)?;
+            let mut copy = TableCopy::new(table.id, mapping.clone(), TableRevision::clone(revisions.get(&table.id)?));
+            copy.original_id = table.original_id;
+            Some(copy)
+        };
+        let mut tables = Self {
+            copies: mappings.current.tables.iter().filter_map(create_copy).collect(),
+            mappings: mappings.clone(),
+            routes: FxHashMap::default(),
+            relation_columns: FxHashMap::default(),
+            check: CatalogCheck {
+                snapshot: XidSnapshot { end_xid: 0, running_xids: Vec::new() },
+                altered_table_ids: BTreeSet::new(),
+            },
+            transactions: DeliveredTransactions::default(),
+            discard_causes: BTreeMap::new(),
+            is_deploy_due: true,
+            transaction_bytes_max,
+            arena: Bump::new(),
+        };
+        tables.set_mappings(replica, mappings);
+        tables
+    }
+
+    /// Frees the copies whose rows in the replica differ from those in the log, and returns their ids.
+    pub fn discard_unlogged_copies(self, replica: &mut Replica) -> Vec<TableId> {
+        let unlogged_copies = self.copies.iter().filter(|copy| !copy.is_live || !copy.is_logged());
+        unlogged_copies.map(|copy| copy.id).inspect(|&id| replica.drop_table(id)).collect()
+    }
+
+    pub fn is_deploy_due(&self) -> bool {
+        self.is_deploy_due
+    }
+
+    pub fn needs_commit(&self) -> bool {
+        self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || copy.has_unreported_partition())
+    }
+
+    pub fn has_copy(&self, id: TableId) -> bool {
+        self.copies.iter().any(|copy| copy.id == id)
+    }
+
+    /// Returns whether routings through the table `id` can be deployed and maintained.
+    pub fn is_routable(&self, id: TableId) -> bool {
+        self.copies.iter().any(|copy| copy.id == id && copy.is_routable())
+    }
+
+    /// Returns the revisions of the copies whose rows in the log are exact.
+    pub fn list_revisions(&self) -> BTreeMap<TableId, Arc<TableRevision>> {
+        let exact_copies = self.copies.iter().filter(|copy| copy.find_wait_reason().is_none());
+        exact_copies.map(|copy| (copy.id, copy.revision.clone())).collect()
+    }
+
+    fn find_copy(&self, name: &str, is_live: bool) -> Option<&TableCopy> {
+        self.copies.iter().find(|copy| copy.is_live == is_live && copy.get_name() == name)
+    }
+
+    /// Calls `update` with every copy, and discards those for which it fails.
+    fn update_copies(
+        &mut self,
+        replica: &mut Replica,
+        mut update: impl FnMut(&mut TableCopy, &mut Replica) -> Result<(), String>,
+    ) {
+        for index in (0..self.copies.len()).rev() {
+            if let Err(cause) = update(&mut self.copies[index], replica) {
+                self.discard_copy(replica, index, cause);
+            }
+        }
+    }
+
+    fn discard_copy(&mut self, replica: &mut Replica, index: usize, cause: String) {
+        let copy = self.remove_copy(replica, index);
+        if copy.is_live {
+            tracing::warn!(table = copy.get_name(), cause, "the stored rows of a table are no longer exact");
+            self.discard_causes.insert(copy.get_name().to_owned(), cause);
+        } else {
+            tracing::warn!(table = copy.get_name(), cause, "the copy of a table is discarded");
+        }
+    }
+
+    fn remove_copy(&mut self, replica: &mut Replica, index: usize) -> TableCopy {
+        let copy = self.copies.remove(index);
+        replica.drop_table(copy.id);
+        self.is_deploy_due = true;
+        self.rebuild_routes();
+        copy
+    }
+
+    fn remove_copies(&mut self, replica: &mut Replica, is_unused: impl Fn(&Self, &TableCopy) -> bool) {
+        while let Some(index) = self.copies.iter().position(|copy| is_unused(self, copy)) {
+            self.remove_copy(replica, index);
+        }
+    }
+
+    fn rebuild_routes(&mut self) {
+        self.routes.clear();
+        for (index, copy) in self.copies.iter().enumerate() {
+            copy.list_relation_ids().for_each(|id| self.routes.entry(id).or_default().push(index));
+        }
+    }
+
+    /// Continues with a newer catalog or other applications, and keeps the copies that are exact under them.
+    pub fn set_mappings(&mut self, replica: &mut Replica, mappings: Mappings) {
+        self.mappings = mappings.clone();
+        let find_mapping = |copy: &TableCopy| {
+            if copy.is_live { &mappings.current } else { mappings.get_newest() }.find_table(copy.get_name())
+        };
+        self.remove_copies(replica, |_, copy| find_mapping(copy).is_none());
+        self.update_copies(replica, |copy, _| copy.set_mapping(find_mapping(copy).expect("the others were removed")));
+        self.remove_copies(replica, |tables, copy| !copy.is_live && tables.find_copy_cause(&copy.mapping).is_none());
+        self.is_deploy_due = true;
+        self.rebuild_routes();
+    }
+
+    /// Abandons the pending deploy.
+    pub fn clear_target(&mut self, replica: &mut Replica) {
+        self.set_mappings(replica, Mappings { current: self.mappings.current.clone(), target: None });
+    }
+
+    /// Discards the copies of the table that has `relation_id` in PostgreSQL.
+    pub fn discard_table(&mut self, replica: &mut Replica, relation_id: u32, cause: &str) {
+        self.update_copies(replica, |copy, _| {
+            if copy.mapping.upstream.id == relation_id { Err(cause.to_owned()) } else { Ok(()) }
+        });
+    }
+
+    pub fn apply_check(&mut self, replica: &mut Replica, check: CatalogCheck) {
+        self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids;
+        self.transactions.committed_xids.retain(|&xid| !check.snapshot.has_ended(xid));
+        self.check = check;
+        self.confirm_partitions(replica);
+    }
+
+    fn confirm_partitions(&mut self, replica: &mut Replica) {
+        let (snapshot, mut has_changed) = (self.check.snapshot.clone(), false);
+        self.update_copies(replica, |copy, _| {
+            let old_reason = copy.find_wait_reason();
+            copy.confirm_partitions(&snapshot)?;
+            has_changed |= copy.find_wait_reason() != old_reason;
+            Ok(())
+        });
+        self.is_deploy_due |= has_changed;
+    }
+
+    pub fn describe_relation(&mut self, relation_id: u32, columns: Vec<ColumnInfo>) {
+        self.copies.iter_mut().for_each(|copy| copy.forget_layout(relation_id));
+        self.relation_columns.insert(relation_id, columns);
+    }
+
+    /// Lets the reads of the rows that `changes` replace overlap. It has no other effect.
+    pub fn prefetch_rows<'a>(&mut self, replica: &Replica, changes: impl Iterator<Item = &'a RowChange>) {
+        self.arena.reset();
+        let mut keys = Vec::new();
+        for change in changes {
+            for copy in self.routes.get(&change.relation_id).into_iter().flatten().map(|&index| &self.copies[index]) {
+                keys.extend(copy.predict_key(change, &self.arena).map(|key| (copy.id, key)));
+            }
+        }
+        let accesses = keys.iter().map(|(table, key)| RowAccess { table: *table, key, insert_partition: None });
+        replica.get_store().prefetch_rows(accesses);
+    }
+
+    /// `continue_writes` must follow until it returns `None`.
+    pub fn apply_change(&mut self, replica: &mut Replica, writer: TransactionId, change: Change) {
+        let changed_ids = self.transactions.open_relation_ids.entry(writer.xid).or_default();
+        match change {
+            Change::Row(change) => {
+                changed_ids.insert(change.relation_id);
+                self.arena.reset();
+                let columns = self.relation_columns.get(&change.relation_id).map_or(&[][..], Vec::as_slice);
+                let mut failures = Vec::new();
+                for &index in self.routes.get(&change.relation_id).into_iter().flatten() {
+                    let result = self.copies[index].apply_row_change(replica, writer, &change, columns, &self.arena);
+                    failures.extend(result.err().map(|cause| (index, cause)));
+                }
+                failures.into_iter().rev().for_each(|(index, cause)| self.discard_copy(replica, index, cause));
+            }
+            Change::Truncate { relation_ids } => {
+                changed_ids.extend(&relation_ids);
+                let bytes_max = self.transaction_bytes_max;
+                self.update_copies(replica, |copy, replica| {
+                    copy.apply_truncation(replica, writer, &relation_ids, bytes_max)
+                });
+            }
+            Change::Report(content) => {
+                let reports = parse_reports(&content);
+                changed_ids.extend(reports.iter().flatten().flat_map(|report| &report.parent_ids));
+                let publication =
+                    self.mappings.current.publication.as_ref().map(|it| it.name.clone()).unwrap_or_default();
+                let mut has_new_partition = false;
+                self.update_copies(replica, |copy, _| {
+                    for report in reports.as_ref()? {
+                        has_new_partition |= copy.apply_report(writer.xid, report, &publication)?;
+                    }
+                    Ok(())
+                });
+                if has_new_partition {
+                    self.is_deploy_due = true;
+                    self.rebuild_routes();
+                    self.confirm_partitions(replica);
+                }
+            }
+        }
+        self.enforce_memory_limit(replica);
+    }
+
+    pub fn abort_transaction(&mut self, replica: &mut Replica, aborted: TransactionId) {
+        if aborted.subtransaction_xid == aborted.xid {
+            self.transactions.open_relation_ids.remove(&aborted.xid);
+        }
+        self.update_copies(replica, |copy, _| copy.abort_transaction(aborted));
+    }
+
+    /// Spills the largest buffers until the writes of all open transactions fit `transaction_bytes_max`.
+    fn enforce_memory_limit(&mut self, replica: &mut Replica) {
+        while self.copies.iter().flat_map(TableCopy::list_buffers).map(|(_, bytes)| bytes).sum::<usize>()
+            > self.transaction_bytes_max
+        {
+            let buffers =
+                self.copies.iter().enumerate().flat_map(|(index, copy)| {
+                    copy.list_buffers().map(move |(xid, byte_count)| (byte_count, index, xid))
+                });
+            let (_, index, xid) = buffers.max().expect("the sum is positive");
+            self.copies[index].spill_transaction(replica, xid);
+        }
+    }
+
+    /// Must precede the deploy before `commit`.
+    pub fn prepare_commit(&mut self, replica: &mut Replica, commit: &Commit) {
+        let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
+        let (xid, mut has_changed) = (commit.transaction_id, false);
+        for copy in &mut self.copies {
+            has_changed |= copy.prepare_commit(replica, xid, &self.check.snapshot);
+        }
+        self.is_deploy_due |= has_changed;
+        self.update_copies(replica, |copy, _| {
+            let is_missed = has_passed_catalog && copy.has_unreported_partition();
+            if is_missed { Err("the event trigger did not report a new partition".to_owned()) } else { Ok(()) }
+        });
+    }
+
+    /// `continue_writes` must follow until it returns `None`.
+    pub fn start_commit(&mut self, commit: &Commit) {
+        let xid = commit.transaction_id;
+        self.transactions.committed_xids.extend(self.transactions.open_relation_ids.remove(&xid).map(|_| xid));
+        self.copies.iter_mut().for_each(|copy| copy.start_commit(commit));
+    }
+
+    /// Applies up to `row_count_max` writes of the newest commit or of a spilled transaction. Returns the number of changes
+    /// that it added to `writer`, or `None` if no write is left.
+    pub fn continue_writes(
+        &mut self,
+        replica: &mut Replica,
+        writer: &mut LogWriter,
+        row_count_max: usize,
+    ) -> Option<u64> {
+        let copy = self.copies.iter_mut().find(|copy| copy.has_pending_writes())?;
+        Some(copy.continue_writes(replica, writer, row_count_max))
+    }
+
+    /// Adds about `bytes_target` of staged changes to the newest commit of `writer`, in equal shares per copy.
+    pub fn flush_stages(&mut self, replica: &mut Replica, writer: &mut LogWriter, bytes_target: usize) {
+        let copy_count = self.copies.iter().filter(|copy| copy.needs_commit()).count();
+        for copy in self.copies.iter_mut().filter(|copy| copy.needs_commit()) {
+            copy.flush_stage(replica, writer, bytes_target.div_ceil(copy_count));
+            self.is_deploy_due |= copy.is_logged();
+        }
+    }
+}

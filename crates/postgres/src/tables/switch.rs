@@ -1,0 +1,213 @@
+//! Decides which tables are copied, and when the application switches to a staged copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use livejoin_data::{Schema, TableId};
+use livejoin_sql::{Application, RequiredRoutings};
+use livejoin_writer::Replica;
+
+use super::copy::TableCopy;
+use super::{CopiedRow, CopySnapshot, Mappings, Tables};
+use crate::mapping::TableMapping;
+use crate::revision::TableRevision;
+
+/// The table ids of a log.
+pub(crate) trait TableIds {
+    /// Returns whether the log may have rows under `id`.
+    fn is_stored(&self, id: TableId) -> bool;
+
+    /// Returns an id that was never used.
+    fn allocate_id(&mut self) -> TableId;
+}
+
+impl Tables {
+    /// Returns why the live copy of the table of `mapping` cannot serve it.
+    pub(super) fn find_copy_cause(&self, mapping: &TableMapping) -> Option<String> {
+        let name = &mapping.table.name;
+        match self.find_copy(name, true) {
+            Some(copy) if std::ptr::eq(&*copy.mapping, mapping) => None,
+            Some(copy) => copy.revision.advance_to(mapping).err(),
+            None => Some(self.discard_causes.get(name).map_or("it is not stored", String::as_str).to_owned()),
+        }
+    }
+
+    /// Returns the tables for which the session is to call `start_backfill`. It first publishes those that are not.
+    pub fn list_missing_tables(&self) -> Vec<Arc<TableMapping>> {
+        let is_missing = |mapping: &&Arc<TableMapping>| {
+            mapping.problem.is_none()
+                && !self.check.altered_table_ids.contains(&mapping.upstream.id)
+                && self.find_copy(&mapping.table.name, false).is_none()
+                && self.find_copy_cause(mapping).is_some()
+        };
+        self.mappings.get_newest().tables.iter().filter(is_missing).cloned().collect()
+    }
+
+    /// Returns whether only the pending deploy needs a copy of the table of `mapping`.
+    pub fn is_needed_by_target(&self, mapping: &TableMapping) -> bool {
+        let name = &mapping.table.name;
+        self.mappings.target.as_ref().is_some_and(|target| target.find_table(name).is_some())
+            && (self.mappings.current.find_table(name).is_none() || self.find_copy(name, true).is_some())
+    }
+
+    /// Shows `error` as the reason for which the table of `mapping` waits.
+    pub fn set_copy_error(&mut self, mapping: &TableMapping, error: String) {
+        self.discard_causes.insert(mapping.table.name.clone(), error);
+    }
+
+    /// Returns whether `snapshot` has every change of the table of `mapping` that the stream has delivered.
+    pub fn is_snapshot_current(&self, mapping: &TableMapping, snapshot: &CopySnapshot) -> bool {
+        let mut open_transactions = self.transactions.open_relation_ids.iter();
+        self.transactions.committed_xids.iter().all(|&xid| snapshot.xids.has_ended(xid))
+            && open_transactions.all(|(&xid, changed_ids)| {
+                snapshot.xids.has_ended(xid)
+                    || !mapping.upstream.relations.iter().any(|it| changed_ids.contains(&it.id))
+            })
+    }
+
+    /// Stages the table of `requested` under a new id, unless it has changed or is no longer missing. Requires
+    /// `is_snapshot_current`. Returns the mapping by which the session encodes the rows of `snapshot`.
+    pub fn start_backfill(
+        &mut self,
+        replica: &mut Replica,
+        ids: &mut impl TableIds,
+        requested: &TableMapping,
+        snapshot: CopySnapshot,
+    ) -> Option<(TableId, Arc<TableMapping>)> {
+        let mapping = self.list_missing_tables().into_iter().find(|it| it.table.name == requested.table.name)?;
+        // The session has waited for the writers of exactly the requested relations.
+        let revision = TableRevision::new(requested).advance_to(&mapping).ok()?;
+        if revision.relations.len() != mapping.upstream.relations.len() {
+            return None;
+        }
+        let id = ids.allocate_id();
+        tracing::info!(table = mapping.table.name, cause = self.find_copy_cause(&mapping), "copying a table");
+        self.copies.push(TableCopy::start_backfill(replica, id, mapping.clone(), snapshot));
+        if let Some(live) = self.find_copy(&mapping.table.name, true) {
+            replica.copy_child_indexes(live.id, id);
+        }
+        self.rebuild_routes();
+        Some((id, mapping))
+    }
+
+    /// Returns the number of rows of the copy `id` that the log lacks, or `None` if the copy was discarded.
+    pub fn get_pending_count(&self, id: TableId) -> Option<usize> {
+        self.copies.iter().find(|copy| copy.id == id).map(TableCopy::get_pending_count)
+    }
+
+    pub fn add_copied_rows(&mut self, replica: &mut Replica, id: TableId, rows: &[CopiedRow]) {
+        self.update_copies(
+            replica,
+            |copy, replica| if copy.id == id { copy.add_copied_rows(replica, rows) } else { Ok(()) },
+        );
+    }
+
+    /// `result` tells whether the session has read every row of the snapshot.
+    pub fn finish_copy(&mut self, replica: &mut Replica, id: TableId, result: Result<(), String>) {
+        self.update_copies(replica, |copy, _| {
+            if copy.id == id { result.clone().and_then(|()| copy.finish_copy()) } else { Ok(()) }
+        });
+    }
+
+    /// Returns the routings of the pending deploy that can be built from the live copies, with the ids of those.
+    pub fn list_target_routings(&self) -> RequiredRoutings {
+        let Some(target) = &self.mappings.target else { return RequiredRoutings::new() };
+        let schema = target.application.get_schema();
+        if schema.partition_count != self.mappings.current.application.get_schema().partition_count {
+            return RequiredRoutings::new();
+        }
+        let find_live_id = |id| {
+            let mapping = target.find_table(&schema.get_table(id)?.name)?;
+            let copy = self.find_copy(&mapping.table.name, true)?;
+            (copy.is_routable() && self.find_copy_cause(mapping).is_none()).then_some(copy.id)
+        };
+        let routings = target.application.list_required_routings().into_iter();
+        routings.filter_map(|(route, columns)| Some((route.replace_tables(find_live_id)?, columns))).collect()
+    }
+
+    pub fn request_deploy(&mut self) {
+        self.is_deploy_due = true;
+    }
+
+    /// Makes the complete staged copies live. While a deploy is pending, that happens for all its tables at once.
+    /// Returns whether the target has become the current mapping.
+    pub fn switch_copies(&mut self, replica: &mut Replica) -> bool {
+        let is_ready = |mapping: &Arc<TableMapping>| match self.find_copy(&mapping.table.name, false) {
+            Some(copy) => copy.find_wait_reason().is_none(),
+            None => self.find_copy_cause(mapping).is_none(),
+        };
+        if self.mappings.target.as_ref().is_some_and(|target| !target.tables.iter().all(is_ready)) {
+            return false;
+        }
+        while let Some(copy) = self.copies.iter().find(|copy| !copy.is_live && copy.find_wait_reason().is_none()) {
+            let (id, name) = (copy.id, copy.get_name().to_owned());
+            tracing::info!(
+                table = name,
+                row_count = replica.get_store().get_row_count(id),
+                "switching to the copy of a table"
+            );
+            // While the live copy is exact, the staged one differs from it only in the columns that it has.
+            let original_id = self.find_copy(&name, true).map(|live| live.original_id.unwrap_or(live.id));
+            self.remove_copies(replica, |_, copy| copy.is_live && copy.get_name() == name);
+            self.discard_causes.remove(&name);
+            let copy = self.copies.iter_mut().find(|copy| copy.id == id).expect("the staged copy is kept");
+            copy.is_live = true;
+            copy.original_id = original_id;
+        }
+        let Some(target) = self.mappings.target.clone() else { return false };
+        self.set_mappings(replica, Mappings { current: target, target: None });
+        true
+    }
+
+    /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, and clears
+    /// `is_deploy_due`.
+    pub fn take_application(
+        &mut self,
+        deployed: &Application,
+        ids: &mut impl TableIds,
+        position: u64,
+    ) -> Option<Application> {
+        self.is_deploy_due = false;
+        let (current, deployed_schema) = (&self.mappings.current, deployed.get_schema());
+        let mut schema = Schema::clone(current.application.get_schema());
+        for table in &mut schema.tables {
+            let copy = self.find_copy(&table.name, true);
+            // A table without a copy is empty, so that engines never read old rows under new types.
+            let empty_id = deployed_schema.find_table(&table.name).map(|it| it.id).filter(|&id| !ids.is_stored(id));
+            table.id = copy.map(|copy| copy.id).or(empty_id).unwrap_or_else(|| ids.allocate_id());
+            table.original_id = copy.and_then(|copy| copy.original_id);
+            table.has_unreadable_values = copy.is_some_and(|copy| copy.revision.has_unreadable_values());
+            table.wait_reason = self.find_wait_reason(&table.name).map(str::to_owned);
+            for (&index, column) in copy.iter().flat_map(|copy| &copy.revision.columns) {
+                table.columns[index].is_nullable = column.is_nullable;
+            }
+        }
+        schema.tables.sort_by_key(|table| table.id);
+        let last_id = schema.tables.last().map_or(0, |table| table.id.0);
+        schema.next_table_id = deployed_schema.next_table_id.max(TableId(last_id + 1));
+        let has_new_table = schema.tables.iter().any(|table| deployed_schema.get_table(table.id).is_none());
+        schema.complete_position = if has_new_table { position } else { deployed_schema.complete_position };
+        let is_deployed = schema
+            == Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) }
+            && current.application.get_queries_sql() == deployed.get_queries_sql();
+        (!is_deployed).then(|| current.compile_application(schema))
+    }
+
+    /// Clients see the reason, so it omits the details that `list_waiting_tables` has.
+    fn find_wait_reason(&self, name: &str) -> Option<&'static str> {
+        let mapping = self.mappings.current.find_table(name)?;
+        let Some(copy) = self.find_copy(name, true) else { return Some(mapping.describe_missing_rows()) };
+        let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
+        copy.find_wait_reason().or(is_altered.then_some("an open transaction has altered it"))
+    }
+
+    /// Returns why queries wait, by the name of the table.
+    pub fn list_waiting_tables(&self) -> BTreeMap<String, String> {
+        let describe_table = |mapping: &Arc<TableMapping>| {
+            let reason = self.find_wait_reason(&mapping.table.name)?;
+            let cause = mapping.problem.clone().or_else(|| self.find_copy_cause(mapping));
+            Some((mapping.table.name.clone(), cause.map_or(reason.to_owned(), |cause| format!("{reason}: {cause}"))))
+        };
+        self.mappings.current.tables.iter().filter_map(describe_table).collect()
+    }
+}

@@ -1,0 +1,77 @@
+//! The net effect that one open transaction has on one table.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use livejoin_data::TableId;
+use livejoin_writer::RowStore;
+
+use crate::decoder::TransactionId;
+use crate::visibility::is_xid_before;
+
+/// What a row is charged besides its key and values.
+pub(super) const ROW_OVERHEAD_BYTES: usize = 64;
+
+/// The new row of a key, or `None` if it is deleted.
+pub(super) type Write = Option<Vec<u8>>;
+
+#[derive(Default)]
+pub(super) struct TableWrites {
+    /// Only the keys whose row differs from the stored one. The transaction locks them, so no other commit changes that.
+    pub rows: BTreeMap<Vec<u8>, Write>,
+    /// One per write of a subtransaction that may still abort.
+    undo_entries: Vec<UndoEntry>,
+    pub byte_count: usize,
+}
+
+struct UndoEntry {
+    subtransaction_xid: u32,
+    key: Vec<u8>,
+    previous: Option<Write>,
+}
+
+fn count_bytes(key: &[u8], write: &Write) -> usize {
+    ROW_OVERHEAD_BYTES + key.len() + write.as_ref().map_or(0, Vec::len)
+}
+
+impl TableWrites {
+    /// Returns the row as the transaction sees it.
+    pub fn get_row<'a>(&'a self, store: &'a RowStore, table: TableId, key: &[u8]) -> Option<Cow<'a, [u8]>> {
+        match self.rows.get(key) {
+            Some(write) => write.as_deref().map(Cow::Borrowed),
+            None => store.get_row(table, key).map(|stored| stored.row),
+        }
+    }
+
+    pub fn write_row(&mut self, store: &RowStore, table: TableId, writer: TransactionId, key: Vec<u8>, write: Write) {
+        let is_stored = store.get_row(table, &key).map(|stored| stored.row).as_deref() == write.as_deref();
+        // An update of columns that no query reads ends here.
+        if is_stored && !self.rows.contains_key(&key) {
+            return;
+        }
+        let undo_key = (writer.subtransaction_xid != writer.xid).then(|| key.clone());
+        let previous = self.replace_write(key, (!is_stored).then_some(write));
+        if let Some(key) = undo_key {
+            self.byte_count += count_bytes(&key, previous.as_ref().unwrap_or(&None));
+            self.undo_entries.push(UndoEntry { subtransaction_xid: writer.subtransaction_xid, key, previous });
+        }
+    }
+
+    fn replace_write(&mut self, key: Vec<u8>, write: Option<Write>) -> Option<Write> {
+        let previous = self.rows.remove(&key);
+        self.byte_count -= previous.as_ref().map_or(0, |previous| count_bytes(&key, previous));
+        if let Some(write) = write {
+            self.byte_count += count_bytes(&key, &write);
+            self.rows.insert(key, write);
+        }
+        previous
+    }
+
+    /// Undoes the writes of the subtransaction `xid` and of its descendants, which have later ids.
+    pub fn abort_subtransaction(&mut self, xid: u32) {
+        while let Some(entry) = self.undo_entries.pop_if(|entry| !is_xid_before(entry.subtransaction_xid, xid)) {
+            self.byte_count -= count_bytes(&entry.key, entry.previous.as_ref().unwrap_or(&None));
+            self.replace_write(entry.key, entry.previous);
+        }
+    }
+}

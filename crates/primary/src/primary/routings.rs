@@ -1,0 +1,123 @@
+//! Builds the routings that queries need, beside the transactions.
+//!
+//! A deploy that needs a new routing is postponed: the current application gets the routing first, and the deploy
+//! follows its backfill. So the new queries never read a whole table instead.
+
+use livejoin_cluster::Environment;
+use livejoin_data::{Route, Schema};
+use livejoin_sql::{Application, RequiredRoutings};
+use livejoin_writer::{FanOutLimits, RoutingDeploy, withdraw_routings};
+
+use super::Primary;
+use crate::Request;
+
+/// A backfill adds rows only while fewer bytes wait for the log, which bounds the delay of transactions.
+const BACKFILL_BUFFER_BYTES_MAX: usize = 4 << 20;
+
+/// The size of one commit of a backfill: a few hundred microseconds of work.
+const BACKFILL_COMMIT_BYTES_TARGET: usize = 64 << 10;
+
+impl<Caller> Primary<Caller> {
+    pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {
+        self.node.replica.set_fan_out_limits(limits);
+    }
+
+    /// Returns the schema of `application` with the routings for `required`, for a deploy at the next position.
+    fn plan_schema(&self, application: &Application, required: &RequiredRoutings) -> Schema {
+        let previous = self.get_schema().cloned().unwrap_or_default();
+        let deploy = RoutingDeploy {
+            previous: &previous,
+            router: self.node.replica.get_router(),
+            store: self.node.replica.get_store(),
+            position: self.get_deploy_position(),
+        };
+        let mut schema = Schema::clone(application.get_schema());
+        deploy.plan_routings(&mut schema, required);
+        schema
+    }
+
+    /// Returns `target` with its routings. If some of them must be built first, starts that and returns `None`.
+    pub(super) fn prepare_deploy(
+        &mut self,
+        environment: &dyn Environment,
+        target: &Application,
+    ) -> Option<Application> {
+        let required = target.list_required_routings();
+        let schema = self.plan_schema(target, &required);
+        let Some(current) = self.node.replica.get_application().cloned() else {
+            return Some(target.replace_schema(schema));
+        };
+        let can_build = |route: &Route| {
+            schema.partition_count == current.get_schema().partition_count
+                && route.list_tables().all(|table| current.get_schema().get_table(table).is_some())
+        };
+        let mut routings = schema.routings.iter().filter(|routing| !routing.is_retired());
+        if !routings.any(|routing| routing.needs_backfill() && can_build(&routing.route)) {
+            return Some(target.replace_schema(schema));
+        }
+        let mut combined = current.list_required_routings();
+        for (route, columns) in required.into_iter().filter(|(route, _)| can_build(route)) {
+            combined.entry(route).or_default().extend(columns);
+        }
+        tracing::info!("the deploy waits for its routings");
+        self.deploy_routings(environment, &current, &combined);
+        None
+    }
+
+    fn deploy_routings(&mut self, environment: &dyn Environment, current: &Application, required: &RequiredRoutings) {
+        let schema = self.plan_schema(current, required);
+        if schema != **current.get_schema() {
+            self.start_deploy(environment, current.replace_schema(schema));
+        }
+    }
+
+    /// Returns whether `update_routings` is due.
+    pub(super) fn needs_routing_update(&self) -> bool {
+        let (active, router) = (self.get_active(), self.node.replica.get_router());
+        let has_postponed_deploy = active.is_directory_postponed || self.queue.postponed_deploy.is_some();
+        let is_backfill_over = !router.has_unfinished_backfill();
+        !active.are_routings_checked
+            || router.is_fan_out_change_due(self.node.replica.get_store())
+            || is_backfill_over && (has_postponed_deploy || router.has_finished_backfill())
+    }
+
+    /// Resumes a postponed deploy, or gives the current application the routings that its queries need.
+    pub(super) fn update_routings(&mut self, environment: &dyn Environment) {
+        let active = self.get_active_mut();
+        active.are_routings_checked = true;
+        if std::mem::take(&mut active.is_directory_postponed) {
+            self.deploy_directory(environment);
+        } else if let Some(request) = self.queue.postponed_deploy.take() {
+            self.queue.requests.push_front(request);
+            self.start_control_request(environment);
+        } else if let Some(current) = self.node.replica.get_application().cloned() {
+            self.deploy_routings(environment, &current, &current.list_required_routings());
+        }
+    }
+
+    /// Starts the deploy that must precede a fork at `position`, if there is one. Returns whether it did.
+    pub(super) fn start_withdrawal(&mut self, environment: &dyn Environment, position: u64) -> bool {
+        let current = self.node.replica.get_application().expect("an application is deployed").clone();
+        let Some(schema) = withdraw_routings(current.get_schema(), position) else { return false };
+        self.start_deploy(environment, current.replace_schema(schema));
+        true
+    }
+
+    /// Adds one commit of backfilled rows, unless a barrier is near. Returns whether more could be added at once.
+    pub(super) fn continue_backfills(&mut self) -> bool {
+        let (active, router) = (self.get_active(), self.node.replica.get_router());
+        if !router.has_unfinished_backfill() || active.barrier.is_some() || self.has_internal_control_work() {
+            return false;
+        }
+        let next_request = self.queue.requests.front().map(|queued| &queued.request);
+        let is_barrier_next = !matches!(next_request, None | Some(Request::Commit { .. } | Request::GetStatus));
+        if is_barrier_next || self.node.writer.get_buffered_bytes() >= BACKFILL_BUFFER_BYTES_MAX {
+            return false;
+        }
+        if !self.node.replica.build_child_indexes() {
+            self.node.writer.add_commit(self.node.writer.get_version().position + 1);
+            self.node.replica.continue_routings(&mut self.node.writer, BACKFILL_COMMIT_BYTES_TARGET);
+        }
+        true
+    }
+}

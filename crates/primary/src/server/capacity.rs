@@ -1,0 +1,55 @@
+//! Bounds the JSON of all unanswered requests. At a bound, connections are not read until responses free capacity.
+//!
+//! Requests wait in order of arrival. Large ones therefore have a bound of their own, so that no small request waits
+//! while a large one is uploaded or parsed.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::REQUEST_BYTES_MAX;
+
+pub(super) const SMALL_REQUEST_BYTES_MAX: usize = 16 << 20;
+
+const SMALL_PENDING_BYTES_MAX: usize = 256 << 20;
+const LARGE_PENDING_BYTES_MAX: usize = REQUEST_BYTES_MAX + REQUEST_OVERHEAD_BYTES;
+
+/// What a request is charged besides its JSON.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+
+pub(super) struct Capacity {
+    small_requests: Arc<Semaphore>,
+    large_requests: Arc<Semaphore>,
+}
+
+impl Capacity {
+    pub fn new() -> Self {
+        Self {
+            small_requests: Arc::new(Semaphore::new(SMALL_PENDING_BYTES_MAX)),
+            large_requests: Arc::new(Semaphore::new(LARGE_PENDING_BYTES_MAX)),
+        }
+    }
+
+    /// Waits until `byte_count` bytes are free, or all of them. The permit has one unit per byte.
+    pub async fn reserve_bytes(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        let semaphore = if byte_count <= SMALL_REQUEST_BYTES_MAX { &self.small_requests } else { &self.large_requests };
+        let permit_count = byte_count.min(REQUEST_BYTES_MAX) + REQUEST_OVERHEAD_BYTES;
+        semaphore.clone().acquire_many_owned(permit_count as u32).await.expect("the semaphore is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn admit_a_small_request_while_a_large_one_waits() {
+        let capacity = Capacity::new();
+        let _permit = capacity.reserve_bytes(REQUEST_BYTES_MAX).now_or_never().unwrap();
+        let mut waiting = Box::pin(capacity.reserve_bytes(REQUEST_BYTES_MAX));
+        assert!(waiting.as_mut().now_or_never().is_none());
+        assert!(capacity.reserve_bytes(100).now_or_never().is_some());
+    }
+}

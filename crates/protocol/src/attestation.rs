@@ -1,0 +1,84 @@
+//! The writer's statement of how far its upstream has advanced.
+//!
+//! Silence cannot tell a quiet database from a stalled writer. So an attestation travels in the heartbeats and batches
+//! that exist anyway: from the writer to every log server, to every reader, and from engines to gateways. It decides
+//! only what a gateway reports. It never moves a frontier, and no two nodes' clocks are compared.
+
+use std::time::{Duration, Instant};
+
+use livejoin_progress::Version;
+use serde::{Deserialize, Serialize};
+
+/// A connection that is further behind the upstream than this is stale.
+pub const STALENESS_THRESHOLD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub epoch: u64,
+    /// Distinguishes two epochs with one number, which a restored log can grant.
+    pub clock_id: u16,
+    /// When the writer sent this, on its monotonic clock, counted from the start of the epoch.
+    pub sent_at_ms: u64,
+    /// The total time for which relays have held this. It excludes the time on links.
+    pub held_ms: u32,
+    pub upstream: UpstreamState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UpstreamState {
+    /// `version` includes every commit that the upstream had `age_ms` before `Attestation::sent_at_ms`. It need not be
+    /// committed to the log, or be the end of a record.
+    Reached { version: Version, age_ms: u32 },
+    /// The writer has no working connection to its upstream.
+    Disconnected,
+    /// The writer is loading its rows or the upstream's.
+    Loading,
+    /// The writer follows its upstream, and has not yet reached any position that it observed there.
+    Behind,
+}
+
+/// Holds the newest attestation that a node has received, for its own messages.
+#[derive(Default)]
+pub struct AttestationRelay {
+    newest: Option<(Attestation, Instant)>,
+}
+
+impl AttestationRelay {
+    /// An expired attestation is replaced by any other, because epochs restart after a restore of the log.
+    pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
+        let is_newer = |held: Attestation| (attestation.epoch, attestation.sent_at_ms) > (held.epoch, held.sent_at_ms);
+        if self.get_attestation(now).is_none_or(is_newer) {
+            self.newest = Some((attestation, now));
+        }
+    }
+
+    /// Returns `None` once the newest attestation has been held for `STALENESS_THRESHOLD`.
+    pub fn get_attestation(&self, now: Instant) -> Option<Attestation> {
+        let (attestation, received_at) = self.newest?;
+        let held = Duration::from_millis(attestation.held_ms.into()) + now.saturating_duration_since(received_at);
+        (held < STALENESS_THRESHOLD).then_some(Attestation { held_ms: held.as_millis() as u32, ..attestation })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_attestation(epoch: u64, sent_at_ms: u64, held_ms: u32) -> Attestation {
+        Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, upstream: UpstreamState::Loading }
+    }
+
+    #[test]
+    fn relay_the_newest_attestation_until_it_expires() {
+        let (mut relay, start) = (AttestationRelay::default(), Instant::now());
+        let get_time = |elapsed_ms| start + Duration::from_millis(elapsed_ms);
+        relay.record_attestation(create_attestation(2, 500, 100), start);
+        relay.record_attestation(create_attestation(2, 400, 0), get_time(10));
+        relay.record_attestation(create_attestation(1, 9000, 0), get_time(10));
+        assert_eq!(relay.get_attestation(get_time(300)), Some(create_attestation(2, 500, 400)));
+        assert_eq!(relay.get_attestation(get_time(1900)), None);
+
+        relay.record_attestation(create_attestation(1, 0, 0), get_time(1900));
+        assert_eq!(relay.get_attestation(get_time(1900)), Some(create_attestation(1, 0, 0)));
+    }
+}

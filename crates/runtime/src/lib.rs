@@ -1,0 +1,22 @@
+//! Runs a `livejoin_cluster::Node` as a process: links, membership, options, signals and the common HTTP endpoints.
+
+mod http;
+mod membership;
+mod memory;
+mod metrics;
+mod monitor;
+mod options;
+mod process;
+mod report;
+mod secret;
+mod transport;
+
+pub use http::{HttpServer, ServerTls, build_error_response};
+pub use memory::{MemoryBudget, MemoryOptions};
+pub use options::{ClientOptions, LinkEncryption, NodeOptions};
+pub use process::{
+    LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,
+    wake_after_io,
+};
+pub use secret::Secret;
+pub use transport::{LINK_QUEUE_BYTES_MAX, ReservedPort, accept_connection, bind_listener};

@@ -1,0 +1,106 @@
+//! The command-line options that all roles share.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use livejoin_protocol::Address;
+
+use crate::Secret;
+
+const NAME_BYTES_MAX: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LinkEncryption {
+    /// Links to other IP addresses
+    Remote,
+    /// All links
+    Always,
+    /// No link, for a network that already encrypts
+    Never,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Node options")]
+pub struct NodeOptions {
+    /// Name of this node: unique in the cluster, and the same after a restart
+    #[arg(long, env = "LIVEJOIN_NAME", value_parser = parse_name)]
+    pub name: String,
+
+    /// Failure domain of this node; the replicas of a partition are placed in different ones
+    #[arg(long, env = "LIVEJOIN_MACHINE", default_value_t = get_host_name(), value_parser = parse_name)]
+    pub machine: String,
+
+    /// Address on which to accept other nodes' links (TCP) and gossip (UDP)
+    #[arg(long, env = "LIVEJOIN_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+
+    /// Address at which other nodes reach --listen [default: the bound address]
+    #[arg(long, env = "LIVEJOIN_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub advertise: Option<Address>,
+
+    /// Address on which to serve HTTP: the role's API, /metrics, /healthz and /readyz
+    #[arg(long, env = "LIVEJOIN_HTTP_LISTEN", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub http_listen: SocketAddr,
+
+    /// PEM file with the certificate chain for --http-listen; enables TLS
+    #[arg(long, env = "LIVEJOIN_HTTP_TLS_CERTIFICATE", value_name = "FILE", requires = "http_tls_key")]
+    pub http_tls_certificate: Option<PathBuf>,
+
+    /// PEM file with the private key of --http-tls-certificate
+    #[arg(long, env = "LIVEJOIN_HTTP_TLS_KEY", value_name = "FILE", requires = "http_tls_certificate")]
+    pub http_tls_key: Option<PathBuf>,
+
+    /// Link addresses of all log servers, in the same order on every node; also the seeds of membership
+    #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = parse_address)]
+    pub log_servers: Vec<Address>,
+
+    /// Secret that all nodes share; it authenticates links and gossip
+    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    pub cluster_secret: Secret,
+
+    /// Links on which this node requires TLS; a link is encrypted if either end requires it
+    #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
+    pub link_encryption: LinkEncryption,
+
+    /// Bearer token for the primary's API and for the operator's view; without it, they refuse every request
+    #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true, value_name = "SECRET")]
+    pub admin_token: Option<Secret>,
+}
+
+/// How a command that is no member of the cluster reaches the log.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientOptions {
+    /// Link addresses of all log servers
+    #[arg(long, env = "LIVEJOIN_LOG_SERVERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = parse_address)]
+    pub log_servers: Vec<Address>,
+
+    /// Secret that all nodes share
+    #[arg(long, env = "LIVEJOIN_CLUSTER_SECRET", hide_env_values = true, value_name = "SECRET")]
+    pub cluster_secret: Secret,
+
+    /// Links on which this command requires TLS
+    #[arg(long, env = "LIVEJOIN_LINK_ENCRYPTION", value_name = "LINKS", default_value = "remote")]
+    pub link_encryption: LinkEncryption,
+}
+
+fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+fn parse_name(text: &str) -> Result<String, String> {
+    if text.is_empty() || text.len() > NAME_BYTES_MAX {
+        return Err(format!("expected 1 to {NAME_BYTES_MAX} bytes, got {}", text.len()));
+    }
+    Ok(text.to_owned())
+}
+
+fn parse_address(text: &str) -> Result<Address, String> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
+            Ok(text.to_owned())
+        }
+        _ => Err("expected HOST:PORT with a port from 1 to 65535".to_owned()),
+    }
+}

@@ -1,0 +1,122 @@
+//! When tabs are told that they are stale, and what a stalled view or a cut-off gateway does to them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_protocol::client::StaleCause;
+use livejoin_simulation::{Query, Simulation, SimulationConfig, Table, View, heal_faults};
+use livejoin_test_network::LinkLimits;
+
+const PARTITION_COUNT: u32 = 16;
+
+/// Starts one tab per gateway, with a query that reads `comments` and one that does not.
+fn start_simulation(is_generating: bool) -> Simulation {
+    let config = SimulationConfig {
+        partition_count: PARTITION_COUNT,
+        gateway_count: 2,
+        tab_count: 2,
+        bursts_per_second: 20.0,
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(1));
+    for (tab, node) in simulation.tabs.iter_mut().zip(simulation.cluster.list_nodes(Role::Gateway)) {
+        tab.gateway_node = Some(node);
+        tab.subscribe([Query::Board, Query::IssueCounts].map(|query| View { query, team_id: 0, user_id: 0 }));
+    }
+    simulation.writers.is_generating = is_generating;
+    simulation.run_for(Duration::from_secs(2));
+    simulation
+}
+
+/// Blocks all traffic of `nodes`, also between them.
+fn isolate_nodes(simulation: &mut Simulation, nodes: Range<usize>) {
+    let node_count = simulation.cluster.hosts.len();
+    let directions = nodes.flat_map(|node| (0..node_count).flat_map(move |other| [(node, other), (other, node)]));
+    simulation.cluster.network.block_directions(directions);
+}
+
+#[test]
+fn report_no_staleness_without_a_fault() {
+    for is_generating in [false, true] {
+        let mut simulation = start_simulation(is_generating);
+        simulation.run_for(Duration::from_secs(90));
+        assert!(simulation.tabs.iter().all(|tab| tab.statistics.stale_count + tab.statistics.suspension_count == 0));
+    }
+}
+
+#[test]
+fn report_a_missing_writer_or_log_on_a_quiet_database_and_keep_the_connections() {
+    for (role, cause) in [(Role::Primary, StaleCause::NoWriter), (Role::Log, StaleCause::Log)] {
+        let mut simulation = start_simulation(false);
+        let connection_count = simulation.tabs[0].statistics.connection_count;
+        let nodes = simulation.cluster.list_nodes(role);
+        isolate_nodes(&mut simulation, nodes);
+        simulation.run_for(Duration::from_millis(2300));
+        assert_eq!(simulation.tabs[0].get_stale_cause(), Some(cause));
+        simulation.run_for(Duration::from_secs(30));
+        heal_faults(&mut simulation);
+        simulation.verify_convergence();
+        assert_eq!(simulation.tabs[0].statistics.connection_count, connection_count);
+    }
+}
+
+#[test]
+fn report_a_delay_on_all_links_of_a_gateway() {
+    let mut simulation = start_simulation(false);
+    // Each step is too short for the gateway to give up a link.
+    for delay_ms in (100..=1900).step_by(100) {
+        for node in simulation.cluster.list_nodes(Role::Gateway) {
+            let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
+            simulation.cluster.network.limit_links(node, limits);
+        }
+        simulation.run_for(Duration::from_millis(500));
+    }
+    simulation.run_for(Duration::from_secs(3));
+    assert_eq!(simulation.tabs[0].get_stale_cause(), Some(StaleCause::Log));
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+}
+
+#[test]
+fn advance_the_other_views_of_a_tab_that_accepts_suspension() {
+    let mut simulation = start_simulation(true);
+    for (tab, accepts_suspension) in simulation.tabs.iter_mut().zip([true, false]) {
+        tab.accepts_suspension = Some(accepts_suspension);
+        tab.disconnect(&mut simulation.cluster);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    let engines = simulation.cluster.list_nodes(Role::Engine);
+    let stream = Table::Comments.get_stream(0, PARTITION_COUNT);
+    engines.clone().for_each(|node| simulation.set_withheld_streams(node, &[stream]));
+    simulation.run_for(Duration::from_secs(10));
+    let version = simulation.history.get_head().point.version;
+    simulation.tabs.iter_mut().for_each(|tab| tab.request_sync(version));
+    simulation.run_for(Duration::from_millis(200));
+
+    let [suspending, waiting] = &simulation.tabs[..] else { unreachable!() };
+    assert!(suspending.get_version() >= Some(version) && waiting.get_version() < Some(version));
+    assert_eq!((suspending.statistics.suspension_count, suspending.statistics.stale_count), (1, 0));
+    assert_eq!(waiting.get_stale_cause(), Some(StaleCause::Query));
+    engines.for_each(|node| simulation.set_withheld_streams(node, &[]));
+    simulation.verify_convergence();
+    assert!(simulation.tabs.iter().all(|tab| tab.statistics.reset_counts.is_empty()));
+}
+
+#[test]
+fn move_the_tabs_of_a_cut_off_gateway_to_another() {
+    let mut simulation = start_simulation(true);
+    let node = simulation.tabs[0].gateway_node.take().unwrap();
+    isolate_nodes(&mut simulation, node..node + 1);
+    simulation.run_for(Duration::from_secs(3));
+    assert!(!simulation.cluster.is_ready(node));
+    let version = simulation.history.get_head().point.version;
+    simulation.run_for(Duration::from_secs(1));
+    assert!(simulation.tabs[0].get_version() >= Some(version));
+    assert_eq!(simulation.tabs[0].get_stale_cause(), None);
+
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+}

@@ -1,0 +1,118 @@
+//! Refuses guards that a client could satisfy with other values than the guarded query reads.
+
+use livejoin_data::{DataType, Function};
+use sqlparser::tokenizer::Location;
+
+use crate::array_effects::can_element_remove_rows;
+use crate::error::{Result, bail, format_suggestion};
+use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
+use crate::query::{Parameter, Query};
+
+/// `declared_names` are the parameters after `with` in the annotation of `guarded`, which is at `location`.
+pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[String], location: Location) -> Result<()> {
+    let guard_name = &guard.name;
+    if guard.plan.root.is_never_empty() {
+        bail!(
+            location,
+            "guard query \"{guard_name}\" always returns a row, so it would allow everyone; put its condition in WHERE"
+        );
+    }
+    let guard_parameters = guard.parameters.iter().filter(|parameter| parameter.claim.is_none());
+    let is_unknown = |name: &&String| guard_parameters.clone().all(|parameter| parameter.name != **name);
+    if let Some(name) = declared_names.iter().find(is_unknown) {
+        let suggestion = format_suggestion(name, guard_parameters.map(|parameter| parameter.name.as_str()));
+        bail!(location, "guard query \"{guard_name}\" has no parameter \"{name}\" that a client sets{suggestion}");
+    }
+    for Parameter { name, data_type, .. } in guard_parameters {
+        let is_declared = declared_names.contains(name);
+        let declaration = format!("\"-- allow: {guard_name} with :{name}\"");
+        match guarded.parameters.iter().find(|own| own.name == *name) {
+            None if !is_declared => bail!(
+                location,
+                "guard query \"{guard_name}\" has parameter \"{name}\", which query \"{}\" lacks, so a client could \
+                 pass the guard with one value and read with another; use the same parameters in both, or write \
+                 {declaration} if the value is itself a credential, such as the secret of a share link",
+                guarded.name
+            ),
+            Some(Parameter { data_type: own_type, .. }) if !is_parsed_alike(own_type, data_type) => {
+                bail!(location, "parameter \"{name}\" has type {own_type} here, but {data_type} in the guard")
+            }
+            Some(_) if !is_declared && is_one_element_sufficient(guard, name) => bail!(
+                location,
+                "guard query \"{guard_name}\" may pass if one element of \"{name}\" matches, but query \"{}\" reads all \
+                 of them; require every element, as with \"HAVING count(DISTINCT ...) = cardinality(:{name})\", or \
+                 write {declaration} if one is enough",
+                guarded.name
+            ),
+            Some(_)
+                if !is_declared
+                    && tests_for_null(guarded, name)
+                    && (tests_for_null(guard, name) || can_test_absence(&guard.plan.root)) =>
+            {
+                bail!(
+                    location,
+                    "guard query \"{guard_name}\" may pass if \"{name}\" is NULL, and query \"{}\" then omits its \
+                     condition on it; write a separate query and guard for that case, or write {declaration} if the \
+                     guard covers it",
+                    guarded.name
+                )
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether a JSON value that is valid for both types has the same value in both.
+fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
+    // A `varchar(n)` drops trailing spaces beyond its length.
+    let is_unbounded_string = |data_type: &DataType| matches!(data_type, DataType::Text | DataType::Varchar(None));
+    left == right || left.is_integer() && right.is_integer() || is_unbounded_string(left) && is_unbounded_string(right)
+}
+
+/// Returns whether the parameter `name` is an array, and no condition of `guard` fails because of one more element.
+fn is_one_element_sufficient(guard: &Query, name: &str) -> bool {
+    let parameter = get_parameter_variable(guard, name);
+    matches!(guard.plan.get_type(parameter), DataType::Array(_))
+        && !can_element_remove_rows(&guard.plan.root, parameter)
+}
+
+fn get_parameter_variable(query: &Query, name: &str) -> Variable {
+    let index = query.parameters.iter().position(|parameter| parameter.name == name).expect("the parameter exists");
+    query.plan.parameters[index]
+}
+
+fn can_test_absence(node: &Node) -> bool {
+    matches!(
+        node.operator,
+        Operator::Reduce { .. } | Operator::Window { .. } | Operator::Join { kind: JoinKind::Left, .. }
+    ) || node.list_inputs().into_iter().any(can_test_absence)
+}
+
+/// Returns whether `query` treats the parameter `name` as optional, with `IS NULL` or `coalesce`.
+fn tests_for_null(query: &Query, name: &str) -> bool {
+    has_null_test(&query.plan.root, get_parameter_variable(query, name))
+}
+
+fn has_null_test(node: &Node, parameter: Variable) -> bool {
+    let scalars: Vec<&Scalar> = match &node.operator {
+        Operator::Scan(scan) => scan.key.iter().map(|(_, value)| value).chain(&scan.filter).collect(),
+        Operator::Elements { array, .. } => vec![array],
+        Operator::Filter { predicate, .. } => vec![predicate],
+        Operator::CompareTime { comparison, .. } => vec![&comparison.operand, &comparison.bound.value],
+        Operator::Map { columns, .. } => columns.iter().map(|(_, value)| value).collect(),
+        Operator::Reduce { aggregates, .. } => aggregates.iter().flat_map(|aggregate| &aggregate.filter).collect(),
+        _ => Vec::new(),
+    };
+    scalars.into_iter().any(|scalar| contains_null_test(scalar, parameter))
+        || node.list_inputs().into_iter().any(|input| has_null_test(input, parameter))
+}
+
+fn contains_null_test(scalar: &Scalar, parameter: Variable) -> bool {
+    let Some((function, arguments)) = scalar.as_call() else { return false };
+    let mut tested_variables = Vec::new();
+    if let (Function::IsNull | Function::Coalesce, [tested, ..]) = (function, arguments) {
+        tested.visit_columns(&mut |&variable, _| tested_variables.push(variable));
+    }
+    tested_variables == [parameter] || arguments.iter().any(|argument| contains_null_test(argument, parameter))
+}

@@ -1,0 +1,30 @@
+//! Resolves the names of tables in a compiled schema.
+
+use std::collections::BTreeSet;
+
+use livejoin_data::Schema;
+use sqlparser::tokenizer::Token;
+
+use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
+
+/// Returns the `Table::name` that the dot-separated `parts` refer to. The table may be an unsupported one.
+pub(crate) fn find_table_key(schema: &Schema, parts: &[String]) -> Option<String> {
+    match &schema.names {
+        Some(names) => names.find_table(parts).map(|table| table.key.clone()),
+        None => Some(join_name(parts)),
+    }
+}
+
+/// Splits a name in SQL syntax, such as `app."Notes"`, into its parts.
+pub(crate) fn parse_name(text: &str) -> Option<Vec<String>> {
+    let tokens = tokenize_without_whitespace(text).ok()?;
+    let mut cursor = Cursor::new(&tokens);
+    cursor.read_name_parts().ok().filter(|_| cursor.is_empty())
+}
+
+/// Returns every pair `a.b` of identifiers in `sql`. Those include all of its schema-qualified table names.
+pub(crate) fn list_identifier_pairs(sql: &str) -> BTreeSet<[String; 2]> {
+    let tokens = tokenize_without_whitespace(sql).unwrap_or_default();
+    let windows = tokens.windows(3).filter(|window| window[1].token == Token::Period);
+    windows.filter_map(|window| Cursor::new(window).read_name_parts().ok()?.try_into().ok()).collect()
+}

@@ -1,0 +1,99 @@
+//! The names that `schema.sql` declares, under the search path that it sets.
+
+use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, Names, ObjectName};
+use sqlparser::tokenizer::Token;
+
+use crate::error::{Result, bail};
+use crate::tokens::{Cursor, join_name};
+
+#[derive(Default)]
+pub(super) struct DeclaredNames {
+    pub names: Names,
+    /// Empty until `SET search_path`. `public` is searched last, since `pg_dump` omits it.
+    search_path: Vec<String>,
+}
+
+impl DeclaredNames {
+    /// Applies the list of schemas that follows `SET search_path TO`.
+    pub fn set_search_path(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
+        self.search_path.clear();
+        for mut element in cursor.read_elements() {
+            match element.peek_token() {
+                Token::SingleQuotedString(name) => self.search_path.push(name.clone()),
+                _ if element.consume_keywords("default") => {}
+                _ => self.search_path.push(element.read_identifier()?),
+            }
+        }
+        self.search_path.retain(|name| !["", "$user", "pg_catalog", "pg_temp"].contains(&name.as_str()));
+        self.update_visibility(|_| true);
+        Ok(())
+    }
+
+    /// Reads the name of a new table, and returns its key. A repeated declaration returns the same key.
+    pub fn declare_table(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
+        let table = declare_object(&mut self.names.tables, &self.search_path, cursor)?;
+        self.update_visibility(|name| name == table.name);
+        Ok(table.key)
+    }
+
+    /// As [`Self::declare_table`], for an enum or a domain.
+    pub fn declare_type(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
+        let data_type = declare_object(&mut self.names.types, &self.search_path, cursor)?;
+        self.update_visibility(|name| name == data_type.name);
+        Ok(data_type.key)
+    }
+
+    /// Returns the key of the table that `parts` refers to, or else `parts` as text.
+    pub fn resolve_table(&self, parts: &[String]) -> String {
+        self.names.find_table(parts).map_or_else(|| parts.join("."), |table| table.key.clone())
+    }
+
+    fn update_visibility(&mut self, is_affected: impl Fn(&str) -> bool) {
+        let schema_names = Vec::from_iter(self.search_path.iter().map(String::as_str).chain([DEFAULT_SCHEMA_NAME]));
+        for objects in [&mut self.names.tables, &mut self.names.types] {
+            for index in 0..objects.len() {
+                if is_affected(&objects[index].name) {
+                    objects[index].is_visible =
+                        find_visible_index(objects, &objects[index].name, &schema_names) == Some(index);
+                }
+            }
+        }
+        // `pg_catalog` is searched first. A serial type is only a shorthand in column definitions.
+        for data_type in self.names.types.iter_mut().filter(|data_type| is_affected(&data_type.name)) {
+            data_type.is_visible &=
+                data_type.name.contains("serial") || DataType::from_name(&data_type.name, &[]).is_err();
+        }
+    }
+}
+
+fn find_visible_index(objects: &[ObjectName], name: &str, schema_names: &[&str]) -> Option<usize> {
+    schema_names.iter().find_map(|schema_name| {
+        objects.iter().position(|object| object.name == name && object.get_schema_name() == *schema_name)
+    })
+}
+
+/// The key is the name as it is written, without `public`, because stored rows are matched to tables by key.
+fn declare_object(
+    objects: &mut Vec<ObjectName>,
+    search_path: &[String],
+    cursor: &mut Cursor<'_>,
+) -> Result<ObjectName> {
+    let location = cursor.get_location();
+    let parts = cursor.read_name_parts()?;
+    let (schema, name) = match parts.as_slice() {
+        [name] => (search_path.first(), name),
+        [schema, name] | [_, schema, name] => (Some(schema), name),
+        _ => bail!(location, "a name has at most 3 parts, not {}", parts.len()),
+    };
+    let mut object =
+        ObjectName { schema: schema.cloned(), name: name.clone(), is_visible: false, key: join_name(&parts) };
+    let qualified_parts = [object.get_schema_name().to_owned(), name.clone()];
+    if let Some(declared) = objects.iter().find(|other| other.is_named(&qualified_parts)) {
+        return Ok(declared.clone());
+    }
+    if objects.iter().any(|other| other.key == object.key) {
+        object.key = format!("{:?}.{name:?}", object.get_schema_name());
+    }
+    objects.push(object.clone());
+    Ok(object)
+}

@@ -1,0 +1,48 @@
+//! Writes a query as a statement that PostgreSQL can analyze.
+
+use livejoin_data::{DataType, Schema};
+use sqlparser::tokenizer::Token;
+
+use crate::application::Application;
+use crate::query::Query;
+use crate::query_file::split_queries;
+use crate::tokens::quote_identifier;
+
+impl Application {
+    /// Returns the statement of each query of `list_queries`, with a NULL of its type in place of each parameter.
+    pub fn list_statements(&self) -> Vec<String> {
+        let texts = split_queries(self.get_queries_sql()).expect("the queries have been compiled");
+        let statements = self.list_queries().iter().map(|query| {
+            let text = texts.iter().find(|text| text.name == query.name).expect("a query has a text");
+            let tokens = text.tokens.iter().map(|token| format_token(&token.token, query, self.get_schema()));
+            tokens.collect::<Vec<_>>().join(" ")
+        });
+        statements.collect()
+    }
+}
+
+fn format_token(token: &Token, query: &Query, schema: &Schema) -> String {
+    match token {
+        Token::Word(word) if word.quote_style.is_some() => quote_identifier(&word.value),
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => {
+            format!("'{}'", text.replace('\'', "''"))
+        }
+        Token::Placeholder(name) => {
+            let parameter = query.parameters.iter().find(|parameter| parameter.name == name[1..]);
+            parameter.map_or("NULL".to_owned(), |it| format!("(NULL::{})", format_type(&it.data_type, schema)))
+        }
+        other => other.to_string(),
+    }
+}
+
+fn format_type(data_type: &DataType, schema: &Schema) -> String {
+    match data_type {
+        DataType::Array(element_type) => format_type(element_type, schema) + "[]",
+        DataType::Enum(enum_type)
+            if let Some(object) = schema.names.iter().flat_map(|it| &it.types).find(|it| it.key == enum_type.name) =>
+        {
+            format!("{}.{}", quote_identifier(object.get_schema_name()), quote_identifier(&object.name))
+        }
+        _ => data_type.to_string(),
+    }
+}

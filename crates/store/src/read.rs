@@ -1,0 +1,202 @@
+//! Answers read requests: at once if their blocks are cached, and otherwise in batches on the disk's threads.
+//!
+//! Waking a thread and being woken by it costs several times as much as a read of cached blocks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
+
+use livejoin_data::{Change, InputId, append_change};
+use livejoin_dataflow::{ReadRequest, ReadResponse};
+use livejoin_disk::Lane;
+
+use crate::error::Result;
+use crate::file::{JobContext, SharedState};
+use crate::jobs::{Completion, Jobs};
+use crate::layer::Layers;
+use crate::layout::{KeyedRow, append_key_prefix, get_key_prefix};
+use crate::merged_cursor::{MergedCursor, MergedEntry};
+use crate::{BaseHandle, StoreError};
+
+/// A job with this many reads takes no further input, so that cold inputs are read in parallel.
+const JOB_READS_TARGET: usize = 8;
+const JOB_READS_MAX: usize = 128;
+/// While this many jobs have not ended, only urgent reads start. That keeps the threads busy, and their queue short.
+const RUNNING_JOBS_TARGET: usize = 64;
+/// The reads that are not urgent and start in one poll.
+const STARTED_READS_MAX: usize = 512;
+/// A response ends after the row that exceeds it.
+const RESPONSE_BYTES_TARGET: usize = 128 << 10;
+/// The entries that one poll reads from cached blocks itself, and the number of them that a seek in one layer counts as.
+const IMMEDIATE_ENTRIES_MAX: usize = 4096;
+const ENTRIES_PER_SEEK: usize = 8;
+/// From this many new reads or running jobs on, it answers only the urgent ones itself.
+const BURST_READ_COUNT_MIN: usize = 256;
+const BURST_JOB_COUNT_MIN: usize = 4;
+
+pub(crate) struct Read {
+    pub request: ReadRequest,
+    /// `None` for the current base.
+    pub base: Option<BaseHandle>,
+    /// The load of the input that was current when the read was requested.
+    pub load_id: Option<u64>,
+}
+
+pub(crate) struct CompletedRead {
+    pub read: Read,
+    pub layers: Layers,
+    pub result: Result<ReadResponse>,
+}
+
+/// The reads that are not in a job.
+#[derive(Default)]
+pub(crate) struct ReadQueue {
+    urgent: Vec<Read>,
+    /// The other reads that can start, oldest first.
+    ordinary: VecDeque<Read>,
+    running_job_count: usize,
+    /// Reads that wait for a load, for an index or for the retry of a write.
+    waiting: BTreeMap<InputId, Vec<Read>>,
+    /// The inputs with a job that builds an index. A second one would occupy a thread only to wait for the first.
+    pub indexing_inputs: BTreeSet<InputId>,
+}
+
+impl ReadQueue {
+    pub fn push_read(&mut self, read: Read) {
+        if read.request.is_urgent { self.urgent.push(read) } else { self.ordinary.push_back(read) }
+    }
+
+    /// Returns the reads that may start, the urgent ones first.
+    pub fn take_startable_reads(&mut self) -> Vec<Read> {
+        let mut reads = std::mem::take(&mut self.urgent);
+        if self.has_startable_reads() {
+            reads.extend(self.ordinary.drain(..self.ordinary.len().min(STARTED_READS_MAX)));
+        }
+        reads
+    }
+
+    pub fn has_startable_reads(&self) -> bool {
+        !self.ordinary.is_empty() && self.running_job_count < RUNNING_JOBS_TARGET
+    }
+
+    pub fn finish_job(&mut self) {
+        self.running_job_count -= 1;
+    }
+
+    pub fn suspend_read(&mut self, read: Read) {
+        self.waiting.entry(read.request.input).or_default().push(read);
+    }
+
+    pub fn resume_reads(&mut self, input: InputId) {
+        self.waiting.remove(&input).into_iter().flatten().for_each(|read| self.push_read(read));
+    }
+
+    /// Submits `reads`, each with the layers of its base. Returns those that have needed no job.
+    pub fn submit_reads(&mut self, reads: Vec<(Read, Layers)>, jobs: &Jobs) -> Vec<CompletedRead> {
+        let mut completed_reads = Vec::new();
+        let mut seeks = Vec::new();
+        let mut fuel = IMMEDIATE_ENTRIES_MAX;
+        // So many reads mean that the polling thread is the bottleneck.
+        let is_burst = reads.len() >= BURST_READ_COUNT_MIN || self.running_job_count >= BURST_JOB_COUNT_MIN;
+        for (read, layers) in reads {
+            let input = read.request.input;
+            if layers.iter().all(|layer| layer.find_run(&read.request.index).is_some()) {
+                let seek = Seek::new(read, layers);
+                let is_immediate = seek.read.request.is_urgent || !is_burst;
+                match is_immediate.then(|| seek.read_rows(jobs.create_nonblocking_context(), &mut fuel)) {
+                    Some(Ok(response)) => completed_reads.push(seek.attach_result(Ok(response), &jobs.shared)),
+                    Some(Err(_)) | None => seeks.push(seek),
+                }
+            } else if self.indexing_inputs.insert(input) {
+                let seek = Seek::new(read, layers);
+                jobs.submit(Lane::Load, move |context| Completion::Index(seek.complete(context)));
+            } else {
+                self.suspend_read(read);
+            }
+        }
+        // Reads of one block become neighbors, so that one thread decodes it.
+        seeks.sort_unstable_by(|left, right| left.get_sort_key().cmp(&right.get_sort_key()));
+        let mut batch: Vec<Seek> = Vec::new();
+        for seek in seeks {
+            let is_same_input = batch.last().is_some_and(|last| last.read.request.input == seek.read.request.input);
+            let follows_urgent =
+                batch.last().is_some_and(|last| last.read.request.is_urgent && !seek.read.request.is_urgent);
+            if follows_urgent || batch.len() >= if is_same_input { JOB_READS_MAX } else { JOB_READS_TARGET } {
+                self.submit_batch(std::mem::take(&mut batch), jobs);
+            }
+            batch.push(seek);
+        }
+        if !batch.is_empty() {
+            self.submit_batch(batch, jobs);
+        }
+        completed_reads
+    }
+
+    fn submit_batch(&mut self, batch: Vec<Seek>, jobs: &Jobs) {
+        self.running_job_count += 1;
+        jobs.submit(Lane::Fetch, |context| {
+            Completion::Reads(batch.into_iter().map(|seek| seek.complete(context)).collect())
+        });
+    }
+}
+
+struct Seek {
+    read: Read,
+    layers: Layers,
+    /// The lowest entry key of the response.
+    start: Vec<u8>,
+}
+
+impl Seek {
+    fn new(read: Read, layers: Layers) -> Self {
+        let mut start = Vec::new();
+        append_key_prefix(&mut start, &read.request.start.key);
+        start.extend_from_slice(&read.request.start.position);
+        Self { read, layers, start }
+    }
+
+    fn get_sort_key(&self) -> impl Ord {
+        let request = &self.read.request;
+        (!request.is_urgent, request.input, request.index.get_fingerprint(), &self.start)
+    }
+
+    fn complete(self, context: JobContext<'_>) -> CompletedRead {
+        let result = self.read_rows(context, &mut { usize::MAX });
+        self.attach_result(result, context.shared)
+    }
+
+    fn attach_result(self, result: Result<ReadResponse>, shared: &SharedState) -> CompletedRead {
+        shared.config.metrics.reads.inc();
+        CompletedRead { result, read: self.read, layers: self.layers }
+    }
+
+    /// Subtracts the visited entries from `fuel`, and fails if that is not enough.
+    fn read_rows(&self, context: JobContext<'_>, fuel: &mut usize) -> Result<ReadResponse> {
+        *fuel = fuel.checked_sub(ENTRIES_PER_SEEK * self.layers.len()).ok_or(StoreError::NotCached)?;
+        let request = &self.read.request;
+        let mut cursor = MergedCursor::default();
+        for layer in self.layers.iter() {
+            cursor
+                .push_layer(layer.seek_entry(&request.index, &self.start, context)?, layer.load_replaced_ids(context)?);
+        }
+        let prefix = get_key_prefix(&self.start);
+        let mut response = ReadResponse::default();
+        let mut row_count = 0;
+        while let Some(MergedEntry { entry, layer_index, is_replaced }) = cursor.get_entry()
+            && let Some(position) = entry.key.strip_prefix(prefix)
+        {
+            *fuel = fuel.checked_sub(1).ok_or(StoreError::NotCached)?;
+            if is_replaced {
+                self.layers[layer_index].skipped_row_count.fetch_add(1, Ordering::Relaxed);
+            } else if row_count >= request.row_count.max(1) || response.rows.len() >= RESPONSE_BYTES_TARGET {
+                response.next_position = Some(position.to_vec());
+                break;
+            } else {
+                let KeyedRow { primary_key, row } = KeyedRow::decode(entry.value);
+                append_change(&mut response.rows, Change { position: 0, key: primary_key, row: Some(row) });
+                row_count += 1;
+            }
+            cursor.advance(context)?;
+        }
+        Ok(response)
+    }
+}

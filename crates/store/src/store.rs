@@ -1,0 +1,400 @@
+//! The interface for the engine's thread, and the scheduling of all writes.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use bytes::Bytes;
+use livejoin_data::InputId;
+use livejoin_dataflow::{ReadRequest, ReadResponse, StoredLayout};
+use livejoin_disk::Disk;
+use livejoin_progress::Version;
+
+use crate::catalog::{Base, Catalog};
+use crate::file::SharedState;
+use crate::jobs::{Completion, Jobs};
+use crate::layer::Layers;
+use crate::layout::LayoutCache;
+use crate::load::Loads;
+use crate::manifest::{ManifestWriter, Recovery};
+use crate::merge::find_compaction_start;
+use crate::merge_queue::MergeQueue;
+use crate::read::{CompletedRead, Read, ReadQueue};
+use crate::{BaseHandle, BaseVersion, StoreConfig, StoreError};
+
+pub enum StoreEvent {
+    /// Lists the bases that an earlier process has left. [`Store::set_layout`] adopts one.
+    Opened {
+        bases: Vec<(InputId, BaseVersion)>,
+    },
+    /// The rows of a load are on disk.
+    Loaded {
+        input: InputId,
+    },
+    Read {
+        request: ReadRequest,
+        response: ReadResponse,
+    },
+    /// Answers [`Store::read_base`]. After an error, the input has no old bases.
+    BaseRead {
+        base: BaseHandle,
+        request: ReadRequest,
+        result: Result<ReadResponse, StoreError>,
+    },
+    /// The oldest unanswered merge of `input` has ended. All later reads see its changes.
+    Merged {
+        input: InputId,
+    },
+    /// The base is corrupt or unreadable. The store has removed `input`, which must be loaded again.
+    Failed {
+        input: InputId,
+        cause: StoreError,
+    },
+}
+
+/// No method blocks. Call [`Store::poll`] after any other method, after each job of the disk, and at
+/// [`Store::get_next_deadline`].
+///
+/// A write that fails is retried until it succeeds. Meanwhile loads and merges wait, and existing bases stay readable.
+pub struct Store {
+    catalog: Catalog,
+    layouts: LayoutCache,
+    loads: Loads,
+    merges: MergeQueue,
+    reads: ReadQueue,
+    /// `None` before `open`.
+    manifest: Option<ManifestWriter>,
+    unused_file_receiver: Option<mpsc::Receiver<u64>>,
+    is_open: bool,
+    /// The time of the last poll, if it has left reads that can start.
+    reads_due_at: Option<Instant>,
+    /// The inputs whose writes and waiting reads the next poll looks at.
+    runnable_inputs: BTreeSet<InputId>,
+    writes_paused_until: Option<Instant>,
+    adoption_deadline: Option<Instant>,
+    /// The inputs for which the next poll returns `Loaded`.
+    loaded_inputs: BTreeSet<InputId>,
+    events: Vec<StoreEvent>,
+    jobs: Jobs,
+}
+
+impl Store {
+    pub fn new(disk: Box<dyn Disk>, config: StoreConfig) -> Self {
+        let (unused_file_sender, unused_file_receiver) = mpsc::channel();
+        Self {
+            catalog: Catalog::default(),
+            layouts: LayoutCache::default(),
+            loads: Loads::default(),
+            merges: MergeQueue::default(),
+            reads: ReadQueue::default(),
+            manifest: None,
+            unused_file_receiver: Some(unused_file_receiver),
+            is_open: false,
+            reads_due_at: None,
+            runnable_inputs: BTreeSet::new(),
+            writes_paused_until: None,
+            adoption_deadline: None,
+            loaded_inputs: BTreeSet::new(),
+            events: Vec::new(),
+            jobs: Jobs::new(disk, SharedState::new(config, unused_file_sender)),
+        }
+    }
+
+    /// Looks for the bases of the log with `identity`, and deletes all others. Until [`StoreEvent::Opened`], the store may
+    /// only be polled. A second call removes every input.
+    pub fn open(&mut self, identity: [u8; 16]) {
+        let Some(manifest) = &mut self.manifest else {
+            let receiver = self.unused_file_receiver.take().expect("only the manifest takes the receiver");
+            self.manifest = Some(ManifestWriter::new(identity, receiver, &self.jobs));
+            return;
+        };
+        manifest.replace_identity(identity);
+        for input in self.loads.iter_inputs().chain(self.catalog.iter_inputs()).collect::<Vec<_>>() {
+            self.remove(input);
+        }
+        if self.is_open {
+            self.events.push(StoreEvent::Opened { bases: Vec::new() });
+        }
+    }
+
+    /// Declares the columns and indexes that `input` needs from now on, and adopts its base if an earlier process has left
+    /// it. Returns the version of the base, or of a load that has all its rows. If columns are missing, changes nothing.
+    ///
+    /// A new index is built when it is first read.
+    pub fn set_layout(&mut self, input: InputId, layout: &StoredLayout) -> Option<BaseVersion> {
+        let layout = self.layouts.get_layout(input, layout);
+        if let Some(load) = self.loads.find_load(input).filter(|load| load.layout.format.is_superset(&layout.format)) {
+            load.layout = layout;
+            return load.version;
+        }
+        self.catalog.set_layout(input, layout)
+    }
+
+    /// Removes `input`, and starts to collect its rows.
+    pub fn start_load(&mut self, input: InputId, layout: &StoredLayout) {
+        assert!(self.is_open, "input {input:?} is loaded before the store is open");
+        self.remove(input);
+        self.loads.start_load(input, self.layouts.get_layout(input, layout));
+    }
+
+    /// Takes puts encoded by `livejoin_data::append_change`, in any order. The last row of a primary key counts.
+    pub fn add_rows(&mut self, input: InputId, rows: Bytes) {
+        self.runnable_inputs.extend(self.loads.add_rows(input, rows, self.jobs.shared.config.sorted_bytes_max));
+    }
+
+    /// Answered by [`StoreEvent::Loaded`]. Reads and merges may follow at once.
+    pub fn finish_load(&mut self, input: InputId, version: BaseVersion) {
+        match self.loads.finish_load(input, version) {
+            Some(layers) => self.add_loaded_input(input, layers),
+            None => _ = self.runnable_inputs.insert(input),
+        }
+    }
+
+    /// Returns the bytes of loaded rows that wait for the disk. They fall to zero without a further `add_rows`.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.loads.get_queued_bytes()
+    }
+
+    /// Returns the memory of cached blocks and of the ids of replaced rows.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.jobs.shared.get_memory_bytes() as usize
+    }
+
+    /// Reads the current base. Answered by [`StoreEvent::Read`], unless the input is removed first.
+    pub fn read(&mut self, request: ReadRequest) {
+        self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
+    }
+
+    /// Returns the newest base whose `last_change_position` is at or below that of `version`. The caller checks that
+    /// this position of the base is also in the history of `version`.
+    pub fn find_base(&self, input: InputId, version: Version) -> Option<BaseHandle> {
+        self.catalog.find_base(input, version.position).map(|base| BaseHandle(Arc::new(base)))
+    }
+
+    /// Always answered by [`StoreEvent::BaseRead`].
+    pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
+        self.reads.push_read(Read { request, base: Some(base.clone()), load_id: None });
+    }
+
+    /// Brings the base to `version` with `parts`: changes encoded by `livejoin_data::append_change`, in order. Answered
+    /// by [`StoreEvent::Merged`], unless the input is removed first.
+    pub fn merge(&mut self, input: InputId, parts: Vec<Bytes>, version: BaseVersion) {
+        if self.loads.find_load(input).is_some() || self.catalog.find_layout(input).is_some() {
+            self.merges.push_changes(input, parts, version);
+            self.runnable_inputs.insert(input);
+        }
+    }
+
+    /// Discards the bases, the load and the merges of `input`. Handles stay readable.
+    pub fn remove(&mut self, input: InputId) {
+        self.catalog.remove_input(input);
+        self.loads.remove_load(input);
+        self.merges.remove_input(input);
+        self.reads.resume_reads(input);
+        self.loaded_inputs.remove(&input);
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let manifest_deadline = self.manifest.as_ref().and_then(ManifestWriter::get_next_deadline);
+        let deadlines =
+            [manifest_deadline, self.catalog.get_next_expiration(), self.writes_paused_until, self.adoption_deadline];
+        deadlines.into_iter().flatten().chain(self.reads_due_at).min()
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Vec<StoreEvent> {
+        while let Some(completion) = self.jobs.take_completion() {
+            self.handle_completion(completion, now);
+        }
+        self.catalog.expire_old_bases(now);
+        if self.adoption_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.catalog.remove_unadopted_inputs();
+        }
+        self.writes_paused_until.take_if(|end| *end <= now);
+        self.submit_writes(now);
+        self.submit_reads(now);
+        self.reads_due_at = self.reads.has_startable_reads().then_some(now);
+        if let Some(manifest) = &mut self.manifest {
+            manifest.poll(now, &mut self.catalog, &self.jobs);
+        }
+        let loads = std::mem::take(&mut self.loaded_inputs).into_iter().map(|input| StoreEvent::Loaded { input });
+        loads.chain(self.events.drain(..)).collect()
+    }
+
+    fn submit_writes(&mut self, now: Instant) {
+        if self.writes_paused_until.is_some() {
+            return;
+        }
+        while let Some(input) = self.runnable_inputs.pop_first() {
+            match self.loads.find_load(input) {
+                Some(load) => match load.find_finished_layers() {
+                    Some(layers) => self.add_loaded_input(input, layers),
+                    None => load.submit_jobs(input, &self.jobs),
+                },
+                None => {
+                    self.reads.resume_reads(input);
+                    self.merges.schedule_input(input, &self.catalog);
+                }
+            }
+        }
+        let merged_inputs = self.merges.submit_jobs(now, &mut self.catalog, &self.jobs);
+        self.events.extend(merged_inputs.into_iter().map(|input| StoreEvent::Merged { input }));
+    }
+
+    fn submit_reads(&mut self, now: Instant) {
+        let mut reads = Vec::new();
+        for read in self.reads.take_startable_reads() {
+            if self.is_cancelled(&read) {
+                continue;
+            }
+            let input = read.request.input;
+            match read.base.as_ref().map(|base| &base.0.layers).or_else(|| self.catalog.find_layers(input)).cloned() {
+                Some(layers) if layers.is_empty() => self.push_read_event(read, ReadResponse::default()),
+                Some(layers) => reads.push((read, layers)),
+                None => self.reads.suspend_read(read),
+            }
+        }
+        for read in self.reads.submit_reads(reads, &self.jobs) {
+            self.handle_read(read, now);
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion, now: Instant) {
+        let (input, result) = match completion {
+            Completion::Manifest(completion) => {
+                let manifest = self.manifest.as_mut().expect("only the manifest submits its jobs");
+                if let Some(recovery) = manifest.handle_completion(completion, &mut self.catalog, &self.jobs) {
+                    self.add_found_inputs(recovery, now);
+                }
+                return self.update_memory_metric();
+            }
+            Completion::Reads(reads) => {
+                self.reads.finish_job();
+                reads.into_iter().for_each(|read| self.handle_read(read, now));
+                return self.update_memory_metric();
+            }
+            Completion::Index(read) => {
+                let input = read.read.request.input;
+                self.reads.indexing_inputs.remove(&input);
+                self.catalog.record_input(input);
+                self.handle_read(read, now);
+                (input, Ok(()))
+            }
+            Completion::Chunk { input, load_id, chunk, result } => {
+                (input, self.loads.complete_chunk(input, load_id, chunk, result))
+            }
+            Completion::Load { input, load_id, result } => {
+                let Some(load) = self.loads.find_load(input).filter(|load| load.id == load_id) else { return };
+                load.is_finishing = false;
+                (input, result.map(|layers| self.add_loaded_input(input, layers)))
+            }
+            Completion::Merge { input, job_id, result } => {
+                let config = &self.jobs.shared.config;
+                let Some(result) = self.merges.complete_merge(input, job_id, result, now, &mut self.catalog, config)
+                else {
+                    return;
+                };
+                (input, result.map(|()| self.events.push(StoreEvent::Merged { input })))
+            }
+            Completion::Compaction { input, job_id, result } => {
+                let config = &self.jobs.shared.config;
+                (input, self.merges.complete_compaction(input, job_id, result, &mut self.catalog, config))
+            }
+        };
+        self.runnable_inputs.insert(input);
+        if let Err(cause) = result {
+            self.handle_error(input, cause, now);
+        }
+    }
+
+    fn handle_read(&mut self, CompletedRead { read, layers, result }: CompletedRead, now: Instant) {
+        let input = read.request.input;
+        match (result, &read.base) {
+            _ if self.is_cancelled(&read) => {}
+            (Ok(response), _) => {
+                if find_compaction_start(&layers).is_some() {
+                    self.runnable_inputs.insert(input);
+                }
+                self.push_read_event(read, response);
+            }
+            (Err(_), None) if !self.catalog.find_layers(input).is_some_and(|it| Arc::ptr_eq(it, &layers)) => {
+                // The base has been replaced since, perhaps by an intact one.
+                self.reads.push_read(read);
+            }
+            (Err(cause @ StoreError::Write { .. }), _) => {
+                self.reads.suspend_read(read);
+                self.handle_error(input, cause, now);
+            }
+            (Err(cause), Some(base)) => {
+                self.jobs.shared.config.metrics.read_errors.inc();
+                self.catalog.drop_old_bases(input);
+                let base = base.clone();
+                self.events.push(StoreEvent::BaseRead { base, request: read.request, result: Err(cause) });
+            }
+            (Err(cause), None) => self.handle_error(input, cause, now),
+        }
+    }
+
+    fn handle_error(&mut self, input: InputId, cause: StoreError, now: Instant) {
+        let config = &self.jobs.shared.config;
+        let StoreError::Write { source, .. } = &cause else {
+            config.metrics.read_errors.inc();
+            self.remove(input);
+            return self.events.push(StoreEvent::Failed { input, cause });
+        };
+        config.metrics.write_errors.inc();
+        if self.writes_paused_until.is_some() {
+            return;
+        }
+        tracing::warn!(%cause, "the store pauses its writes");
+        self.writes_paused_until = Some(now + config.retry_delay);
+        if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            // These bases only save time, and current ones need their space.
+            self.catalog.expire_old_bases(now + config.retention);
+            if self.adoption_deadline.take().is_some() {
+                self.catalog.remove_unadopted_inputs();
+            }
+        }
+    }
+
+    fn add_found_inputs(&mut self, Recovery { inputs, empty_inputs, records }: Recovery, now: Instant) {
+        let config = &self.jobs.shared.config;
+        self.is_open = true;
+        self.catalog.records = records;
+        self.catalog.add_found_empty_inputs(empty_inputs.iter().copied());
+        let mut bases = empty_inputs;
+        bases.extend(inputs.iter().map(|found| (found.input, found.base.version)));
+        self.adoption_deadline = (!bases.is_empty()).then(|| now + config.adoption_timeout);
+        inputs.into_iter().for_each(|found| self.catalog.add_found_input(found, now, config));
+        self.events.push(StoreEvent::Opened { bases });
+    }
+
+    fn add_loaded_input(&mut self, input: InputId, layers: Layers) {
+        let load = self.loads.remove_load(input).expect("only an existing load ends");
+        let base = Base { version: load.version.expect("a load ends after finish_load"), layers };
+        self.catalog.add_loaded_input(input, load.id, load.layout, base);
+        self.reads.resume_reads(input);
+        self.merges.schedule_input(input, &self.catalog);
+        self.loaded_inputs.insert(input);
+    }
+
+    fn push_read_event(&mut self, Read { request, base, .. }: Read, response: ReadResponse) {
+        self.events.push(match base {
+            Some(base) => StoreEvent::BaseRead { base, request, result: Ok(response) },
+            None => StoreEvent::Read { request, response },
+        });
+    }
+
+    fn find_load_id(&self, input: InputId) -> Option<u64> {
+        self.loads.find_load_id(input).or_else(|| self.catalog.find_load_id(input))
+    }
+
+    /// Returns whether the input of `read` has been removed since. A later load of it may belong to another log.
+    fn is_cancelled(&self, read: &Read) -> bool {
+        read.base.is_none() && (read.load_id.is_none() || read.load_id != self.find_load_id(read.request.input))
+    }
+
+    fn update_memory_metric(&self) {
+        self.jobs.shared.config.metrics.memory_bytes.set(self.jobs.shared.get_memory_bytes() as i64);
+    }
+}

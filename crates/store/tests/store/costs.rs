@@ -1,0 +1,139 @@
+//! Counts the work of loads, merges and reads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use livejoin_data::{InputId, PartitionId, StreamId};
+use livejoin_store::{StoreConfig, StoreEvent};
+
+use crate::driver::*;
+
+const ROW_COUNT: i64 = 100_000;
+
+fn start_large_store(query: &str) -> Driver {
+    let mut driver = Driver::new(StoreConfig::default());
+    driver.load_rows(&create_layout(&[query]), encode_items(0..ROW_COUNT, "title"));
+    driver
+}
+
+#[test]
+fn write_no_file_for_an_empty_input() {
+    let mut driver = Driver::new(StoreConfig::default());
+    let layout = create_layout(&[BY_LIST]);
+    driver.disk.set_full(true);
+    assert!(matches!(driver.load_rows(&layout, Vec::new())[..], [StoreEvent::Loaded { .. }]));
+    assert_eq!(driver.read_rows(driver.create_request(&layout.get_primary_index(), 5, 1)), [0u8; 0]);
+    assert_eq!(driver.list_run_files(), [""; 0]);
+}
+
+#[test]
+fn merge_a_change_without_reading_or_writing_the_base() {
+    let mut driver = start_large_store(BY_LIST);
+    let metrics = driver.config.metrics.clone();
+    let written_bytes = metrics.written_bytes.get();
+    driver.merge_changes(encode_items([5], "new"), 2);
+    assert!(metrics.written_bytes.get() - written_bytes < 100);
+    assert_eq!(metrics.read_bytes.get(), 0);
+}
+
+#[test]
+fn rewrite_each_change_a_bounded_number_of_times() {
+    let mut driver = start_large_store(BY_LIST);
+    let loaded_bytes = driver.config.metrics.written_bytes.get();
+    for start in (0..ROW_COUNT).step_by(200) {
+        driver.merge_changes(encode_items((start..start + 200).map(|id| id * 7919 % ROW_COUNT), "other"), 2);
+    }
+    let ratio = driver.config.metrics.written_bytes.get() / loaded_bytes;
+    assert!(ratio <= 25, "changing every row once wrote the base {ratio} times");
+}
+
+#[test]
+fn read_neighboring_keys_from_the_same_blocks() {
+    let mut driver = start_large_store(BY_LIST);
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    (5000..5080).for_each(|list_id| driver.store.read(driver.create_request(index, list_id * 10, 100)));
+    assert_eq!(driver.run_jobs().len(), 80);
+    assert!(driver.config.metrics.block_reads.get() <= 8);
+}
+
+#[test]
+fn store_rows_once_for_indexes_with_the_same_small_keys() {
+    let count_bytes = |queries: &[&str], list_row_count: i64| {
+        let mut rows = Vec::new();
+        (0..10_000)
+            .for_each(|id| Item { id, list_id: id / list_row_count, rank: id, title: "a" }.append_put(&mut rows));
+        let mut driver = Driver::new(StoreConfig::default());
+        driver.load_rows(&create_layout(queries), rows);
+        driver.config.metrics.disk_bytes.get()
+    };
+    assert_eq!(count_bytes(&[BY_LIST, BY_TITLE], 10), count_bytes(&[BY_LIST], 10));
+    assert!(count_bytes(&[BY_LIST, BY_TITLE], 5000) > count_bytes(&[BY_LIST], 5000) * 3 / 2);
+}
+
+#[test]
+fn compact_deleted_rows_that_reads_keep_skipping() {
+    let mut driver = start_large_store(BY_RANK);
+    let mut deletes = Vec::new();
+    (ROW_COUNT * 9 / 10..ROW_COUNT).for_each(|id| append_delete(&mut deletes, id));
+    driver.merge_changes(deletes, 2);
+    assert_eq!(driver.config.metrics.compactions.get(), 0);
+    let request = driver.create_request(&create_layout(&[BY_RANK]).list_indexes()[0], 0, 1);
+    for _ in 0..200 {
+        assert_eq!(driver.read_rows(request.clone()), encode_items([ROW_COUNT * 9 / 10 - 1], "title"));
+    }
+    assert_eq!(driver.config.metrics.compactions.get(), 1);
+}
+
+#[test]
+fn write_the_rows_of_many_unfinished_loads() {
+    let mut driver = Driver::new(StoreConfig { sorted_bytes_max: 10_000, ..StoreConfig::default() });
+    let layout = create_layout(&[BY_LIST]);
+    let rows = Bytes::from(encode_items(0..100, "title"));
+    for partition in 0..100 {
+        let input = InputId::Stream(StreamId { table: driver.input.get_table(), partition: PartitionId(partition) });
+        driver.store.start_load(input, &layout);
+        driver.store.add_rows(input, rows.clone());
+    }
+    assert!(driver.store.get_queued_bytes() >= 100 * rows.len() - 20_000);
+    driver.run_jobs();
+    assert_eq!(driver.store.get_queued_bytes(), 0);
+}
+
+#[test]
+fn answer_a_read_of_cached_blocks_without_a_job() {
+    let mut driver = start_large_store(BY_LIST);
+    let request = driver.create_request(&create_layout(&[BY_LIST]).list_indexes()[0], 5, 10);
+    driver.store.read(request.clone());
+    assert!(driver.store.poll(driver.now).is_empty());
+    let Some(StoreEvent::Read { response: expected, .. }) = driver.run_jobs().pop() else { panic!("no answer") };
+
+    driver.store.read(request);
+    let Some(StoreEvent::Read { response, .. }) = driver.store.poll(driver.now).pop() else { panic!("no answer") };
+    assert_eq!((response.rows, driver.disk.get_queued_job_count()), (expected.rows, 0));
+}
+
+#[test]
+fn keep_no_ids_in_memory_for_the_new_rows_of_a_large_merge() {
+    let mut driver = Driver::new(StoreConfig { cache_bytes: 1, sorted_bytes_max: 100_000, ..StoreConfig::default() });
+    let layout = create_layout(&[BY_LIST]);
+    driver.load_rows(&layout, encode_items(0..ROW_COUNT, "title"));
+    driver.merge_changes(encode_items(ROW_COUNT - 10..ROW_COUNT + 20_000, "new"), 2);
+    driver.read_rows(driver.create_request(&layout.list_indexes()[0], 5, 1));
+    let memory_bytes = driver.store.get_memory_bytes();
+    assert!((10 * size_of::<u64>()..1000).contains(&memory_bytes), "{memory_bytes}");
+}
+
+#[test]
+fn start_an_urgent_read_ahead_of_a_backlog() {
+    let mut driver = start_large_store(BY_LIST);
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    (0..20_000).for_each(|id| driver.store.read(driver.create_request(index, id, 1)));
+    let mut urgent_request = driver.create_request(index, ROW_COUNT - 1, 1);
+    urgent_request.is_urgent = true;
+    driver.store.read(urgent_request);
+    driver.store.poll(driver.now);
+    driver.disk.run_job(0);
+    let events = driver.store.poll(driver.now);
+    assert!(matches!(&events[0], StoreEvent::Read { request, .. } if request.is_urgent));
+    assert_eq!(events.len() + driver.run_for(Duration::from_secs(1)).len(), 20_001);
+}

@@ -1,0 +1,204 @@
+//! Which bases a store keeps, finds again and discards.
+
+use std::time::Duration;
+
+use livejoin_data::ChangeReader;
+use livejoin_disk::FileSystem;
+use livejoin_progress::Version;
+use livejoin_store::{StoreConfig, StoreEvent, open_directory};
+
+use crate::driver::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns a store whose manifest lists 100 rows.
+fn start_loaded_store() -> Driver {
+    let mut driver = Driver::new(StoreConfig::default());
+    assert!(matches!(
+        driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..100, "a"))[..],
+        [StoreEvent::Loaded { .. }]
+    ));
+    driver.run_for(2 * SECOND);
+    driver
+}
+
+#[test]
+fn read_a_base_after_a_restart_without_writing_it_again() {
+    let mut driver = start_loaded_store();
+    driver.merge_changes(encode_items([5], "b"), 9);
+    driver.run_for(2 * SECOND);
+    let written_bytes = driver.config.metrics.written_bytes.get();
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(9))]);
+    let layout = create_layout(&[BY_LIST]);
+    assert_eq!(driver.store.set_layout(driver.input, &layout), Some(create_version(9)));
+    let rows = driver.read_rows(driver.create_request(&layout.list_indexes()[0], 5, 100));
+    assert_eq!(ChangeReader::new(&rows).count(), 10);
+    assert_eq!(driver.config.metrics.written_bytes.get(), written_bytes);
+    let old_base = driver.store.find_base(driver.input, Version::new(1, 8)).unwrap();
+    assert_eq!(old_base.get_version(), create_version(1));
+}
+
+#[test]
+fn delete_the_files_of_another_log() {
+    let mut driver = start_loaded_store();
+    assert_eq!(driver.restart([8; 16]), []);
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.list_run_files(), [""; 0]);
+}
+
+#[test]
+fn remove_all_inputs_when_the_log_changes() {
+    let mut driver = start_loaded_store();
+    driver.store.open([8; 16]);
+    assert!(matches!(&driver.run_for(2 * SECOND)[..], [StoreEvent::Opened { bases }] if bases.is_empty()));
+    assert_eq!(driver.list_run_files(), [""; 0]);
+    driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..3, "b"));
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.restart([8; 16]).len(), 1);
+}
+
+#[test]
+fn delete_the_files_of_another_format_version() {
+    let mut driver = start_loaded_store();
+    driver.disk.write_range("manifest", 4, &2u32.to_le_bytes()).unwrap();
+    assert_eq!(driver.restart(IDENTITY), []);
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.list_run_files(), [""; 0]);
+}
+
+#[test]
+fn adopt_no_base_that_lacks_a_column_or_has_other_row_ids() {
+    let mut driver = Driver::new(StoreConfig::default());
+    let narrow_query = "SELECT id, rank FROM items WHERE team_id = :team AND list_id = :list";
+    driver.load_rows(&create_layout(&[narrow_query]), encode_items(0..100, "a"));
+    driver.run_for(2 * SECOND);
+    driver.restart(IDENTITY);
+    assert_eq!(driver.store.set_layout(driver.input, &create_layout(&[BY_LIST])), None);
+    assert_eq!(driver.store.set_layout(driver.input, &create_layout_with_secret(&[narrow_query], [2; 16])), None);
+    assert_eq!(driver.store.set_layout(driver.input, &create_layout(&[narrow_query])), Some(create_version(1)));
+}
+
+#[test]
+fn forget_a_column_that_a_layout_has_dropped() {
+    let mut driver = start_loaded_store();
+    let narrow_layout = create_layout(&["SELECT id FROM items WHERE team_id = :team AND list_id = :list"]);
+    assert!(driver.store.set_layout(driver.input, &narrow_layout).is_some());
+    driver.merge_changes(encode_items([5], "b"), 2);
+    driver.run_for(2 * SECOND);
+    driver.restart(IDENTITY);
+    assert_eq!(driver.store.set_layout(driver.input, &create_layout(&[BY_LIST])), None);
+}
+
+#[test]
+fn give_each_order_its_own_fingerprint() {
+    let get_fingerprint = |clauses: &str| {
+        let layout = create_layout(&[&format!("SELECT * FROM items WHERE team_id = :team {clauses} LIMIT 5")]);
+        layout.list_indexes()[0].get_fingerprint()
+    };
+    let clauses = [
+        "ORDER BY title",
+        "ORDER BY title DESC",
+        "ORDER BY title COLLATE \"en_US\"",
+        "ORDER BY rank",
+        "AND rank > 3 ORDER BY rank",
+        "AND rank > 4 ORDER BY rank",
+        "AND list_id = :list ORDER BY rank",
+    ];
+    let fingerprints = clauses.map(get_fingerprint);
+    assert_eq!(fingerprints, clauses.map(get_fingerprint));
+    assert_eq!(std::collections::BTreeSet::from(fingerprints).len(), clauses.len());
+}
+
+#[test]
+fn delete_a_base_that_is_not_adopted() {
+    let mut driver = start_loaded_store();
+    driver.restart(IDENTITY);
+    driver.run_for(driver.config.adoption_timeout - SECOND);
+    assert_eq!(driver.list_run_files().len(), 1);
+    driver.run_for(3 * SECOND);
+    assert_eq!(driver.list_run_files(), [""; 0]);
+}
+
+#[test]
+fn keep_a_base_for_every_version_in_the_retention_and_one_per_interval() {
+    let mut driver = start_loaded_store();
+    let StoreConfig { retention, old_base_interval, .. } = driver.config;
+    // The position is the time in seconds.
+    for position in (10..1500).step_by(10) {
+        driver.merge_changes(encode_items([5], &position.to_string()), position);
+        let oldest_position = position.saturating_sub(retention.as_secs()).max(1);
+        let base = driver.store.find_base(driver.input, Version::new(1, oldest_position)).unwrap();
+        assert!(base.get_version().version.position + old_base_interval.as_secs() >= oldest_position);
+        driver.run_for(10 * SECOND);
+        assert!(driver.list_run_files().len() as u64 <= retention.as_secs() / old_base_interval.as_secs() + 2);
+    }
+    driver.run_for(retention);
+    assert_eq!(driver.list_run_files().len(), 1);
+}
+
+#[test]
+fn keep_the_empty_base_of_an_input_that_gets_its_first_row() {
+    let mut driver = Driver::new(StoreConfig::default());
+    driver.load_rows(&create_layout(&[BY_LIST]), Vec::new());
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(1))]);
+    driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
+    driver.merge_changes(encode_items([5], "a"), 9);
+    driver.run_for(2 * SECOND);
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(9))]);
+    driver.store.set_layout(driver.input, &create_layout(&[BY_LIST]));
+    assert_eq!(driver.store.find_base(driver.input, Version::new(1, 8)).unwrap().get_version(), create_version(1));
+}
+
+#[test]
+fn read_a_pinned_base_of_a_removed_input() {
+    let mut driver = start_loaded_store();
+    let base = driver.store.find_base(driver.input, Version::new(1, 1)).unwrap();
+    driver.store.remove(driver.input);
+    driver.run_for(2 * driver.config.retention);
+    driver.store.read_base(&base, driver.create_request(&create_layout(&[BY_LIST]).get_primary_index(), 5, 1));
+    let Some(StoreEvent::BaseRead { result, .. }) = driver.run_jobs().pop() else { panic!("no answer") };
+    assert_eq!(result.unwrap().rows, encode_items([5], "a"));
+}
+
+#[test]
+fn answer_reads_while_the_disk_is_full_and_merge_afterwards() {
+    let mut driver = start_loaded_store();
+    let request = driver.create_request(&create_layout(&[BY_LIST]).list_indexes()[0], 100, 10);
+    driver.disk.set_full(true);
+    driver.store.merge(driver.input, vec![encode_items([100], "b").into()], create_version(2));
+    assert!(driver.run_for(10 * SECOND).is_empty());
+    assert_eq!(driver.read_rows(request.clone()), [0u8; 0]);
+    driver.disk.set_full(false);
+    assert!(matches!(driver.run_for(2 * SECOND)[..], [StoreEvent::Merged { .. }]));
+    assert_eq!(driver.read_rows(request), encode_items([100], "b"));
+}
+
+#[test]
+fn report_a_corrupt_block() {
+    let mut driver = start_loaded_store();
+    driver.disk.write_range("runs-0", 20, b"corrupt").unwrap();
+    driver.store.read(driver.create_request(&create_layout(&[BY_LIST]).list_indexes()[0], 5, 10));
+    let Some(StoreEvent::Failed { cause, .. }) = driver.run_jobs().pop() else { panic!("no failure") };
+    assert_eq!(cause.to_string(), "the block at offset 8 of runs-0 is corrupt");
+}
+
+#[test]
+fn keep_the_manifest_small_and_rewrite_a_corrupt_one() {
+    let mut driver = start_loaded_store();
+    driver.disk.write_range("manifest", 30, b"corrupt").unwrap();
+    for position in 2..3000 {
+        driver.merge_changes(Vec::new(), position);
+        driver.run_for(2 * SECOND);
+        assert!(driver.disk.get_file_bytes("manifest").unwrap() < 70 << 10);
+    }
+    assert_eq!(driver.restart(IDENTITY), [(driver.input, create_version(2999))]);
+}
+
+#[test]
+fn refuse_a_directory_that_is_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let _disk = open_directory(directory.path(), || {}).unwrap();
+    let error = open_directory(directory.path(), || {}).err().unwrap();
+    assert_eq!(error.to_string(), "another engine uses this directory");
+}

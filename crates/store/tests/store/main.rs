@@ -1,0 +1,4 @@
+mod costs;
+mod driver;
+mod lifecycle;
+mod model;

@@ -1,0 +1,88 @@
+//! Chooses between routings and replication for each table with fan-out routes, from row counts and budgets.
+//!
+//! A table starts replicated. It gets its routings once it is large and has few referrers, and keeps them until one
+//! exceeds its budget. The next attempt waits until the table has doubled, which bounds the wasted work. The routes of a
+//! table share one choice, since one replicated reference makes every engine hold all its rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use livejoin_data::{ReplicatedRoute, Route, Routing, Schema, TableId};
+use livejoin_sql::RequiredRoutings;
+
+use super::budget::FanOutLimits;
+use crate::RowStore;
+
+/// Keeps its rejections for the life of the process, since the deploy that records one can be lost with the epoch.
+#[derive(Default)]
+pub(super) struct FanOutSelection {
+    pub limits: FanOutLimits,
+    /// The id from a lost deploy can be used again. A fan-out routing that gets it is only built once more.
+    rejected_routings: BTreeSet<TableId>,
+    /// See `ReplicatedRoute::retry_row_count`.
+    retry_row_counts: BTreeMap<Route, usize>,
+    /// Whether the current schema has one of `rejected_routings`.
+    has_rejected_routing: bool,
+}
+
+impl FanOutSelection {
+    /// Rejects the routings of `schema` that include `route`, which has exceeded its budget.
+    pub fn reject_route(&mut self, route: &Route, schema: &Schema, store: &RowStore) {
+        for routing in schema.routings.iter().filter(|routing| routing.route.includes_route(route)) {
+            if !self.is_routing_rejected(routing) {
+                let table = schema.get_table(routing.id).map(|table| &table.name);
+                tracing::warn!(table, "the rows of a routing are too widely referenced; replicating its table instead");
+                self.rejected_routings.insert(routing.id);
+                self.retry_row_counts.insert(routing.route.clone(), 2 * store.get_row_count(routing.route.table) + 1);
+                self.has_rejected_routing = true;
+            }
+        }
+    }
+
+    /// A rejected routing may lack changes, so the next deploy must remove it.
+    pub fn is_routing_rejected(&self, routing: &Routing) -> bool {
+        self.rejected_routings.contains(&routing.id) && routing.route.has_fan_out()
+    }
+
+    pub fn apply_schema(&mut self, schema: &Schema) {
+        self.has_rejected_routing = schema.routings.iter().any(|routing| self.is_routing_rejected(routing));
+    }
+
+    /// Returns whether a deploy would change the choice for a table of `schema`.
+    pub fn is_change_due(&self, schema: &Schema, store: &RowStore) -> bool {
+        // The routes of one table are adjacent.
+        let mut tables = schema.replicated_routes.chunk_by(|left, right| left.route.table == right.route.table);
+        self.has_rejected_routing || tables.any(|routes| routes.iter().all(|it| self.is_worth_routing(it, store)))
+    }
+
+    /// Returns the `required` routes that are to have no routing after a deploy that follows `previous`, in order.
+    pub fn list_replicated_routes(
+        &self,
+        required: &RequiredRoutings,
+        previous: &Schema,
+        store: &RowStore,
+    ) -> Vec<ReplicatedRoute> {
+        let describe_route = |route: &Route| {
+            let stored = previous.replicated_routes.iter().find(|it| it.route == *route);
+            let retry_row_count = stored.map(|it| it.retry_row_count).max(self.retry_row_counts.get(route).copied());
+            ReplicatedRoute { route: route.clone(), retry_row_count: retry_row_count.unwrap_or(0) }
+        };
+        let is_routed = |candidate: &ReplicatedRoute| {
+            let routing = previous.find_routing(&candidate.route);
+            routing.is_some_and(|it| !it.is_retired() && !self.is_routing_rejected(it))
+                || self.is_worth_routing(candidate, store)
+        };
+        let candidates: Vec<_> = required.keys().filter(|route| route.has_fan_out()).map(describe_route).collect();
+        let tables = candidates.chunk_by(|left, right| left.route.table == right.route.table);
+        tables.filter(|routes| !routes.iter().all(is_routed)).flatten().cloned().collect()
+    }
+
+    fn is_worth_routing(&self, ReplicatedRoute { route, retry_row_count }: &ReplicatedRoute, store: &RowStore) -> bool {
+        let mut fan_out_links = route.list_tables().zip(&route.links).filter(|(_, link)| link.fan_out.is_some());
+        store.get_row_count(route.table) >= self.limits.row_count_min.max(*retry_row_count)
+            && fan_out_links.all(|(table, link)| {
+                let referrer_count_max =
+                    store.get_row_count(table).max(1).saturating_mul(self.limits.referrers_per_row_max);
+                store.get_row_count(link.table) <= referrer_count_max
+            })
+    }
+}

@@ -1,0 +1,86 @@
+//! A row with its key, as it is stored: `varint(key length * 2 + is_compressed) varint(row length) key row`.
+
+use std::borrow::Cow;
+
+use integer_encoding::VarInt;
+
+use super::disk::Block;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub key: &'a [u8],
+    pub row: &'a [u8],
+    pub is_compressed: bool,
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn get_header(&self) -> [usize; 2] {
+        [self.key.len() * 2 + usize::from(self.is_compressed), self.row.len()]
+    }
+
+    #[inline]
+    pub(super) fn count_encoded_bytes(&self) -> usize {
+        let [first, second] = self.get_header();
+        first.required_space() + second.required_space() + self.key.len() + self.row.len()
+    }
+
+    #[inline]
+    pub(super) fn encode_into(&self, block: &mut [u8]) {
+        let [first, second] = self.get_header();
+        let first_bytes = first.encode_var(block);
+        let header_bytes = first_bytes + second.encode_var(&mut block[first_bytes..]);
+        let (key, row) = block[header_bytes..].split_at_mut(self.key.len());
+        key.copy_from_slice(self.key);
+        row[..self.row.len()].copy_from_slice(self.row);
+    }
+
+    #[inline]
+    pub(super) fn decode_from(block: &'a [u8]) -> Self {
+        let (first, remainder) = decode_length(block);
+        let (row_length, remainder) = decode_length(remainder);
+        let (key, remainder) = remainder.split_at(first / 2);
+        Self { key, row: &remainder[..row_length], is_compressed: first % 2 == 1 }
+    }
+}
+
+/// Returns a length and the bytes after it.
+#[inline]
+fn decode_length(bytes: &[u8]) -> (usize, &[u8]) {
+    let (length, byte_count) = match *bytes {
+        [low @ 0..0x80, ..] => (low.into(), 1),
+        [low, high @ 0..0x80, ..] => (usize::from(low & 0x7f) | usize::from(high) << 7, 2),
+        _ => usize::decode_var(bytes).expect("an entry has a header"),
+    };
+    (length, &bytes[byte_count..])
+}
+
+/// Keeps a stored entry readable.
+pub(super) enum EntryHandle<'a> {
+    InMemory(Entry<'a>),
+    InBlock { block: Block, offset: usize },
+}
+
+impl<'a> EntryHandle<'a> {
+    #[inline]
+    pub fn get_entry(&self) -> Entry<'_> {
+        match self {
+            Self::InMemory(entry) => *entry,
+            Self::InBlock { block, offset } => Entry::decode_from(&block[*offset..]),
+        }
+    }
+
+    /// Returns the result of `get_bytes`, which is copied if it borrows from a block.
+    #[inline]
+    pub fn map_entry(&self, get_bytes: impl FnOnce(Entry<'_>) -> Cow<'_, [u8]>) -> Cow<'a, [u8]> {
+        match self {
+            Self::InMemory(entry) => get_bytes(*entry),
+            Self::InBlock { .. } => get_bytes(self.get_entry()).into_owned().into(),
+        }
+    }
+
+    #[inline]
+    pub fn get_key(&self) -> Cow<'a, [u8]> {
+        self.map_entry(|entry| entry.key.into())
+    }
+}

@@ -1,0 +1,304 @@
+//! Compares the routings in a model of the log with their definition, under random commits, deploys and rewinds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use livejoin_data::{Change, Datum, PartitionId, Route, Row, Schema, StreamId, TableId, encode_key, encode_row};
+use livejoin_disk::MemoryDisk;
+use livejoin_sql::{Application, ApplicationSource};
+use livejoin_writer::{
+    FanOutLimits, Router, RoutingDeploy, RowFile, RowFileConfig, RowStore, UndoLog, withdraw_routings,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// Every column is an integer, so that one generator serves all tables.
+const SCHEMA_SQL: &str = "
+    CREATE TABLE projects (id int PRIMARY KEY, team_id int, name int);
+    CREATE TABLE issues (id int PRIMARY KEY, project_id int, assignee_id int, parent_id int, title int, rank int);
+    CREATE TABLE comments (issue_id int, number int, body int, PRIMARY KEY (number, issue_id));
+    CREATE TABLE reactions (id int PRIMARY KEY, issue_id bigint, number smallint, team_id int);";
+
+const QUERIES: &[&str] = &[
+    "SELECT i.title FROM issues i WHERE i.project_id = :project_id",
+    "SELECT i.rank, c.body FROM issues i JOIN comments c ON c.issue_id = i.id WHERE i.project_id = :project_id",
+    "SELECT c.number FROM issues i JOIN comments c ON c.issue_id = i.id WHERE i.assignee_id = :user_id",
+    "SELECT s.title FROM issues i JOIN issues s ON s.parent_id = i.id WHERE i.assignee_id = :user_id",
+    "SELECT r.id FROM projects p LEFT JOIN issues i ON i.project_id = p.id LEFT JOIN comments c ON c.issue_id = i.id
+     LEFT JOIN reactions r ON r.issue_id = c.issue_id AND r.number = c.number WHERE p.team_id = :team_id",
+    "SELECT i.title, c.body FROM reactions r JOIN issues i ON i.id = r.issue_id JOIN comments c ON c.issue_id = i.id
+     WHERE r.team_id = :team_id",
+    "SELECT p.name, o.name AS other_name FROM issues i JOIN projects p ON p.id = i.project_id JOIN projects o ON o.team_id = p.team_id
+     WHERE i.assignee_id = :user_id",
+    "SELECT s.rank FROM projects p JOIN issues i ON i.project_id = p.id JOIN comments c ON c.issue_id = i.id
+     JOIN issues s ON s.rank = c.body AND s.title = c.number WHERE p.team_id = :team_id",
+];
+
+/// Small enough for routings to be built late, to be rejected and to overflow.
+const LOW_LIMITS: FanOutLimits =
+    FanOutLimits { row_count_min: 3, referrers_per_row_max: 4, work_per_lookup: 3, burst_work_max: 4 };
+
+const VALUE_COUNT: i64 = 5;
+
+/// The rows of all routings.
+type LogRows = BTreeMap<(StreamId, Vec<u8>), Vec<u8>>;
+
+struct Model {
+    random: StdRng,
+    application: Application,
+    store: RowStore,
+    undo_log: UndoLog,
+    router: Router,
+    /// By position.
+    history: Vec<LogRows>,
+    limits: FanOutLimits,
+    coverage: Coverage,
+}
+
+#[derive(Debug, Default)]
+struct Coverage {
+    checked_row_count: usize,
+    checked_fan_out_row_count: usize,
+    rejection_count: usize,
+    overflow_count: usize,
+}
+
+fn compile_application(random: &mut StdRng, previous: Option<&Application>) -> Application {
+    let queries = QUERIES.iter().enumerate().filter(|_| random.random_bool(0.6));
+    let source = ApplicationSource {
+        schema_sql: SCHEMA_SQL.to_owned(),
+        queries_sql: queries.map(|(index, sql)| format!("-- name: query{index}\n{sql};\n")).collect(),
+        config_toml: Some("[partitioning]\ncolumn = \"team_id\"\ncount = 3".to_owned()),
+    };
+    Application::compile(&source, previous).unwrap()
+}
+
+/// Collects the changes of one commit, and checks that it has at most one per stream and key.
+struct Commit {
+    rows: LogRows,
+    changed_keys: BTreeSet<(StreamId, Vec<u8>)>,
+}
+
+impl Commit {
+    fn add_change(&mut self, stream: StreamId, change: Change<'_>) {
+        let key = (stream, change.key.to_vec());
+        assert!(self.changed_keys.insert(key.clone()), "a commit changes {key:?} twice");
+        match change.row {
+            Some(row) => self.rows.insert(key, row.to_vec()),
+            None => self.rows.remove(&key),
+        };
+    }
+}
+
+impl Model {
+    fn new(seed: u64, coverage: Coverage) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let application = compile_application(&mut random, None);
+        let mut store = RowStore::new(seed);
+        if seed % 2 == 1 {
+            let config = RowFileConfig { cache_bytes: 500, block_bytes: 64, ..RowFileConfig::default() };
+            store.set_file(RowFile::create(Box::new(MemoryDisk::default()), config).unwrap());
+        }
+        store.set_tables(&application.get_schema().tables.iter().map(|table| table.id).collect::<Vec<_>>());
+        let limits = if seed % 4 < 2 { FanOutLimits::UNLIMITED } else { LOW_LIMITS };
+        let (undo_log, mut router) = (UndoLog::new(0), Router::new(seed));
+        router.set_fan_out_limits(limits);
+        Self { random, application, store, undo_log, router, history: vec![LogRows::new()], limits, coverage }
+    }
+
+    fn get_schema(&self) -> Arc<Schema> {
+        self.application.get_schema().clone()
+    }
+
+    fn get_log_rows(&self) -> &LogRows {
+        self.history.last().expect("position 0 is never discarded")
+    }
+
+    fn deploy_application(&mut self, target: &Application) {
+        let (previous, position) = (&self.get_schema(), self.history.len() as u64);
+        let mut schema = Schema::clone(target.get_schema());
+        RoutingDeploy { previous, router: &self.router, store: &self.store, position }
+            .plan_routings(&mut schema, &target.list_required_routings());
+        let is_rejected = |route| previous.find_routing(route).is_some() && schema.find_routing(route).is_none();
+        self.coverage.rejection_count += schema.replicated_routes.iter().filter(|it| is_rejected(&it.route)).count();
+        self.deploy_schema(target, schema);
+        assert!(!self.router.is_fan_out_change_due(&self.store), "a deploy leaves a choice open");
+    }
+
+    fn deploy_schema(&mut self, target: &Application, schema: Schema) {
+        self.application = target.replace_schema(schema);
+        self.store.set_child_indexes(self.application.get_schema());
+        self.router.set_schema(self.application.get_schema(), &self.store);
+        self.history.push(self.get_log_rows().clone());
+    }
+
+    fn write_random_row(&mut self, schema: &Schema, position: u64) {
+        let table = &schema.tables[self.random.random_range(0..schema.tables.len())];
+        let generate_value = |index| match table.primary_key.contains(&index) || self.random.random_bool(0.9) {
+            true => Datum::Integer(self.random.random_range(0..VALUE_COUNT)),
+            false => Datum::Null,
+        };
+        let mut values: Vec<_> = (0..table.columns.len()).map(generate_value).collect();
+        let key = encode_key(table.primary_key.iter().map(|&index| values[index]));
+        let old_row = self.store.get_row(table.id, &key).map(|stored| stored.row.into_owned());
+        for (value, old_value) in values.iter_mut().zip(Row::new(old_row.as_deref().unwrap_or_default()).iter()) {
+            if self.random.random_bool(0.7) {
+                *value = old_value;
+            }
+        }
+        let new_row = self.random.random_bool(0.85).then(|| encode_row(values));
+        let get_stream = |row: &Vec<u8>| schema.get_stream(table, Row::new(row));
+        let (old_stream, new_stream) = (old_row.as_ref().map(get_stream), new_row.as_ref().map(get_stream));
+        let delete = old_stream.filter(|_| old_stream != new_stream).map(|stream| (stream, None));
+        for (stream, row) in delete.into_iter().chain(new_stream.map(|stream| (stream, new_row.as_deref()))) {
+            self.router.observe_change(&self.store, table.id, &key, row);
+            self.undo_log.apply_change(&mut self.store, stream, Change { position, key: &key, row }, None);
+        }
+    }
+
+    fn commit_transaction(&mut self) {
+        if self.router.is_fan_out_change_due(&self.store) {
+            self.deploy_application(&self.application.clone());
+        }
+        let (schema, position) = (self.get_schema(), self.history.len() as u64);
+        (0..self.random.random_range(0..6)).for_each(|_| self.write_random_row(&schema, position));
+        let mut commit = Commit { rows: self.get_log_rows().clone(), changed_keys: BTreeSet::new() };
+        while !self.router.resolve_commit(&self.store, position, 2, |stream, change| commit.add_change(stream, change))
+            && !self.router.has_overflowed()
+        {}
+        self.store.build_child_indexes(self.random.random_range(0..20));
+        let bytes_target = self.random.random_range(0..1000);
+        self.router.continue_backfills(&self.store, position, bytes_target, |stream, it| commit.add_change(stream, it));
+        if self.router.has_overflowed() {
+            self.coverage.overflow_count += 1;
+            self.undo_log.restore_position(&mut self.store, position - 1);
+            self.router.reset_routings();
+            self.router.set_schema(&schema, &self.store);
+        } else {
+            self.history.push(commit.rows);
+        }
+    }
+
+    fn rewind_log(&mut self) {
+        let position = self.history.len().saturating_sub(self.random.random_range(1..20));
+        if let Some(schema) = withdraw_routings(&self.get_schema(), position as u64) {
+            self.deploy_schema(&self.application.clone(), schema);
+        }
+        self.history.truncate(position + 1);
+        self.undo_log.restore_position(&mut self.store, position as u64);
+        self.router.restart_backfills();
+    }
+
+    fn change_limits(&mut self) {
+        let without_credit = FanOutLimits { work_per_lookup: 0, burst_work_max: 1, ..LOW_LIMITS };
+        self.limits = [FanOutLimits::UNLIMITED, LOW_LIMITS, without_credit][self.random.random_range(0..3)];
+        self.router.set_fan_out_limits(self.limits);
+    }
+
+    fn replace_writer(&mut self) {
+        self.store.build_child_indexes(usize::MAX);
+        self.router = Router::new(self.random.random());
+        self.router.set_fan_out_limits(self.limits);
+        self.router.set_schema(&self.get_schema(), &self.store);
+    }
+
+    fn list_rows(&self, table: TableId) -> Vec<Vec<u8>> {
+        let schema = self.get_schema();
+        let keys = schema.list_streams(schema.get_table(table).unwrap()).flat_map(|it| self.store.iterate_keys(it));
+        keys.map(|key| self.store.get_row(table, &key).unwrap().row.into_owned()).collect()
+    }
+
+    /// Evaluates the definition of `route` by nested loops.
+    fn compute_partitions(&self, route: &Route, row: &[u8]) -> BTreeSet<PartitionId> {
+        let (schema, row) = (self.get_schema(), Row::new(row));
+        let Some(linked_route) = route.get_linked_route() else {
+            let value = row.get(route.column);
+            return (!value.is_null()).then(|| schema.get_partition(value)).into_iter().collect();
+        };
+        let link = &route.links[0];
+        let primary_key = &schema.get_table(link.table).unwrap().primary_key;
+        let linked_columns = link.fan_out.as_ref().map_or(primary_key, |fan_out| &fan_out.referrer_columns);
+        let is_linked = |other: &Vec<u8>| {
+            let mut pairs = link.columns.iter().zip(linked_columns);
+            pairs.all(|(&own, &linked)| !row.get(own).is_null() && row.get(own) == Row::new(other).get(linked))
+        };
+        let linked_rows = self.list_rows(link.table).into_iter().filter(is_linked);
+        linked_rows.flat_map(|other| self.compute_partitions(&linked_route, &other)).collect()
+    }
+
+    fn check_routings(&mut self) {
+        let schema = self.get_schema();
+        for routing in &schema.routings {
+            let project_row = |row: &[u8]| encode_row(routing.complete_columns.iter().map(|&it| Row::new(row).get(it)));
+            let table = schema.get_table(routing.id).unwrap();
+            let mut expected = LogRows::new();
+            for row in self.list_rows(table.id) {
+                let key = encode_key(table.primary_key.iter().map(|&index| Row::new(&row).get(index)));
+                for partition in self.compute_partitions(&routing.route, &row) {
+                    expected.insert((StreamId { table: routing.id, partition }, key.clone()), project_row(&row));
+                }
+            }
+            let rows = self.get_log_rows().iter().filter(|((stream, _), _)| stream.table == routing.id);
+            let actual: LogRows = rows.map(|(key, row)| (key.clone(), project_row(row))).collect();
+            if routing.complete_columns.is_empty() {
+                // One that has overflowed is wrong until the due deploy removes it.
+                if routing.route.has_fan_out() && self.router.is_fan_out_change_due(&self.store) {
+                    continue;
+                }
+                assert!(actual.keys().all(|key| expected.contains_key(key)), "{routing:?} has a stale row");
+            } else {
+                assert_eq!(actual, expected, "{routing:?}");
+                self.coverage.checked_row_count += actual.len();
+                self.coverage.checked_fan_out_row_count += if routing.route.has_fan_out() { actual.len() } else { 0 };
+            }
+        }
+    }
+
+    fn finish_backfills(&mut self) {
+        while self.router.has_unfinished_backfill() || self.router.is_fan_out_change_due(&self.store) {
+            self.commit_transaction();
+            if !self.router.has_unfinished_backfill() && self.router.is_fan_out_change_due(&self.store) {
+                self.deploy_application(&self.application.clone());
+            }
+        }
+        let old_schema = self.get_schema();
+        self.deploy_application(&self.application.clone());
+        let schema = self.get_schema();
+        let complete_routings = schema.routings.iter().map(|it| (it.route.clone(), it.complete_columns.clone()));
+        let mut required = self.application.list_required_routings();
+        required.retain(|route, _| !schema.replicated_routes.iter().any(|it| it.route == *route));
+        assert_eq!(BTreeMap::from_iter(complete_routings), required);
+        for removed in old_schema.routings.iter().filter(|routing| schema.get_routing(routing.id).is_none()) {
+            assert!(self.get_log_rows().keys().all(|(stream, _)| stream.table != removed.id), "{removed:?} has rows");
+        }
+    }
+}
+
+#[test]
+fn keep_routings_exact_across_commits_deploys_rewinds_and_failovers() {
+    let mut coverage = Coverage::default();
+    for seed in 0..48 {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, coverage);
+        model.deploy_application(&model.application.clone());
+        for _ in 0..300 {
+            match model.random.random_range(0..100) {
+                0..4 => {
+                    let target = compile_application(&mut model.random, Some(&model.application));
+                    model.deploy_application(&target);
+                }
+                4..12 => model.deploy_application(&model.application.clone()),
+                12..15 => model.rewind_log(),
+                15..17 => model.replace_writer(),
+                17..19 => model.finish_backfills(),
+                19 => model.change_limits(),
+                _ => model.commit_transaction(),
+            }
+            model.check_routings();
+        }
+        coverage = model.coverage;
+    }
+    println!("{coverage:?}");
+    assert!(coverage.checked_row_count > 100_000 && coverage.checked_fan_out_row_count > 20_000);
+    assert!(coverage.rejection_count > 20 && coverage.overflow_count > 10);
+}

@@ -1,0 +1,37 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: livejoin-engine }
+spec:
+  replicas: 2
+  selector:
+    matchLabels: { app.kubernetes.io/component: engine }
+  template:
+    metadata:
+      labels: { app.kubernetes.io/component: engine }
+    spec:
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: { app.kubernetes.io/name: livejoin, app.kubernetes.io/component: engine }
+      containers:
+        - name: livejoin
+          args: [engine]
+          resources:
+            requests: { cpu: 1, memory: 2Gi }
+          volumeMounts:
+            - { name: data, mountPath: /data }
+      volumes:
+        # An engine's disk is only a cache of the log.
+        - { name: data, emptyDir: {} }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: livejoin-engine }
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app.kubernetes.io/component: engine }
