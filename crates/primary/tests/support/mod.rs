@@ -1,10 +1,10 @@
 //! A primary and its log servers as threads of this process, with real sockets and files.
 
-use std::net::TcpListener;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use livejoin_runtime::block_on_local;
+use livejoin_runtime::{ReservedPort, block_on_local};
 use reqwest::{Client, RequestBuilder};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
@@ -22,6 +22,7 @@ pub struct TestPrimary {
     pub address: String,
     pub client: Client,
     _directory: TempDir,
+    _ports: Vec<ReservedPort>,
 }
 
 fn parse_options<Options: Args + FromArgMatches>(arguments: &str) -> Options {
@@ -29,8 +30,8 @@ fn parse_options<Options: Args + FromArgMatches>(arguments: &str) -> Options {
     Options::from_arg_matches(&command.get_matches_from(arguments.split_whitespace())).unwrap()
 }
 
-fn spawn_node(name: &str, run: impl FnOnce() -> anyhow::Result<()> + Send + 'static) {
-    std::thread::Builder::new().name(name.to_owned()).spawn(run).unwrap();
+fn spawn_node(name: &str, run: impl FnOnce() -> anyhow::Result<()> + Send + 'static) -> JoinHandle<()> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(|| run().expect("the node failed")).unwrap()
 }
 
 impl TestPrimary {
@@ -40,25 +41,31 @@ impl TestPrimary {
         for (name, text) in [("schema.sql", SCHEMA_SQL), ("queries.sql", QUERIES_SQL), ("livejoin.toml", CONFIG_TOML)] {
             std::fs::write(directory.path().join(name), text).unwrap();
         }
-        let listeners: Vec<_> = (0..=log_server_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-        let mut addresses: Vec<_> = listeners.into_iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+        let ports: Vec<_> = (0..=log_server_count).map(|_| ReservedPort::reserve(0).unwrap()).collect();
+        let mut addresses: Vec<_> = ports.iter().map(|port| port.get_address().to_string()).collect();
         let (address, path) = (addresses.pop().unwrap(), directory.path().display());
         let common = format!("--log-servers {} --cluster-secret {SECRET} --admin-token {SECRET}", addresses.join(","));
+        let mut nodes = Vec::new();
         for (index, address) in addresses.iter().enumerate() {
             let arguments = format!(
                 "{common} --name log-{index} --listen {address} --server-index {index} --data-dir {path}/{index}"
             );
-            spawn_node("log", move || block_on_local(livejoin_log::run_log_server(parse_options(&arguments))));
+            nodes.push(spawn_node("log", move || {
+                block_on_local(livejoin_log::run_log_server(parse_options(&arguments)))
+            }));
         }
         let arguments = format!("{common} --name primary --http-listen {address} --app {path} {primary_arguments}");
-        spawn_node("primary", move || block_on_local(livejoin_primary::run_primary(parse_options(&arguments))));
+        nodes.push(spawn_node("primary", move || {
+            block_on_local(livejoin_primary::run_primary(parse_options(&arguments)))
+        }));
 
         let (client, deadline) = (Client::new(), Instant::now() + Duration::from_secs(30));
         while !client.get(format!("http://{address}/readyz")).send().await.is_ok_and(|it| it.status() == 200) {
+            assert!(!nodes.iter().any(JoinHandle::is_finished), "a node exited before the primary was ready");
             assert!(Instant::now() < deadline, "the primary did not become ready");
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        Self { address, client, _directory: directory }
+        Self { address, client, _directory: directory, _ports: ports }
     }
 
     pub fn create_post(&self, path: &str) -> RequestBuilder {

@@ -55,19 +55,28 @@ pub async fn accept_connection(listener: &tokio::net::TcpListener) -> (tokio::ne
     }
 }
 
+/// Binds with `SO_REUSEPORT`, so that a node and its [`ReservedPort`] can share `address` if they have the same user.
+/// Two nodes cannot, because each listens on the TCP port first.
+fn bind_udp_socket(address: SocketAddr) -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
 /// Binds the link listener and the gossip socket, which have the same port number.
 pub(crate) fn bind_link_sockets(
     address: SocketAddr,
 ) -> anyhow::Result<(tokio::net::TcpListener, tokio::net::UdpSocket)> {
     loop {
         let listener = bind_listener(address)?;
-        match UdpSocket::bind(listener.local_addr()?) {
+        match bind_udp_socket(listener.local_addr()?) {
             // The OS chose a port that is free for TCP only.
             Err(error) if address.port() == 0 && error.kind() == ErrorKind::AddrInUse => {}
             socket => {
                 let socket = socket.with_context(|| format!("cannot bind the UDP socket {address}"))?;
                 socket.set_nonblocking(true)?;
-                return Ok((listener.try_into()?, socket.try_into()?));
+                return Ok((listener.try_into()?, UdpSocket::from(socket).try_into()?));
             }
         }
     }
