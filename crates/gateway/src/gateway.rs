@@ -89,6 +89,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tenant_claim: None,
             merge_cache: MergeCache::default(),
             catalog: None,
+            log_tag: 0,
             timelines: TimelineHistory::default(),
             output: MessageBuffer::default(),
             timers: BTreeSet::new(),
@@ -311,6 +312,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if is_deploy {
             self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
         }
+        self.services.log_tag = context.log_tag;
         self.services.upstream.context_version = context.version;
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");

@@ -40,6 +40,12 @@ pub enum ClientMessage {
         #[serde(default)]
         suspension: bool,
     },
+    /// Asks for `ServerMessage::Description`.
+    Describe {
+        /// If the gateway follows the same log, no first result is below this version.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        previous: Option<LogVersion>,
+    },
     /// Asks for a message at least every `interval_ms`, or with 0 for no heartbeats.
     Heartbeat {
         interval_ms: u32,
@@ -106,6 +112,13 @@ pub struct ResumeToken {
     pub version: Version,
 }
 
+/// A version of the log that a `ServerMessage::Description` named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogVersion {
+    pub log_tag: u32,
+    pub version: Version,
+}
+
 /// The body of `POST /v1/query`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryRequest {
@@ -132,6 +145,13 @@ pub enum ServerMessage {
     },
     Rewound {
         version: Version,
+    },
+    /// The log that the gateway follows, and its limits on one connection.
+    Description {
+        log_tag: u32,
+        max_message_bytes: usize,
+        max_subscriptions: usize,
+        max_request_rate: u32,
     },
     /// The connection is more than `STALENESS_THRESHOLD` behind the upstream. Repeated only if the cause changes.
     Stale(Staleness),

@@ -120,7 +120,9 @@ impl Connection {
     ) -> Result<bool, Termination> {
         let group = &mut self.pending_groups[group_index];
         if let Some(version) = group.minimum_version {
-            services.check_not_discarded(version)?;
+            if self.kind == ConnectionKind::Query {
+                services.check_not_discarded(version)?;
+            }
             let upstream = &mut services.upstream;
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
             if upstream.get_highest_frontier() < Some(version) {
@@ -201,6 +203,7 @@ impl Connection {
         let first_index = self.active_subscriptions.len();
         self.active_subscriptions.append(&mut group.subscriptions);
         self.version = Some(version);
+        self.previous_version = None;
         self.report_initial_staleness(services);
         Ok(append_results(
             services,

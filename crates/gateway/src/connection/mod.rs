@@ -60,6 +60,8 @@ pub(crate) struct Services {
     pub merge_cache: MergeCache,
     /// Present whenever a connection exists.
     pub catalog: Option<Catalog>,
+    /// Of the context that `catalog` is from.
+    pub log_tag: u32,
     pub timelines: TimelineHistory,
     /// The messages for the connection that is being served.
     pub output: MessageBuffer,
@@ -124,6 +126,8 @@ pub(crate) struct Connection {
     accepts_suspension: bool,
     /// The version of the last `subscribed` or `update`.
     version: Option<Version>,
+    /// The version of the client's previous connection, until the first `subscribed`.
+    previous_version: Option<Version>,
     active_subscriptions: Vec<Subscription>,
     pending_groups: Vec<PendingGroup>,
     /// A one-shot query that the known application does not accept.
@@ -157,6 +161,7 @@ impl Connection {
             accepts_reset_differences: false,
             accepts_suspension: false,
             version: None,
+            previous_version: None,
             active_subscriptions: Vec::new(),
             pending_groups: Vec::new(),
             unbound_query: None,

@@ -39,6 +39,17 @@ impl Connection {
                 error_code::INVALID_MESSAGE,
                 "hello is repeated; send refresh to replace the token",
             )),
+            (ClientMessage::Describe { previous }, true) => {
+                let Services { log_tag, config, output, .. } = services;
+                self.previous_version = previous.filter(|it| it.log_tag == *log_tag).map(|it| it.version);
+                output.append_message(&ServerMessage::Description {
+                    log_tag: *log_tag,
+                    max_message_bytes: config.max_message_bytes,
+                    max_subscriptions: config.max_subscriptions,
+                    max_request_rate: config.max_request_rate.max(1),
+                });
+                Ok(())
+            }
             (ClientMessage::Refresh { token }, true) => {
                 let expires_at = self.authenticate_token(services, &token)?;
                 services.output.append_message(&ServerMessage::Refreshed { expires_at });
@@ -138,8 +149,11 @@ impl Connection {
         }
         let subscriber = self.create_subscriber(services);
         let mut subscriptions = Vec::with_capacity(requests.len().min(free_count));
+        let mut minimum_version = self.previous_version;
         for request in requests {
             let id = request.id;
+            // The engine enforces a token's version itself, and gives a reset if the log has lost it.
+            let enforces_minimum = request.resume.as_ref().map(|token| token.version) >= minimum_version;
             let outcome = if subscriptions.len() < free_count {
                 Subscription::open(services, &subscriber, request)
             } else {
@@ -147,12 +161,15 @@ impl Connection {
                 Err(ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message))
             };
             match outcome {
-                Ok(subscription) => subscriptions.push(subscription),
+                Ok(subscription) => {
+                    minimum_version = minimum_version.filter(|_| !enforces_minimum);
+                    subscriptions.push(subscription);
+                }
                 Err(error) => services.append_error(Some(id), error),
             }
         }
         if !subscriptions.is_empty() {
-            self.pending_groups.push(PendingGroup::new(subscriptions, None, services.now));
+            self.pending_groups.push(PendingGroup::new(subscriptions, minimum_version, services.now));
             self.suspend_waiting_subscriptions(services);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Tests of the gateway's state machine. In every test, the clients check each message against the model log.
 
 mod delivery;
+mod description;
 mod guards;
 mod harness;
 mod isolation;

@@ -152,7 +152,7 @@ impl Client {
                 self.subscriptions.get_mut(&id).unwrap().is_active = false;
                 self.suspensions.push((id, staleness.cause));
             }
-            ServerMessage::Refreshed { .. } | ServerMessage::Heartbeat { .. } => {}
+            ServerMessage::Description { .. } | ServerMessage::Refreshed { .. } | ServerMessage::Heartbeat { .. } => {}
         }
         self.messages.push(text);
     }
