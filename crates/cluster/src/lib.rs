@@ -10,7 +10,7 @@ mod pressure;
 mod role;
 
 pub use metrics::create_latency_histogram;
-pub use node::{Environment, LinkId, Member, MemberState, Node};
+pub use node::{Environment, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;
 pub use pressure::MemoryPressure;
 pub use role::Role;

@@ -9,6 +9,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+/// A message that tells the nodes at `addresses` that this one is working. They must not answer it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Keepalive {
+    pub addresses: Vec<Address>,
+    pub message: Message,
+}
+
 /// The only access of a state machine to time and to other nodes. No method blocks or calls back into the node.
 pub trait Environment {
     /// Returns monotonic time. It may decide when to send or whom to ask, never what is promised.
@@ -25,6 +32,10 @@ pub trait Environment {
 
     /// Closes `link` and drops its queue. The node gets no further call for it.
     fn close_link(&mut self, link: LinkId);
+
+    /// Sets what is sent about every 100 ms, on separate links, while a long call of the node does work. An environment
+    /// whose time stands still during a call sends nothing.
+    fn set_keepalive(&mut self, _keepalive: Option<Keepalive>) {}
 
     /// Returns the bytes queued on `link`. Once it has asked, the node is polled whenever this link's queue drains.
     fn get_queued_bytes(&self, link: LinkId) -> usize;

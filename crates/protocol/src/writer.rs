@@ -46,6 +46,8 @@ pub enum WriterRequest {
     /// As `Append`, for a record whose parts have not been stored. `parts` are all of them, in the order of its entries.
     /// Requires `LogTopology::is_fully_replicated`.
     AppendWithParts { record: Record, parts: PartBatch },
+    /// Renews the lease of `epoch` while its writer is busy with one long step. It has a link of its own, and no answer.
+    RenewLease { epoch: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

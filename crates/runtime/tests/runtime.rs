@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use livejoin_cluster::{Environment, LinkId, Member, MemberState, Node, Role};
+use livejoin_cluster::{Environment, Keepalive, LinkId, Member, MemberState, Node, Role};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{ReaderResponse, SnapshotChunk};
 use livejoin_runtime::{LINK_QUEUE_BYTES_MAX, LocalHandle, NodeOptions, NodeRuntime, ReservedPort, block_on_local};
@@ -176,6 +176,27 @@ fn deliver_messages_in_order_without_tls() {
 #[test]
 fn deliver_messages_in_order_with_tls() {
     check_message_delivery("--link-encryption=always");
+}
+
+#[test]
+fn send_the_keepalive_while_a_call_occupies_the_node() {
+    let (address_sender, address_receiver) = std::sync::mpsc::channel();
+    let server_thread = std::thread::spawn(move || {
+        run_test(async |server| {
+            address_sender.send(server.link_address.clone()).unwrap();
+            server.wait_until(|node| node.received.len() >= 3).await;
+        });
+    });
+    let keepalive = Keepalive { addresses: vec![address_receiver.recv().unwrap()], message: build_message(1, 0) };
+    run_test(async |client| {
+        client.handle.call(|_, environment| {
+            environment.set_keepalive(Some(keepalive));
+            while !server_thread.is_finished() {
+                std::hint::spin_loop();
+            }
+        });
+    });
+    server_thread.join().unwrap();
 }
 
 fn check_message_delivery(encryption_argument: &str) {

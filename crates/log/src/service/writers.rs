@@ -99,6 +99,7 @@ impl Writers {
         self.update_leadership(environment, replica);
         let (now, current_epoch) = (environment.get_time(), replica.get_state().writer_epoch);
         let epoch = match &request {
+            WriterRequest::RenewLease { epoch } => return self.renew_lease(*epoch == current_epoch, now),
             WriterRequest::AcquireEpoch { .. } => None,
             WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
             WriterRequest::Append(record)
@@ -143,6 +144,7 @@ impl Writers {
                 return self.store_parts(replica, link, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
+            WriterRequest::RenewLease { .. } => None,
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -163,6 +165,13 @@ impl Writers {
             }
         };
         response.into_iter().for_each(|response| environment.send_message(link, response.into()));
+    }
+
+    /// Does not register the link, whose closing must not shorten the lease.
+    fn renew_lease(&mut self, is_current_epoch: bool, now: Instant) {
+        if is_current_epoch {
+            self.lease_expires_at = Some(now + WRITER_LEASE);
+        }
     }
 
     /// An epoch above the leader's means that the leader is deposed or that the log went back. A quorum decides.

@@ -3,15 +3,16 @@
 use std::task::Poll;
 use std::time::{Instant, SystemTime};
 
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, Keepalive, LinkId};
 use livejoin_protocol::{Address, Message};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::keepalive::KeepaliveThread;
 use super::link_threads::{LinkInput, LinkThreads, Outbox};
 use crate::metrics::RuntimeMetrics;
-use crate::transport::{Link, LinkError};
+use crate::transport::{Authenticator, Link, LinkError};
 
 pub(crate) fn get_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
@@ -36,10 +37,12 @@ pub(super) struct LinkTable {
     outboxes: FxHashMap<LinkId, Outbox>,
     unflushed_links: Vec<LinkId>,
     next_link_id: u64,
+    authenticator: Authenticator,
+    keepalive_thread: Option<KeepaliveThread>,
 }
 
 impl LinkTable {
-    pub fn new(metrics: RuntimeMetrics) -> Self {
+    pub fn new(metrics: RuntimeMetrics, authenticator: Authenticator) -> Self {
         Self {
             metrics,
             links: FxHashMap::default(),
@@ -50,6 +53,8 @@ impl LinkTable {
             outboxes: FxHashMap::default(),
             unflushed_links: Vec::new(),
             next_link_id: 0,
+            authenticator,
+            keepalive_thread: None,
         }
     }
 
@@ -155,6 +160,13 @@ impl Environment for LinkTable {
         if self.remove_link(link_id).is_none() {
             self.failed_links.retain(|&failed_link_id| failed_link_id != link_id);
         }
+    }
+
+    fn set_keepalive(&mut self, keepalive: Option<Keepalive>) {
+        self.keepalive_thread = keepalive.and_then(|keepalive| {
+            let result = KeepaliveThread::start(keepalive, &self.authenticator, &self.metrics);
+            result.inspect_err(|error| tracing::warn!(%error, "cannot start the keepalive thread")).ok()
+        });
     }
 
     fn get_queued_bytes(&self, link_id: LinkId) -> usize {

@@ -2,6 +2,7 @@
 
 mod driver;
 mod handle;
+mod keepalive;
 mod link_threads;
 mod links;
 mod wake_limiter;
@@ -73,7 +74,8 @@ pub async fn run_client<N: Node + 'static>(
     is_finished: impl FnMut(&N) -> bool,
 ) -> LocalHandle<N> {
     let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
-    let driver = Rc::new(Driver::new(node, LinkTable::new(RuntimeMetrics::default()), authenticator));
+    let driver =
+        Rc::new(Driver::new(node, LinkTable::new(RuntimeMetrics::default(), authenticator.clone()), authenticator));
     driver.clone().run_polls(Box::new(|_, _| {}), is_finished).await;
     LocalHandle(driver)
 }
@@ -104,7 +106,7 @@ impl<N: Node + 'static> NodeRuntime<N> {
         let authenticator = Authenticator::new(&options.cluster_secret, options.link_encryption);
         let identity = Identity::new(&options.name, &options.machine, role, advertised_address, get_unix_time_us());
         let membership = Rc::new(MembershipService::new(options, identity, gossip_socket, authenticator.clone()));
-        let table = LinkTable::new(RuntimeMetrics::register(&mut registry));
+        let table = LinkTable::new(RuntimeMetrics::register(&mut registry), authenticator.clone());
         let local_handle = LocalHandle(Rc::new(Driver::new(node, table, authenticator.clone())));
         let (remote_handle, serve_calls) = RemoteHandle::new(local_handle.clone());
         let (node_list_requests, node_list_receiver) = mpsc::channel(1);

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use livejoin_cluster::{Environment, LinkId};
+use livejoin_cluster::{Environment, Keepalive, LinkId};
 use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
@@ -216,6 +216,8 @@ impl LogWriter {
         self.session = Some(session);
         self.attestor = Some(Attestor::new(environment, epoch));
         self.released_epoch = None;
+        let addresses = state.topology.servers.iter().take(REPLICA_COUNT).cloned().collect();
+        environment.set_keepalive(Some(Keepalive { addresses, message: WriterRequest::RenewLease { epoch }.into() }));
         self.leader_monitor = LeaderMonitor::default();
         self.events.push_back(WriterEvent::EpochGranted(state));
     }
@@ -224,7 +226,7 @@ impl LogWriter {
     pub fn end_session(&mut self, environment: &mut dyn Environment, cause: &str) {
         if self.session.is_some() {
             self.close_links(environment);
-            self.discard_session(cause);
+            self.discard_session(environment, cause);
         }
     }
 
@@ -236,7 +238,7 @@ impl LogWriter {
             server.send_request(environment, WriterRequest::ReleaseEpoch { epoch });
         }
         self.released_epoch = Some(epoch);
-        self.discard_session(cause);
+        self.discard_session(environment, cause);
     }
 
     /// Returns whether this writer has released its epoch, and no server has reported a newer one since.
@@ -244,7 +246,8 @@ impl LogWriter {
         self.released_epoch.is_some()
     }
 
-    fn discard_session(&mut self, cause: &str) {
+    fn discard_session(&mut self, environment: &mut dyn Environment, cause: &str) {
+        environment.set_keepalive(None);
         let session = self.session.take().expect("the writer holds an epoch");
         tracing::warn!(epoch = session.epoch, cause, "the writer epoch has ended");
         self.catch_up_deadline = None;
