@@ -3,6 +3,7 @@
 use livejoin_cluster::LinkId;
 use livejoin_protocol::attestation::AttestationRelay;
 use livejoin_protocol::replication::{Gap, RepairProgress};
+use livejoin_protocol::writer::PartHolder;
 
 use crate::consensus::{Confirmations, Consensus, DurableHead, Peers, RecordLog, ReplicatedState, Waiter};
 use crate::storage::{Event, JobError, Sequence, Storage};
@@ -38,6 +39,19 @@ impl Replica {
     /// Returns whether this server has lost its checkpoint, and recovery has not yet given it a term again.
     pub fn is_log_lost(&self) -> bool {
         self.storage.quarantine.is_rebuilding() && self.consensus.get_term() == 0
+    }
+
+    pub fn get_leadership_id(&self) -> Option<u64> {
+        self.consensus.is_leader().then(|| self.peers.own_incarnation.wrapping_add(self.consensus.get_term()))
+    }
+
+    /// Returns whether this leader may count the parts that a process has acknowledged: see `Followers`.
+    pub fn is_holder_current(&self, PartHolder { server_index, incarnation, leadership_id }: PartHolder) -> bool {
+        if server_index == self.config.server_index {
+            return incarnation == self.peers.own_incarnation;
+        }
+        self.peers.may_be_running(server_index, incarnation)
+            && (self.consensus.has_follower(server_index) || leadership_id == self.get_leadership_id())
     }
 
     pub fn get_repair_progress(&self) -> RepairProgress {

@@ -191,6 +191,7 @@ impl LogServer {
                     environment.send_message(link, ReplicationMessage::CopyEnded { request_id, outcome }.into());
                 }
             }
+            ReplicationMessage::PartsStored { .. } if !replica.consensus.has_follower(sender) => {}
             ReplicationMessage::PartsStored { record_index, digest } => {
                 self.writers.handle_part_report(PartReport {
                     server_index: sender,

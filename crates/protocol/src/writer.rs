@@ -21,6 +21,16 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// if its link has closed. It affects only liveness.
 pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
 
+/// A log server's process that has answered `PartsStored`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartHolder {
+    pub server_index: usize,
+    /// Changes with every start of the server, after which its disk may be empty or old.
+    pub incarnation: u64,
+    /// Present if the process has answered a request that the writer sent after a `Status` with this `leadership_id`.
+    pub leadership_id: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriterRequest {
     /// Sent to the leader. Answered by `EpochGranted`, `EpochRefused` or `NotLeader`. A writer whose `writer_name`
@@ -30,8 +40,10 @@ pub enum WriterRequest {
     Heartbeat(Attestation),
     /// Some or all parts of one record for this server. Answered by `PartsStored` with the same `batch_id` after fsync.
     StoreParts { epoch: u64, batch_id: u64, batches: Vec<PartBatch> },
-    /// Sent to the leader. Answered by `Committed`, `Refused`, `Fenced` or `NotLeader`.
-    Append(Record),
+    /// Sent to the leader. Answered by `Committed`, `Refused`, `Fenced` or `NotLeader`. `holders` have acknowledged
+    /// their share of the parts. The leader counts only those that have not restarted since, and answers `NotLeader`
+    /// unless they are a write quorum of every shard that the record touches.
+    Append { record: Record, holders: Vec<PartHolder> },
     /// Sent to the leader. Answered by `EpochConfirmed` once a quorum has confirmed, after this request was sent, that
     /// `epoch` is current; otherwise by `Fenced` or `NotLeader`. It makes reads of the writer's state linearizable.
     ConfirmEpoch { epoch: u64, request_id: u64 },
@@ -66,9 +78,13 @@ pub enum WriterResponse {
         /// The duration of the server's last journal write, or that of the write in flight once it is longer, or the
         /// time since parts started to wait for a flush.
         disk_delay: Duration,
+        /// Present if the server leads. Identifies its process and its term.
+        leadership_id: Option<u64>,
     },
     PartsStored {
         batch_id: u64,
+        /// See [`PartHolder::incarnation`].
+        incarnation: u64,
     },
     /// Every record up to `head` is committed. A follower may send it before the leader does.
     Committed {

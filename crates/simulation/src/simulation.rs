@@ -190,7 +190,7 @@ impl Simulation {
         for sent in self.cluster.network.sent_messages.iter_mut().flat_map(|messages| messages.drain(..)) {
             if let Some(Process::Source(process)) = &self.cluster.hosts[sent.sender].process
                 && let Message::WriterRequest(
-                    WriterRequest::Append(record)
+                    WriterRequest::Append { record, .. }
                     | WriterRequest::AppendWhenStored(record)
                     | WriterRequest::AppendWithParts { record, .. },
                 ) = &sent.message

@@ -10,7 +10,8 @@ use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest, WriterRespons
 use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
-const STATUS: WriterResponse = WriterResponse::Status { leader_index: Some(0), disk_delay: Duration::ZERO };
+const STATUS: WriterResponse =
+    WriterResponse::Status { leader_index: Some(0), disk_delay: Duration::ZERO, leadership_id: None };
 const NOT_LEADER: WriterResponse = WriterResponse::NotLeader { leader_index: None };
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ impl Environment for Network {
         let Message::WriterRequest(request) = message else { panic!("{message:?} is not a writer request") };
         match request {
             WriterRequest::StoreParts { batch_id, .. } => server.last_batch_id = batch_id,
-            WriterRequest::Append(record) => self.last_append = Some(record.compute_point()),
+            WriterRequest::Append { record, .. } => self.last_append = Some(record.compute_point()),
             WriterRequest::AppendWithParts { record, .. } => {
                 self.last_append = Some(record.compute_point());
                 self.inline_record_count += 1;
@@ -132,7 +133,7 @@ impl Driver {
     fn acknowledge_parts(&mut self, server_indexes: &[usize]) {
         for &server_index in server_indexes {
             let batch_id = self.network.servers[server_index].last_batch_id;
-            self.send_response(server_index, WriterResponse::PartsStored { batch_id });
+            self.send_response(server_index, WriterResponse::PartsStored { batch_id, incarnation: 1 });
         }
     }
 }

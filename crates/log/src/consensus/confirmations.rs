@@ -6,13 +6,15 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::LinkId;
-use raft::ReadState;
+use raft::eraftpb::MessageType;
+use raft::{Raft, ReadState};
 
+use super::raft_storage::RaftStorage;
 use super::{Consensus, RecordLog};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A request's context is the server's incarnation and the round.
-pub(super) const READ_CONTEXT_BYTES: usize = 16;
+const READ_CONTEXT_BYTES: usize = 16;
 const WAITER_COUNT_MAX: usize = 65_536;
 
 #[derive(Clone, Copy)]
@@ -39,6 +41,23 @@ pub struct Confirmations {
     answers: Vec<(u64, u64)>,
     confirmed_round: u64,
     first_confirmed_head_index: Option<u64>,
+}
+
+/// Raises the index of the pending answers to read-index requests to the leader's last entry. Must precede each
+/// `RawNode::ready`. `FollowerCommit` and `Followers` rely on it.
+///
+/// A follower commits the index of the leader's answer, so the last entry travels after the request's context.
+pub(super) fn raise_read_indexes(raft: &mut Raft<RaftStorage>) {
+    let last_index = raft.raft_log.last_index();
+    for answer in raft.msgs.iter_mut().filter(|message| message.msg_type == MessageType::MsgReadIndexResp) {
+        for entry in answer.entries.iter_mut() {
+            entry.data = [&entry.data[..], &last_index.to_le_bytes()].concat().into();
+        }
+    }
+    for state in &mut raft.read_states {
+        let suffix = state.request_ctx.get(READ_CONTEXT_BYTES..).and_then(<[u8]>::first_chunk);
+        state.index = state.index.max(suffix.map_or(last_index, |bytes| u64::from_le_bytes(*bytes)));
+    }
 }
 
 impl Confirmations {

@@ -14,10 +14,8 @@
 //!    leader's last entry, which does.
 
 use livejoin_protocol::replication::EntryId;
-use raft::eraftpb::MessageType;
 use raft::{Raft, StateRole};
 
-use super::confirmations::READ_CONTEXT_BYTES;
 use super::raft_storage::RaftStorage;
 use crate::LogConfig;
 
@@ -64,25 +62,5 @@ impl FollowerCommit {
         let Some((_, id)) = self.report.filter(|(_, id)| id.term == raft.term) else { return false };
         let index = id.index.min(raft.raft_log.persisted);
         raft.raft_log.maybe_commit(index, id.term)
-    }
-
-    /// Raises the index of the pending answers to read-index requests to the leader's last entry. Must precede each
-    /// `RawNode::ready`.
-    ///
-    /// A follower commits the index of the leader's answer, so the last entry travels after the request's context.
-    pub fn raise_read_indexes(&self, raft: &mut Raft<RaftStorage>) {
-        if !self.is_enabled {
-            return;
-        }
-        let last_index = raft.raft_log.last_index();
-        for answer in raft.msgs.iter_mut().filter(|message| message.msg_type == MessageType::MsgReadIndexResp) {
-            for entry in answer.entries.iter_mut() {
-                entry.data = [&entry.data[..], &last_index.to_le_bytes()].concat().into();
-            }
-        }
-        for state in &mut raft.read_states {
-            let suffix = state.request_ctx.get(READ_CONTEXT_BYTES..).and_then(<[u8]>::first_chunk);
-            state.index = state.index.max(suffix.map_or(last_index, |bytes| u64::from_le_bytes(*bytes)));
-        }
     }
 }

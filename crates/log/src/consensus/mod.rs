@@ -12,6 +12,7 @@ mod confirmations;
 mod durable_head;
 mod election_timer;
 mod follower_commit;
+mod followers;
 mod inline_entry;
 mod peers;
 mod raft_storage;
@@ -24,10 +25,12 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use acknowledgements::AcknowledgementFilter;
+use confirmations::raise_read_indexes;
 pub use confirmations::{Confirmations, Waiter};
 pub use durable_head::DurableHead;
 use election_timer::ElectionTimer;
 use follower_commit::FollowerCommit;
+use followers::Followers;
 pub use inline_entry::decode_inline_parts;
 use inline_entry::{encode_inline_entry, get_command_bytes, has_inline_parts};
 use livejoin_cluster::Environment;
@@ -75,6 +78,7 @@ pub struct Consensus {
     voter_count: usize,
     acknowledgement_filter: AcknowledgementFilter,
     follower_commit: FollowerCommit,
+    followers: Followers,
 }
 
 struct UnpersistedReady {
@@ -146,6 +150,7 @@ impl Consensus {
             voter_count,
             acknowledgement_filter: AcknowledgementFilter::new(config.is_voter()),
             follower_commit: FollowerCommit::new(config),
+            followers: Followers::default(),
         }
     }
 
@@ -184,6 +189,11 @@ impl Consensus {
     /// Returns whether this server leads and has applied every entry of earlier terms.
     pub fn is_established_leader(&self) -> bool {
         self.is_leader() && self.get_log().get_applied_id().term == self.node.raft.term
+    }
+
+    /// Returns whether the present incarnation of a peer has answered this leader in its term.
+    pub fn has_follower(&self, server_index: usize) -> bool {
+        self.followers.has_answered(server_index, self.node.raft.term)
     }
 
     pub fn is_in_contact(&self, now: Instant) -> bool {
@@ -298,6 +308,7 @@ impl Consensus {
         if message.reject && message.get_msg_type() == MessageType::MsgAppendResponse {
             self.start_probe_at_rejection(&message);
         }
+        self.followers.observe_message(sender_index, &message);
         let is_stale_takeover = self.is_stale_takeover(&message);
         if self.node.step(message).is_err() {
             return;
@@ -319,6 +330,7 @@ impl Consensus {
     pub fn handle_peer_restart(&mut self, server_index: usize) {
         let (node_id, last_index) = (get_node_id(server_index), self.node.raft.raft_log.last_index());
         self.follower_commit.handle_peer_restart(server_index);
+        self.followers.handle_peer_restart(server_index);
         self.node.raft.msgs.retain(|message| message.to != node_id);
         if let Some(progress) = self.node.raft.mut_prs().get_mut(node_id) {
             progress.become_probe();
@@ -360,7 +372,7 @@ impl Consensus {
         if !self.has_work() {
             return Ok(Decisions::default());
         }
-        self.follower_commit.raise_read_indexes(&mut self.node.raft);
+        raise_read_indexes(&mut self.node.raft);
         let mut ready = self.node.ready();
         let mut snapshot_recipients = Vec::new();
         let mut messages = ready.take_messages();

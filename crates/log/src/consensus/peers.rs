@@ -150,6 +150,11 @@ impl Peers {
         self.peers.get(server_index)?.incarnation
     }
 
+    /// Returns whether no other process than `incarnation` is known to have `server_index`.
+    pub fn may_be_running(&self, server_index: usize, incarnation: u64) -> bool {
+        self.peers.get(server_index).is_some_and(|peer| peer.incarnation.is_none_or(|known| known == incarnation))
+    }
+
     /// Sends a message that may be lost.
     pub fn send_message(&self, environment: &mut dyn Environment, server_index: usize, message: ReplicationMessage) {
         if let Some(link) = self.peers[server_index].outbound_link

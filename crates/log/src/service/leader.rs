@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use livejoin_protocol::part_batch::PartBatch;
-use livejoin_protocol::record::{LogId, Record, RecordPoint};
-use livejoin_protocol::writer::{RefusalCause, WriterResponse};
+use livejoin_protocol::record::{LogId, Record, RecordBody, RecordPoint};
+use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterResponse};
 
 use super::early_records::EarlyRecords;
 use crate::consensus::{Command, ReplicatedState};
@@ -29,6 +29,29 @@ pub struct Proposal {
     entry_index: u64,
     pub writer_epoch: u64,
     pub point: RecordPoint,
+}
+
+/// Where the parts of a record to append are.
+#[derive(Clone, Copy)]
+pub enum PartSource<'a> {
+    Inline(&'a PartBatch),
+    /// These processes have acknowledged them to the writer, possibly long ago.
+    Holders(&'a [PartHolder]),
+    /// `EarlyRecords` has just found a write quorum.
+    Reported,
+}
+
+fn has_write_quorum(replica: &Replica, record: &Record, holders: &[PartHolder]) -> bool {
+    let RecordBody::Commits(entries) = &record.body else { return true };
+    let topology = &replica.config.topology;
+    let mut has_copy = vec![false; topology.servers.len()];
+    for holder in holders.iter().filter(|holder| replica.is_holder_current(**holder)) {
+        has_copy[holder.server_index] = true;
+    }
+    entries.iter().all(|entry| {
+        let replicas = topology.get_replicas(topology.get_shard(entry.stream));
+        replicas.filter(|index| has_copy[*index]).count() >= topology.get_write_quorum()
+    })
 }
 
 impl Leader {
@@ -63,7 +86,7 @@ impl Leader {
     pub fn append_stored_records(&mut self, replica: &mut Replica) {
         while let Some(record) = self.early_records.take_stored_record(&replica.config.topology, self.tail.head) {
             if record.writer_epoch == self.tail.writer_epoch {
-                self.append_record(replica, record, None);
+                self.append_record(replica, record, PartSource::Reported);
             }
         }
     }
@@ -80,12 +103,11 @@ impl Leader {
     }
 
     /// Handles a record of the tail's epoch. Returns `None` if the answer follows once the record is committed.
-    /// `parts` are the record's, unless a write quorum has stored them.
     pub fn append_record(
         &mut self,
         replica: &mut Replica,
         record: Record,
-        parts: Option<&PartBatch>,
+        source: PartSource<'_>,
     ) -> Option<WriterResponse> {
         let head = self.committed_head;
         let Some(record_index) = record.previous.index.checked_add(1) else {
@@ -102,6 +124,13 @@ impl Leader {
         {
             return (record_index <= head.index).then_some(WriterResponse::Committed { head });
         }
+        let parts = match source {
+            PartSource::Inline(parts) => Some(parts),
+            PartSource::Holders(holders) if !has_write_quorum(replica, &record, holders) => {
+                return Some(RETRY_RESPONSE);
+            }
+            PartSource::Holders(_) | PartSource::Reported => None,
+        };
         if let Err(cause) = self.tail.validate_record(&record) {
             return Some(WriterResponse::Refused { record_index, cause });
         }

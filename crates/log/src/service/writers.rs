@@ -11,7 +11,7 @@ use livejoin_protocol::replication::ReplicationMessage;
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
 
 use super::early_records::{PartReport, add_to_digest};
-use super::leader::{Leader, RETRY_RESPONSE};
+use super::leader::{Leader, PartSource, RETRY_RESPONSE};
 use crate::consensus::{Command, Waiter};
 use crate::replica::Replica;
 use crate::storage::{Event, Sequence};
@@ -102,7 +102,7 @@ impl Writers {
             WriterRequest::RenewLease { epoch } => return self.renew_lease(*epoch == current_epoch, now),
             WriterRequest::AcquireEpoch { .. } => None,
             WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
-            WriterRequest::Append(record)
+            WriterRequest::Append { record, .. }
             | WriterRequest::AppendWhenStored(record)
             | WriterRequest::AppendWithParts { record, .. } => Some(record.writer_epoch),
             WriterRequest::Heartbeat(attestation) => Some(attestation.epoch),
@@ -124,7 +124,8 @@ impl Writers {
                     replica.attestations.record_attestation(attestation, now);
                 }
                 self.check_unknown_epoch(replica, link, attestation.epoch);
-                Some(WriterResponse::Status { leader_index, disk_delay: replica.storage.get_disk_delay(now) })
+                let disk_delay = replica.storage.get_disk_delay(now);
+                Some(WriterResponse::Status { leader_index, disk_delay, leadership_id: replica.get_leadership_id() })
             }
             WriterRequest::ReplaceLeader { epoch, leader_index: slow_leader_index } => {
                 let is_authorized = epoch.is_some() || self.lease_expires_at.is_some_and(|time| time <= now);
@@ -152,13 +153,15 @@ impl Writers {
                 Some(WriterResponse::NotLeader { leader_index })
             }
             WriterRequest::AcquireEpoch { writer_name } => self.acquire_epoch(replica, link, writer_name, now),
-            WriterRequest::Append(record) => self.append_record(replica, link, record, None),
+            WriterRequest::Append { record, holders } => {
+                self.append_record(replica, link, record, PartSource::Holders(&holders))
+            }
             WriterRequest::AppendWithParts { record, parts } => {
                 if !replica.config.topology.is_fully_replicated() || !has_parts_of_record(&parts, &record) {
                     return replica.reject_link(link, "its inline parts are malformed, or not all servers store them");
                 }
                 replica.metrics.received_part_bytes.inc_by(parts.get_byte_count() as u64);
-                self.append_record(replica, link, record, Some(&parts))
+                self.append_record(replica, link, record, PartSource::Inline(&parts))
             }
             WriterRequest::ConfirmEpoch { epoch, request_id } => {
                 return replica.request_confirmation(link, Waiter::Epoch { epoch, request_id: Some(request_id) });
@@ -251,13 +254,13 @@ impl Writers {
         replica: &mut Replica,
         link: LinkId,
         record: Record,
-        parts: Option<&PartBatch>,
+        source: PartSource<'_>,
     ) -> Option<WriterResponse> {
         self.links.get_mut(&link)?.is_appending = true;
         self.check_unknown_epoch(replica, link, record.writer_epoch);
         // The writer of an older epoch is answered by `Fenced` once the newer one is applied.
         let leader = self.leader.as_mut().filter(|leader| leader.tail.writer_epoch == record.writer_epoch)?;
-        leader.append_record(replica, record, parts)
+        leader.append_record(replica, record, source)
     }
 
     /// Follows Raft's view of who leads. Must be called before a command is proposed.
@@ -346,7 +349,8 @@ impl Writers {
                     replica.peers.send_message(environment, leader_index, report);
                 }
             }
-            environment.send_message(link, WriterResponse::PartsStored { batch_id: batch.id }.into());
+            let incarnation = replica.peers.own_incarnation;
+            environment.send_message(link, WriterResponse::PartsStored { batch_id: batch.id, incarnation }.into());
         }
     }
 

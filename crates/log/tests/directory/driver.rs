@@ -12,7 +12,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::reader::{LoadOutcome, ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::{Part, PartEntry, Record, RecordBody, RecordPoint};
-use livejoin_protocol::writer::{WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{PartHolder, WriterRequest, WriterResponse};
 use livejoin_protocol::{Address, Message};
 
 const CLIENT_LINK: LinkId = LinkId(0);
@@ -118,8 +118,12 @@ impl Driver {
         self.head = record.compute_point();
         let batches = vec![PartBatch::from_parts(self.head.index, &parts)];
         self.send_request(CLIENT_LINK, WriterRequest::StoreParts { epoch, batch_id: 1, batches });
-        assert_eq!(self.receive_response(), WriterResponse::PartsStored { batch_id: 1 }.into());
-        self.send_request(CLIENT_LINK, WriterRequest::Append(record));
+        let response = self.receive_response();
+        let Message::WriterResponse(WriterResponse::PartsStored { batch_id: 1, incarnation }) = response else {
+            panic!("expected PartsStored for batch 1, but got {response:?}");
+        };
+        let holders = vec![PartHolder { server_index: 0, incarnation, leadership_id: None }];
+        self.send_request(CLIENT_LINK, WriterRequest::Append { record, holders });
         assert_eq!(self.receive_response(), WriterResponse::Committed { head: self.head }.into());
     }
 

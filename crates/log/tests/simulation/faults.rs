@@ -8,6 +8,7 @@ use livejoin_test_network::LinkLimits;
 use rand::Rng;
 
 use crate::cluster::Cluster;
+use crate::delayed_appends::erase_disks_during_delayed_appends;
 
 pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("LOG_SEEDS") else { return 0..12 };
@@ -163,6 +164,25 @@ fn survive_random_faults_with_five_servers() {
 fn survive_random_faults_with_a_low_target_of_missing_parts() {
     for (seed, server_count) in get_seeds().flat_map(|seed| [(seed, 3), (seed, 5)]) {
         run_schedule_with_config(seed, server_count, |config| config.missing_part_count_target = 8 << (seed % 4));
+    }
+}
+
+/// Replaces servers while requests are delayed and other faults overlap.
+#[test]
+fn survive_random_faults_around_replacements() {
+    for seed in get_seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::start(seed, 3 + seed as usize % 3);
+        for _ in 0..3 {
+            erase_disks_during_delayed_appends(&mut cluster);
+            for _ in 0..cluster.network.random.random_range(0..3) {
+                inject_transient_fault(&mut cluster);
+                let duration_ms = cluster.network.random.random_range(0..1000);
+                cluster.run_for(duration_ms);
+            }
+            end_faults(&mut cluster);
+        }
+        cluster.verify_convergence();
     }
 }
 

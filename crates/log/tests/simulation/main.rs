@@ -2,6 +2,7 @@
 
 mod cluster;
 mod corruption;
+mod delayed_appends;
 mod faults;
 mod follower_commits;
 mod inline_parts;

@@ -1,7 +1,7 @@
 //! A writer that pipelines random records, repeats whatever is unacknowledged, and often omits one replica of a part.
 //! Where the topology allows it, it sends some records with inline parts.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use livejoin_cluster::{Environment, LinkId};
@@ -10,7 +10,7 @@ use livejoin_protocol::Message;
 use livejoin_protocol::attestation::{Attestation, UpstreamState};
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogTopology, Part, REPLICA_COUNT, RecordBody, RecordPoint};
-use livejoin_protocol::writer::{RefusalCause, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterRequest, WriterResponse};
 use rand::Rng;
 
 use crate::model::{Model, Proposal};
@@ -20,10 +20,10 @@ const TAKEOVER_STEP_COUNT: u64 = 400;
 
 pub struct InFlight {
     proposal: Rc<Proposal>,
-    /// The servers that have acknowledged their parts.
-    pub stored_at: BTreeSet<usize>,
+    /// The servers that have acknowledged their parts, with their incarnations.
+    pub stored_at: BTreeMap<usize, u64>,
     is_inline: bool,
-    is_appended: bool,
+    pub is_appended: bool,
 }
 
 impl InFlight {
@@ -32,7 +32,12 @@ impl InFlight {
         if self.is_inline {
             WriterRequest::AppendWithParts { record: record.clone(), parts: PartBatch::from_parts(point.index, parts) }
         } else {
-            WriterRequest::Append(record.clone())
+            let holders = self.stored_at.iter().map(|(&server_index, &incarnation)| PartHolder {
+                server_index,
+                incarnation,
+                leadership_id: None,
+            });
+            WriterRequest::Append { record: record.clone(), holders: holders.collect() }
         }
     }
 }
@@ -54,6 +59,8 @@ pub struct Writer {
     /// The probability that a record carries its parts, if every server stores every shard.
     pub inline_probability: f64,
     pub requested_timeline: u32,
+    /// A server that gets no parts, as when a large transaction has filled its window.
+    pub congested_server: Option<usize>,
     step_count: u64,
     /// The steps for which records have been in flight without a commit.
     waiting_step_count: u64,
@@ -75,6 +82,7 @@ impl Writer {
             is_forking: true,
             inline_probability: 0.5,
             requested_timeline: 0,
+            congested_server: None,
             step_count: 0,
             waiting_step_count: 0,
         }
@@ -127,9 +135,9 @@ impl Writer {
                     self.leader_index = index;
                 }
             }
-            WriterResponse::PartsStored { batch_id } => {
+            WriterResponse::PartsStored { batch_id, incarnation } => {
                 let records = self.in_flight.iter_mut().filter(|record| record.proposal.point.hash == batch_id);
-                records.for_each(|record| _ = record.stored_at.insert(server));
+                records.for_each(|record| _ = record.stored_at.insert(server, incarnation));
             }
             WriterResponse::Committed { head } => {
                 model.note_committed(head);
@@ -171,7 +179,7 @@ impl Writer {
             let is_inline = self.topology.is_fully_replicated()
                 && !proposal.parts.is_empty()
                 && random.random_bool(self.inline_probability);
-            self.in_flight.push_back(InFlight { proposal, stored_at: BTreeSet::new(), is_inline, is_appended: false });
+            self.in_flight.push_back(InFlight { proposal, stored_at: BTreeMap::new(), is_inline, is_appended: false });
             let servers = (0..self.topology.servers.len()).filter(|server| *server != omitted_server);
             servers.for_each(|server| self.store_parts(endpoint, epoch, self.in_flight.len() - 1, server));
         }
@@ -207,14 +215,15 @@ impl Writer {
     }
 
     fn is_durable(&self, record: &InFlight) -> bool {
-        let count_copies = |part| self.list_replicas(part).filter(|server| record.stored_at.contains(server)).count();
+        let count_copies =
+            |part| self.list_replicas(part).filter(|server| record.stored_at.contains_key(server)).count();
         record.is_inline
             || record.proposal.parts.iter().all(|part| count_copies(part) >= self.topology.get_write_quorum())
     }
 
     fn store_parts(&mut self, endpoint: &mut Endpoint, epoch: u64, index: usize, server: usize) {
         let InFlight { proposal, stored_at, is_inline, .. } = &self.in_flight[index];
-        if !is_inline && !stored_at.contains(&server) {
+        if !is_inline && !stored_at.contains_key(&server) && self.congested_server != Some(server) {
             let parts = proposal.parts.iter().filter(|part| self.list_replicas(part).any(|replica| replica == server));
             let mut batch = PartBatch::from_parts(proposal.point.index, parts);
             batch.enable_compression();

@@ -257,7 +257,7 @@ mod tests {
             },
         };
         let head = record.compute_point();
-        history.observe_message(&WriterRequest::Append(record).into(), Duration::ZERO);
+        history.observe_message(&WriterRequest::Append { record, holders: Vec::new() }.into(), Duration::ZERO);
         history.observe_message(&WriterResponse::Committed { head }.into(), Duration::ZERO);
         history.records.last_mut().unwrap().deployment.variant = variant;
     }

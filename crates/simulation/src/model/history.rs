@@ -176,7 +176,7 @@ impl History {
                 parts.iterate_parts().for_each(|part| self.observe_part(&part));
                 self.observe_proposal(record);
             }
-            Message::WriterRequest(WriterRequest::Append(record) | WriterRequest::AppendWhenStored(record)) => {
+            Message::WriterRequest(WriterRequest::Append { record, .. } | WriterRequest::AppendWhenStored(record)) => {
                 self.observe_proposal(record);
             }
             Message::WriterResponse(WriterResponse::Committed { head })

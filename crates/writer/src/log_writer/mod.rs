@@ -155,7 +155,8 @@ impl LogWriter {
             return;
         };
         match response {
-            WriterResponse::Status { leader_index, disk_delay } => {
+            WriterResponse::Status { leader_index, disk_delay, leadership_id } => {
+                server.record_leadership(leadership_id, environment.get_time());
                 server.record_probe_response(environment.get_time());
                 server.reported_leader = leader_index;
                 server.disk_delay = disk_delay;
@@ -165,7 +166,8 @@ impl LogWriter {
                 server.reported_leader = leader_index;
                 session.schedule_retransmission(environment.get_time());
             }
-            WriterResponse::PartsStored { batch_id } => {
+            WriterResponse::PartsStored { batch_id, incarnation } => {
+                server.incarnation = Some(incarnation);
                 server.unacknowledged_batches.retain(|batch| batch.id != batch_id);
             }
             WriterResponse::Committed { head } => {

@@ -18,7 +18,7 @@ use std::time::Instant;
 use livejoin_cluster::Environment;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogState, LogTopology, Record, RecordPoint};
-use livejoin_protocol::writer::WriterRequest;
+use livejoin_protocol::writer::{PartHolder, WriterRequest};
 
 use super::WriterMetrics;
 use super::group::{AddressedBatch, BATCH_BYTES_TARGET};
@@ -66,10 +66,18 @@ impl PendingRecord {
         self.inline_parts.as_ref().map_or(0, PartBatch::get_byte_count)
     }
 
-    fn create_append_request(&self) -> WriterRequest {
+    fn list_holders(&self, servers: &[Server], leader: &Server) -> Vec<PartHolder> {
+        let create_holder = |(server_index, server): (usize, &Server)| {
+            let leadership_id = server.find_witnessed_leadership(leader);
+            Some(PartHolder { server_index, incarnation: server.incarnation?, leadership_id })
+        };
+        servers.iter().enumerate().filter(|(_, server)| self.is_stored_on(server)).filter_map(create_holder).collect()
+    }
+
+    fn create_append_request(&self, servers: &[Server], leader: &Server) -> WriterRequest {
         match self.inline_parts.clone() {
             Some(parts) => WriterRequest::AppendWithParts { record: self.record.clone(), parts },
-            None => WriterRequest::Append(self.record.clone()),
+            None => WriterRequest::Append { record: self.record.clone(), holders: self.list_holders(servers, leader) },
         }
     }
 }
@@ -234,7 +242,8 @@ impl Pipeline {
                 return;
             }
             pending.first_appended_at.get_or_insert(environment.get_time());
-            servers[leader_index].send_request(environment, pending.create_append_request());
+            let request = pending.create_append_request(servers, &servers[leader_index]);
+            servers[leader_index].send_request(environment, request);
             self.appended_index = pending.point.index;
         }
     }

@@ -32,12 +32,24 @@ pub(super) struct Server {
     probe_times: VecDeque<Instant>,
     /// When the oldest of them on earlier links was sent, until one is answered.
     lost_probe_time: Option<Instant>,
+    /// When the newest answered one was sent.
+    answered_probe_time: Option<Instant>,
+    leadership: Option<Leadership>,
     round_trip_time: Duration,
     pub disk_delay: Duration,
     /// The record index and the batch index before which all batches have been sent on this link, or skipped.
     pub next_batch: (u64, usize),
     last_batch_id: u64,
     pub unacknowledged_batches: Vec<Batch>,
+    /// Of the process that has acknowledged batches on this link.
+    pub incarnation: Option<u64>,
+}
+
+/// A server's report that it leads.
+#[derive(Clone, Copy)]
+struct Leadership {
+    id: u64,
+    first_reported_at: Instant,
 }
 
 /// A `StoreParts` request.
@@ -59,11 +71,14 @@ impl Server {
             reported_leader: None,
             probe_times: VecDeque::new(),
             lost_probe_time: None,
+            answered_probe_time: None,
+            leadership: None,
             round_trip_time: Duration::ZERO,
             disk_delay: Duration::ZERO,
             next_batch: (0, 0),
             last_batch_id: 0,
             unacknowledged_batches: Vec::new(),
+            incarnation: None,
         }
     }
 
@@ -109,7 +124,20 @@ impl Server {
         if let Some(sent_at) = self.probe_times.pop_front() {
             self.round_trip_time = now - sent_at;
             self.lost_probe_time = None;
+            self.answered_probe_time = Some(sent_at);
         }
+    }
+
+    pub fn record_leadership(&mut self, leadership_id: Option<u64>, now: Instant) {
+        if self.leadership.map(|leadership| leadership.id) != leadership_id {
+            self.leadership = leadership_id.map(|id| Leadership { id, first_reported_at: now });
+        }
+    }
+
+    /// Returns the leadership of `leader`, if this server's process is known to have run after it began.
+    pub fn find_witnessed_leadership(&self, leader: &Server) -> Option<u64> {
+        let Leadership { id, first_reported_at } = leader.leadership?;
+        (self.answered_probe_time > Some(first_reported_at)).then_some(id)
     }
 
     fn get_oldest_probe_time(&self) -> Option<Instant> {
