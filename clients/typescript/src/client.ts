@@ -3,6 +3,8 @@ import { LiveError, wrapError } from "./error.js";
 import { parseJson, stringifyJson } from "./json.js";
 import { Listeners, callListener } from "./listeners.js";
 import { type Column, type ServerMessage, serializeParams } from "./protocol.js";
+import { RequestQueue } from "./request-queue.js";
+import { ResumeBuffer } from "./resume-buffer.js";
 import { buildRowFactory } from "./rows.js";
 import { ResultStore } from "./store.js";
 import { TokenCache, type TokenSource } from "./tokens.js";
@@ -18,6 +20,8 @@ import type {
   Version,
 } from "./types.js";
 import { VersionWaiters } from "./waiters.js";
+
+const CLOSED_RESULT: QueryResult = { status: "error", error: createClosedError(), retry: () => undefined };
 
 export interface ClientOptions {
   /** A gateway, such as `https://live.example.com`. Several are tried in turn, starting at a random one. */
@@ -55,6 +59,8 @@ export class LiveClient {
   readonly #store = new ResultStore(() => this.#scheduleRequests());
   readonly #waiters = new VersionWaiters();
   readonly #listeners = new Listeners<undefined>();
+  readonly #requestQueue = new RequestQueue(() => this.#scheduleRequests());
+  #resumeBuffer = new ResumeBuffer();
   #connection: Connection | undefined;
   #state: ConnectionState = { status: "idle" };
   #areRequestsScheduled = false;
@@ -80,8 +86,12 @@ export class LiveClient {
     listener: (result: QueryResult<Row>) => void,
   ): Unsubscribe {
     const paramsJson = serializeParams(params);
-    this.#connect();
     const untypedListener = listener as (result: QueryResult) => void;
+    if (this.#state.status === "closed") {
+      callListener(untypedListener, CLOSED_RESULT);
+      return () => undefined;
+    }
+    this.#connect();
     const unsubscribe = this.#store.addListener(query, paramsJson, untypedListener);
     callListener(untypedListener, this.#store.getResult(query, paramsJson));
     return unsubscribe;
@@ -92,7 +102,8 @@ export class LiveClient {
     query: Query<Params, Row>,
     params: NoInfer<Params>,
   ): QueryResult<Row> {
-    return this.#store.getResult(query, serializeParams(params)) as QueryResult<Row>;
+    const result = this.#store.getResult(query, serializeParams(params));
+    return (this.#state.status === "closed" && !result.error ? CLOSED_RESULT : result) as QueryResult<Row>;
   }
 
   /** Runs a query once, over HTTP and without retries. */
@@ -101,6 +112,7 @@ export class LiveClient {
     params: NoInfer<Params>,
     { minimumVersion, signal }: FetchOptions = {},
   ): Promise<{ version: Version; rows: Row[]; staleness?: Staleness }> {
+    if (this.#state.status === "closed") throw createClosedError();
     const body = stringifyJson({ query, params, minimum_version: minimumVersion });
     const headers = { authorization: `Bearer ${await this.#tokens.getUsableToken()}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
@@ -138,7 +150,8 @@ export class LiveClient {
 
   /** Returns the version of all results that have rows, except suspended ones. */
   getVersion(): Version | undefined {
-    return this.#store.version;
+    const { version } = this.#store;
+    return version && this.#store.isBelowHighestVersion(version) ? undefined : version;
   }
 
   getConnectionState(): ConnectionState {
@@ -180,6 +193,8 @@ export class LiveClient {
       handleOpen: () => {
         this.#state = { status: "connected" };
         this.#store.handleConnect();
+        this.#requestQueue.handleConnect();
+        this.#connection?.sendMessage({ type: "describe", previous: this.#store.highestVersion });
         this.#finishChange();
       },
       handleMessage: (message) => this.#handleMessage(message),
@@ -190,8 +205,22 @@ export class LiveClient {
   }
 
   #handleMessage(message: ServerMessage): void {
+    this.#resumeBuffer.addMessage(message);
+    this.#applyBufferedMessages();
+  }
+
+  #applyBufferedMessages(): void {
+    const messages = this.#resumeBuffer.takeMessages(this.#store.listResumingIds());
+    for (const message of messages) this.#applyMessage(message);
+    if (messages.length > 0) this.#finishChange();
+  }
+
+  #applyMessage(message: ServerMessage): void {
     if (message.type === "subscribed" || message.type === "update") {
       this.#store.applyResults(message);
+    } else if (message.type === "description") {
+      this.#store.logTag = message.log_tag;
+      this.#requestQueue.confirmLimits(message);
     } else if (message.type === "stale") {
       const staleness = { cause: message.cause, message: message.message };
       this.#state = { status: "connected", staleness };
@@ -206,11 +235,12 @@ export class LiveClient {
     } else if (message.type === "error" && message.id !== undefined) {
       this.#store.applyError(message.id, new LiveError(message.code, message.message));
     }
-    this.#finishChange();
   }
 
   #handleDisconnect(state: ConnectionState, error: LiveError, isRefusal: boolean): void {
     this.#state = state;
+    this.#requestQueue.handleDisconnect();
+    this.#resumeBuffer = new ResumeBuffer();
     this.#store.handleDisconnect(error, isRefusal);
     if (isRefusal) this.#waiters.rejectWaiters(error);
     else this.#waiters.forgetRequests();
@@ -229,15 +259,21 @@ export class LiveClient {
     this.#areRequestsScheduled = true;
     queueMicrotask(() => {
       this.#areRequestsScheduled = false;
+      // The subscription that a resume was waiting for may have been removed.
+      this.#connection?.runHandler(() => this.#applyBufferedMessages());
       this.#sendRequests();
+      this.#store.notifyListeners();
     });
   }
 
   #sendRequests(): void {
     if (!this.#connection?.isOpen) return;
-    const requests = this.#store.takeRequests();
-    if (!this.#store.isResuming) requests.push(...this.#waiters.advanceWaiters(this.#store.lowestVersion));
-    for (const request of requests) this.#connection.sendMessage(request);
+    const queue = this.#requestQueue;
+    const requests = queue.takeDueRequests();
+    // Requests that the rate delays stay in the store, which drops those that become unnecessary.
+    if (queue.isEmpty) queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
+    if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.lowestVersion));
+    for (const request of [...requests, ...queue.takeDueRequests()]) this.#connection.sendMessage(request);
   }
 }
 

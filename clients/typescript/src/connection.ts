@@ -49,6 +49,8 @@ interface Attempt {
   liveness?: Liveness;
   /** Set once the socket is open. */
   token?: string;
+  /** The token of a refresh before the socket was open. */
+  refreshedToken?: string;
   hasCachedToken: boolean;
   firstMessageTime?: number;
   nextRefreshTime: number;
@@ -102,10 +104,21 @@ export class Connection {
   async refreshToken(): Promise<void> {
     const token = await this.#tokens.getToken();
     const attempt = this.#attempt;
+    if (attempt) attempt.refreshedToken = token;
     if (attempt?.token === undefined || attempt.token === token) return;
     attempt.token = token;
     this.sendMessage({ type: "refresh", token });
     this.#updateHeartbeats(attempt);
+  }
+
+  /** Runs `handler`, which applies messages. An exception ends the connection with `protocol_violation`. */
+  runHandler(handler: () => void): void {
+    const attempt = this.#attempt;
+    try {
+      handler();
+    } catch (cause) {
+      if (attempt) this.#failAttempt(attempt, wrapError(cause, "protocol_violation", "cannot apply a message"));
+    }
   }
 
   close(): void {
@@ -129,7 +142,7 @@ export class Connection {
   }
 
   async #openSocket(attempt: Attempt): Promise<void> {
-    const token = await this.#tokens.getUsableToken();
+    const initialToken = await this.#tokens.getUsableToken();
     if (attempt !== this.#attempt) return;
     // The token function has failed, and the token is the previous one.
     if (this.#tokens.getCachedToken() === undefined) attempt.hasCachedToken = true;
@@ -139,6 +152,7 @@ export class Connection {
     attempt.liveness = liveness;
     socket.addEventListener("open", () => {
       if (attempt !== this.#attempt) return;
+      const token = attempt.refreshedToken ?? initialToken;
       attempt.token = token;
       liveness.handleResponse();
       this.sendMessage({ type: "hello", token, reset_differences: true, suspension: this.#options.suspension });
@@ -155,7 +169,7 @@ export class Connection {
 
   #receiveMessage(attempt: Attempt, text: string): void {
     if (attempt !== this.#attempt) return;
-    try {
+    this.runHandler(() => {
       const message = parseJson(text) as ServerMessage;
       if (message.type === "error" && message.id === undefined) {
         this.#failAttempt(attempt, new LiveError(message.code, message.message));
@@ -165,9 +179,7 @@ export class Connection {
       attempt.liveness?.handleResponse(text, message.type === "heartbeat" ? message.next_bytes : undefined);
       if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
       this.#refreshDueToken(attempt);
-    } catch (cause) {
-      this.#failAttempt(attempt, wrapError(cause, "protocol_violation", "cannot apply a message"));
-    }
+    });
   }
 
   #failAttempt(attempt: Attempt, error: LiveError): void {
@@ -179,9 +191,10 @@ export class Connection {
     this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
     this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
 
-    let isRefusal = error.code === "invalid_message" || error.code === "message_too_large";
+    const wasAccepted = attempt.firstMessageTime !== undefined;
+    // A gateway that has answered has also stated its limits, and the next attempt keeps to them.
+    let isRefusal = error.code === "invalid_message" || (error.code === "message_too_large" && !wasAccepted);
     if (error.code === "unauthorized") {
-      const wasAccepted = attempt.firstMessageTime !== undefined;
       if (attempt.token && wasAccepted && error.message.includes("expired")) this.#tokens.handleExpiry(attempt.token);
       this.#tokens.invalidateToken();
       // A token that was accepted before, or that is not new, has probably just expired.

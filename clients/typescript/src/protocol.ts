@@ -27,8 +27,20 @@ export interface ResultsMessage {
   results?: ResultDelta[];
 }
 
+export interface GatewayLimits {
+  max_message_bytes: number;
+  max_subscriptions: number;
+  max_request_rate: number;
+}
+
+export interface LogVersion {
+  log_tag: number;
+  version: Version;
+}
+
 export type ServerMessage =
   | ResultsMessage
+  | ({ type: "description"; log_tag: number } & GatewayLimits)
   | { type: "rewound"; version: Version }
   | ({ type: "stale" } & Staleness)
   | { type: "current" }
@@ -47,6 +59,7 @@ export interface SubscribeEntry {
 export type ClientMessage =
   | { type: "hello"; token: string; reset_differences: boolean; suspension: boolean }
   | { type: "heartbeat"; interval_ms: number }
+  | { type: "describe"; previous?: LogVersion }
   | { type: "refresh"; token: string }
   | { type: "subscribe"; subscriptions: SubscribeEntry[] }
   | { type: "unsubscribe"; ids: number[] }

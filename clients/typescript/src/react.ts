@@ -7,7 +7,10 @@ import {
   createElement,
   useCallback,
   useContext,
+  useEffect,
+  useLayoutEffect,
   useMemo,
+  useReducer,
   useState,
   useSyncExternalStore,
 } from "react";
@@ -20,6 +23,8 @@ import type { ConnectionState, ListResult, Query, QueryResult, UntypedRow, Versi
 
 const ClientContext = createContext<LiveClient | undefined>(undefined);
 const SERVER_CONNECTION_STATE: ConnectionState = { status: "idle" };
+/** React 18 warns about a layout effect on a server. */
+const useClientLayoutEffect = typeof window === "undefined" ? useEffect : useLayoutEffect;
 
 /** Makes `client` available to the hooks. Create the client outside of components, so that it outlives renders. */
 export function LiveProvider({ client, children }: { client: LiveClient; children?: ReactNode }): ReactElement {
@@ -51,7 +56,7 @@ export function useLiveQuery<Params extends object, Row = UntypedRow>(
       getResult: () => client.getResult(query, stableParams),
     };
   }, [client, query, paramsJson]);
-  return useSyncExternalStore<QueryResult<Row>>(store.subscribe, store.getResult, () => LOADING_RESULT);
+  return useStoreValue<QueryResult<Row>>(store.subscribe, store.getResult, LOADING_RESULT);
 }
 
 /**
@@ -110,9 +115,22 @@ export function useVersion(): Version | undefined {
 function useClientValue<Value>(getValue: (client: LiveClient) => Value, serverValue: Value): Value {
   const client = useLiveClient();
   const subscribe = useCallback((listener: () => void) => client.addChangeListener(listener), [client]);
-  return useSyncExternalStore(
-    subscribe,
-    () => getValue(client),
-    () => serverValue,
-  );
+  return useStoreValue(subscribe, () => getValue(client), serverValue);
+}
+
+/**
+ * As `useSyncExternalStore`. That subscribes in a passive effect, so a component that `<Activity>` shows again would paint
+ * the value from before it was hidden. A layout effect also runs when it is shown, and renders again before the paint.
+ */
+function useStoreValue<Value>(
+  subscribe: (listener: () => void) => () => void,
+  getValue: () => Value,
+  serverValue: Value,
+): Value {
+  const value = useSyncExternalStore(subscribe, getValue, () => serverValue);
+  const [, forceRender] = useReducer((renderCount: number) => renderCount + 1, 0);
+  useClientLayoutEffect(() => {
+    if (getValue() !== value) forceRender();
+  });
+  return value;
 }

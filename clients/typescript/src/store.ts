@@ -6,10 +6,18 @@
  * requested until the results have resumed, which they do together. A suspended result is `stale`, at its own version.
  */
 
-import type { LiveError } from "./error.js";
+import { LiveError } from "./error.js";
 import { RawJson, parseJson } from "./json.js";
 import { Listeners } from "./listeners.js";
-import { type ClientMessage, type ResultsMessage, type SubscribeEntry, compareVersions } from "./protocol.js";
+import {
+  type ClientMessage,
+  type GatewayLimits,
+  type LogVersion,
+  type ResultsMessage,
+  type SubscribeEntry,
+  compareVersions,
+} from "./protocol.js";
+import { countSubscribeBytes } from "./request-queue.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";
 import type { LoadingResult, QueryResult, ResetEvent, Staleness, Unsubscribe, Version } from "./types.js";
 
@@ -45,6 +53,10 @@ interface Subscription {
 
 export class ResultStore {
   version: Version | undefined;
+  /** From the newest `description`. */
+  logTag: number | undefined;
+  /** The highest version that the client has seen. It outlasts the rows, so that a reconnect never goes back. */
+  highestVersion: LogVersion | undefined;
   readonly resetListeners = new Listeners<ResetEvent>();
   readonly #subscriptionsByKey = new Map<string, Subscription>();
   readonly #subscriptionsById = new Map<number, Subscription>();
@@ -62,8 +74,7 @@ export class ResultStore {
 
   /** Whether results from before a disconnect await the answer to their resume. */
   get isResuming(): boolean {
-    for (const { hold } of this.#subscriptionsById.values()) if (hold?.staleness.cause === "disconnected") return true;
-    return false;
+    return this.listResumingIds().length > 0;
   }
 
   /** The version that all results with rows have reached, suspended ones included. */
@@ -73,6 +84,18 @@ export class ResultStore {
       if (lowest && hold?.version && compareVersions(hold.version, lowest) < 0) lowest = hold.version;
     }
     return lowest;
+  }
+
+  listResumingIds(): number[] {
+    const ids: number[] = [];
+    for (const [id, { hold }] of this.#subscriptionsById) if (hold?.staleness.cause === "disconnected") ids.push(id);
+    return ids;
+  }
+
+  /** Returns whether `version` is below one that the client has seen in the same log. */
+  isBelowHighestVersion(version: Version): boolean {
+    const highest = this.highestVersion;
+    return highest !== undefined && highest.log_tag === this.logTag && compareVersions(version, highest.version) < 0;
   }
 
   getResult(query: string, paramsJson: string): QueryResult {
@@ -87,36 +110,29 @@ export class ResultStore {
     const removeListener = subscription.listeners.add(() => listener(subscription.result));
     return () => {
       removeListener();
+      if (subscription.result.error?.code === "closed") return;
       if (subscription.listeners.size > 0 || this.#subscriptionsByKey.get(key) !== subscription) return;
       clearTimeout(subscription.removalTimer);
       subscription.removalTimer = setTimeout(() => this.#removeSubscription(subscription), RETENTION_MS);
     };
   }
 
-  /** Returns the messages to send on an open connection. */
-  takeRequests(): ClientMessage[] {
+  /**
+   * Returns the messages to send on an open connection. A query beyond `limits` fails without a request. If those are not
+   * confirmed, nothing is requested until they are.
+   */
+  takeRequests(limits: GatewayLimits, areLimitsConfirmed: boolean): ClientMessage[] {
+    const subscriptions = this.isResuming ? [] : this.#takeDueEntries(limits, areLimitsConfirmed);
     const requests: ClientMessage[] = [];
     if (this.#endedIds.length > 0) requests.push({ type: "unsubscribe", ids: this.#endedIds.splice(0) });
-    if (this.isResuming) return requests;
-    const subscriptions: SubscribeEntry[] = [];
-    for (const subscription of this.#subscriptionsByKey.values()) {
-      if (!subscription.isRequestDue) continue;
-      const { query, params, handle, hold } = subscription;
-      const id = (subscription.id = this.#nextId++);
-      subscription.isRequestDue = false;
-      clearTimeout(subscription.accessRetry?.timer);
-      this.#subscriptionsById.set(id, subscription);
-      const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
-      subscriptions.push({ id, query, params, resume });
-    }
     if (subscriptions.length > 0) requests.push({ type: "subscribe", subscriptions });
     return requests;
   }
 
   /** Applies all of the message, or throws and applies none of it. */
   applyResults({ type, version, results = [] }: ResultsMessage): void {
-    // An update during a resume is an empty one, and says nothing about the stale results.
-    if (type === "update" && this.isResuming) return;
+    // An empty update during a resume says nothing about the stale results.
+    if (type === "update" && results.length === 0 && this.isResuming) return;
     const changes = results.flatMap((delta) => {
       const subscription = this.#subscriptionsById.get(delta.id);
       if (!subscription) return [];
@@ -127,6 +143,9 @@ export class ResultStore {
       return { subscription, delta, rowSet: applyDelta(previous, delta) };
     });
     this.version = version;
+    // Only an `unknown_history` reset gives a lower `subscribed`.
+    if (this.logTag !== undefined && (type === "subscribed" || !this.isBelowHighestVersion(version)))
+      this.highestVersion = { log_tag: this.logTag, version };
     for (const { subscription, delta, rowSet } of changes) {
       subscription.rowSet = rowSet;
       subscription.hold = subscription.accessRetry = undefined;
@@ -190,6 +209,42 @@ export class ResultStore {
     for (const reset of this.#resets.splice(0)) this.resetListeners.notify(reset);
   }
 
+  #takeDueEntries(limits: GatewayLimits, areLimitsConfirmed: boolean): SubscribeEntry[] {
+    const listDueSubscriptions = () => [...this.#subscriptionsByKey.values()].filter((it) => it.isRequestDue);
+    if (this.#subscriptionsById.size + listDueSubscriptions().length > limits.max_subscriptions) {
+      if (!areLimitsConfirmed) return [];
+      for (const subscription of this.#subscriptionsByKey.values()) {
+        if (subscription.listeners.size === 0) this.#removeSubscription(subscription);
+      }
+    }
+    // Results with rows get the free slots first.
+    const dueSubscriptions = listDueSubscriptions().sort((left, right) => Number(!left.rowSet) - Number(!right.rowSet));
+    const isTooLarge = (subscription: Subscription) =>
+      countSubscribeBytes(buildEntry(subscription, this.#nextId)) > limits.max_message_bytes;
+    if (!areLimitsConfirmed && dueSubscriptions.some(isTooLarge)) return [];
+    const entries: SubscribeEntry[] = [];
+    for (const subscription of dueSubscriptions) {
+      clearTimeout(subscription.accessRetry?.timer);
+      if (this.#subscriptionsById.size >= limits.max_subscriptions) {
+        // It stays due, so it is requested once a slot is free.
+        if (subscription.result.error?.code === "too_many_subscriptions") continue;
+        const message = `a connection can have at most ${limits.max_subscriptions} subscriptions`;
+        this.#failSubscription(subscription, new LiveError("too_many_subscriptions", message));
+        continue;
+      }
+      subscription.isRequestDue = false;
+      if (isTooLarge(subscription)) {
+        const message = `the request for query "${subscription.query}" exceeds ${limits.max_message_bytes} bytes`;
+        this.#failSubscription(subscription, new LiveError("message_too_large", message));
+        continue;
+      }
+      subscription.id = this.#nextId++;
+      this.#subscriptionsById.set(subscription.id, subscription);
+      entries.push(buildEntry(subscription, subscription.id));
+    }
+    return entries;
+  }
+
   #createSubscription(key: string, query: string, paramsJson: string): Subscription {
     const [params, listeners] = [new RawJson(paramsJson), new Listeners<undefined>()];
     const subscription = { key, query, params, listeners, result: LOADING_RESULT, isRequestDue: true };
@@ -209,7 +264,8 @@ export class ResultStore {
     subscription.accessRetry = { delayMaxMs, timer: setTimeout(requestResult, (delayMaxMs * (1 + Math.random())) / 2) };
   }
 
-  #removeSubscription({ key, id, accessRetry }: Subscription): void {
+  #removeSubscription({ key, id, accessRetry, removalTimer }: Subscription): void {
+    clearTimeout(removalTimer);
     clearTimeout(accessRetry?.timer);
     this.#subscriptionsByKey.delete(key);
     if (id === undefined) return;
@@ -253,6 +309,11 @@ export class ResultStore {
     subscription.result = result;
     this.#changedSubscriptions.add(subscription);
   }
+}
+
+function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {
+  const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
+  return { id, query, params, resume };
 }
 
 function formatKey(query: string, paramsJson: string): string {

@@ -143,13 +143,19 @@ describe("results", () => {
     client.close();
     await expect(wait).rejects.toMatchObject({ code: "closed" });
     expect([first.results.at(-1)?.error?.code, socket.isClosed, vi.getTimerCount()]).toEqual(["closed", true, 0]);
-    expect(() => client.subscribe("first", {}, () => undefined)).toThrow("the client is closed");
+    const listener = vi.fn();
+    client.subscribe("third", {}, listener)();
+    first.unsubscribe();
+    expect(listener.mock.calls).toMatchObject([[{ error: { code: "closed" } }]]);
+    expect(vi.getTimerCount()).toBe(0);
+    await expect(client.fetchRows("first", {})).rejects.toMatchObject({ code: "closed" });
   });
 });
 
 describe("subscriptions", () => {
   test("equal queries share a subscription until the last listener has left", async () => {
     const { recordResults, acceptSocket } = createFakeClient();
+      { type: "describe" },
     const [left, right] = [recordResults("first", { a: 1, b: 2n }), recordResults("first", { b: 2, a: 1 })];
     const socket = await acceptSocket();
     expect(await socket.takeMessages()).toEqual([
@@ -190,7 +196,7 @@ describe("subscriptions", () => {
     socket.emitUpdate([1, 12]);
     socket.emitEvent("close");
     const nextSocket = await acceptSocket();
-    expect((await nextSocket.takeMessages())[2]).toMatchObject({
+    expect((await nextSocket.takeMessages())[3]).toMatchObject({
       subscriptions: [
         { id: 3, resume: { handle: "handle-1-7", version: [1, 12] } },
         { id: 4, resume: { handle: "handle-2", version: [1, 12] } },
@@ -235,4 +241,35 @@ describe("waitForVersion", () => {
     await expect(wait).rejects.toThrow("aborted by the test");
     await expect(client.waitForVersion([1, -1])).rejects.toThrow("version must be [timeline, position], got [1,-1]");
   });
+});
+
+test("a client without rows continues from its previous version", async () => {
+  const { client, acceptSocket } = createFakeClient();
+  const wait = client.waitForVersion([1, 20]);
+  let socket = await acceptSocket();
+  socket.emitDescription();
+  socket.emitUpdate([1, 20]);
+  await wait;
+  for (const logTag of [7, 7, 8]) {
+    socket.emitEvent("close");
+    socket = await acceptSocket();
+    expect(await socket.takeMessages()).toContainEqual({
+      type: "describe",
+      previous: { log_tag: 7, version: [1, 20] },
+    });
+    socket.emitDescription({ log_tag: logTag });
+    socket.emitUpdate([1, 15]);
+    expect(client.getVersion()).toEqual(logTag === 7 ? undefined : [1, 15]);
+  }
+});
+
+test("hello has the token of a refresh during the handshake", async () => {
+  let token = "old.claims.";
+  const { client, recordResults, waitForSocket } = createFakeClient(() => token);
+  recordResults("first");
+  const socket = await waitForSocket();
+  token = "new.claims.";
+  await client.refreshToken();
+  socket.emitEvent("open");
+  expect((await socket.takeMessages())[0]).toMatchObject({ type: "hello", token });
 });

@@ -125,6 +125,7 @@ describe("tokens", () => {
     expect(await nextSocket.takeMessages()).toMatchObject([
       { type: "hello", token: createToken(10 * MINUTE_MS), reset_differences: true },
       { type: "heartbeat" },
+      { type: "describe" },
       { subscriptions: [{ resume: { version: [1, 10] } }] },
     ]);
     nextSocket.emitSubscribed([1, 10], { id: 2, resumed: true });

@@ -36,7 +36,7 @@ async function renderClient(children: ReactNode) {
       ),
     );
   renderChildren(children);
-  return { container, commits, renderChildren, socket: await act(fixture.acceptSocket) };
+  return { client: fixture.client, container, commits, renderChildren, socket: await act(fixture.acceptSocket) };
 }
 
 test("the hook says loading before the first result, and then that there are no rows", async () => {
@@ -52,6 +52,7 @@ test("sibling components subscribe in one message and change in one commit", asy
   expect(await socket.takeMessages()).toMatchObject([
     { type: "hello" },
     { type: "heartbeat" },
+    { type: "describe" },
     { subscriptions: [{ id: 1 }, { id: 2 }] },
   ]);
   act(() => socket.emitSubscribed([1, 1], buildResult(1, 0), buildResult(2, 0)));
@@ -152,4 +153,15 @@ test("server rendering shows loading, and does not connect", async () => {
 
 test("a missing provider is named", () => {
   expect(() => renderToString(<Values query="first" />)).toThrow("inside a <LiveProvider>");
+});
+
+test("closing the client keeps a page with dependent queries mounted", async () => {
+  function Parent() {
+    return <Values query="second" params={{ count: useLiveQuery("first", {}).rows?.length ?? 0 }} />;
+  }
+  const { client, container, socket } = await renderClient(<Parent />);
+  act(() => socket.emitSubscribed([1, 1], buildResult(1, 0), buildResult(2, 0)));
+  await act(() => vi.advanceTimersByTimeAsync(1_000));
+  act(() => client.close());
+  expect(container.textContent).toBe("[error]");
 });

@@ -37,6 +37,11 @@ export class FakeSocket {
     this.emitEvent("message", { data: JSON.stringify(message) });
   }
 
+  emitDescription(members: object = {}): void {
+    const limits = { max_message_bytes: 262_144, max_subscriptions: 256, max_request_rate: 200 };
+    this.emitMessage({ type: "description", log_tag: 7, ...limits, ...members });
+  }
+
   emitUpdate(version: Version, ...results: ResultDelta[]): void {
     this.emitMessage({ type: "update", version, results });
   }
