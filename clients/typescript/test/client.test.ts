@@ -155,12 +155,12 @@ describe("results", () => {
 describe("subscriptions", () => {
   test("equal queries share a subscription until the last listener has left", async () => {
     const { recordResults, acceptSocket } = createFakeClient();
-      { type: "describe" },
     const [left, right] = [recordResults("first", { a: 1, b: 2n }), recordResults("first", { b: 2, a: 1 })];
     const socket = await acceptSocket();
     expect(await socket.takeMessages()).toEqual([
       { type: "hello", token: "token", reset_differences: true, suspension: true },
       { type: "heartbeat", interval_ms: 5_000 },
+      { type: "describe" },
       { type: "subscribe", subscriptions: [{ id: 1, query: "first", params: { a: 1, b: 2 } }] },
     ]);
     left.unsubscribe();
