@@ -61,6 +61,7 @@ impl Mapping {
         {
             errors.push(format!("no table with a primary key has the partition column \"{name}\""));
         }
+        errors.extend(livejoin_sql::check_stream_count(self.application.get_schema()).err());
         if errors.is_empty() { Ok(()) } else { Err(SourceError::Setup(errors.join("\n"))) }
     }
 

@@ -1,48 +1,40 @@
-//! Decides whether the application directory that a primary was started with must be deployed.
+//! Compiles the successor of the log's application, from a request or from the primary's application directory.
 //!
-//! The log's application carries the checksum of the directory that a primary last deployed, and a deploy through the
-//! API keeps that checksum. A primary deploys its directory only if the checksum differs, and has not changed since the
-//! primary first read the log. So an edit applies, a restart does not undo a deploy, and a long-running standby does
-//! not undo another primary's newer directory.
+//! [`ApplicationDirectory`] decides whether the directory is deployed.
 
 use livejoin_data::Schema;
-use livejoin_sql::{Application, ApplicationSource};
-use xxhash_rust::xxh3::Xxh3;
+use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource};
 
 use crate::ApiError;
 
 pub(crate) struct Directory {
-    source: ApplicationSource,
-    checksum: u64,
-    /// The log's checksum when it was first seen.
-    initial_checksum: Option<u64>,
+    files: ApplicationDirectory,
     /// Why the directory could not be deployed. It is not tried again.
     error: Option<ApiError>,
 }
 
 impl Directory {
-    pub fn new(source: ApplicationSource) -> Self {
-        let mut hasher = Xxh3::new();
-        for text in [&source.schema_sql, &source.queries_sql, source.config_toml.as_deref().unwrap_or_default()] {
-            hasher.update(&(text.len() as u64).to_le_bytes());
-            hasher.update(text.as_bytes());
-        }
-        Self { source, checksum: hasher.digest(), initial_checksum: None, error: None }
+    pub fn new(source: ApplicationSource, writer_name: String) -> Self {
+        Self { files: ApplicationDirectory::new(source, writer_name), error: None }
     }
 
     pub fn get_error(&self) -> Option<&ApiError> {
         self.error.as_ref()
     }
 
-    pub fn observe_application(&mut self, current: &Application) {
-        self.initial_checksum.get_or_insert(current.directory_checksum);
+    /// Requires that the primary has read the log.
+    pub fn observe_application(&mut self, current: Option<&Application>) {
+        self.files.observe_application(current);
+    }
+
+    pub fn log_mismatch(&self, current: &Application) {
+        if let Some(message) = self.files.explain_mismatch(&current.writer_state.deploy_history) {
+            tracing::warn!(message);
+        }
     }
 
     pub fn needs_deploy(&self, current: Option<&Application>) -> bool {
-        let is_edited = |current: &Application| {
-            current.directory_checksum != self.checksum && self.initial_checksum == Some(current.directory_checksum)
-        };
-        self.error.is_none() && current.is_none_or(is_edited)
+        self.error.is_none() && current.is_none_or(|current| self.files.is_edit(&current.writer_state.deploy_history))
     }
 
     /// A restore writes the application last. Deploying the directory over its rows would serve a part of the backup.
@@ -54,9 +46,10 @@ impl Directory {
 
     /// Returns the successor of `current`, or logs why the directory is not a valid one.
     pub fn compile_application(&mut self, current: Option<&Application>) -> Option<Application> {
-        match compile_source(&self.source, &[], current) {
+        match compile_source(self.files.get_source(), &[], current) {
             Ok(mut application) => {
-                application.directory_checksum = self.checksum;
+                let history = &mut application.writer_state.deploy_history;
+                *history = self.files.record_directory_deploy(history);
                 Some(application)
             }
             Err(error) => {
@@ -66,19 +59,32 @@ impl Directory {
             }
         }
     }
+
+    /// Returns the successor of `current` for a deploy through the API.
+    pub fn compile_request(
+        &self,
+        source: &ApplicationSource,
+        allowed_drops: &[String],
+        current: Option<&Application>,
+    ) -> Result<Application, ApiError> {
+        let mut application = compile_source(source, allowed_drops, current)?;
+        let history = &mut application.writer_state.deploy_history;
+        *history = self.files.record_deploy(history, source);
+        Ok(application)
+    }
 }
 
-/// Compiles the successor of `current`, which keeps its directory checksum. Fails if it lacks a stored table or column
+/// Compiles the successor of `current`, which keeps its writer state. Fails if it lacks a stored table or column
 /// that `allowed_drops` does not name.
-pub(crate) fn compile_source(
+fn compile_source(
     source: &ApplicationSource,
     allowed_drops: &[String],
     current: Option<&Application>,
 ) -> Result<Application, ApiError> {
     let mut application =
         Application::compile(source, current).map_err(|error| ApiError::InvalidApplication(error.to_string()))?;
-    application.directory_checksum = current.map_or(0, |current| current.directory_checksum);
     if let Some(current) = current {
+        application.writer_state = current.writer_state.clone();
         let mut names = list_dropped_objects(current.get_schema(), application.get_schema());
         names.retain(|name| !allowed_drops.contains(name));
         if !names.is_empty() {

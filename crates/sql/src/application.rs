@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binder::COLLATION_MISMATCH_TEXT;
 use crate::collation_names::define_system_collations;
+use crate::deploy_history::DeployHistory;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
 use crate::guard::check_guard;
 use crate::query::Query;
@@ -26,8 +27,7 @@ const FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Application {
-    /// Survives encoding, and is otherwise unused here. A writer records which directory contents it deployed.
-    pub directory_checksum: u64,
+    pub writer_state: WriterState,
     schema: Arc<Schema>,
     queries_sql: String,
     /// In file order.
@@ -41,6 +41,17 @@ pub struct Application {
     row_security_table_names: Vec<String>,
 }
 
+/// What a writer stores with the application, because no fork discards that. It survives encoding, and is otherwise
+/// unused here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterState {
+    #[serde(flatten)]
+    pub deploy_history: DeployHistory,
+    /// The files that a PostgreSQL source compiles again whenever the catalog changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<ApplicationSource>,
+}
+
 /// A deployed query that no longer compiles, because this build refuses it or the upstream schema has changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("query \"{name}\" is refused by this release or by the current schema: {}", cause.message)]
@@ -51,7 +62,8 @@ pub struct RefusedQuery {
 
 #[derive(Serialize, Deserialize)]
 struct EncodedApplication {
-    directory_checksum: u64,
+    #[serde(flatten)]
+    writer_state: WriterState,
     schema: Arc<Schema>,
     queries_sql: String,
 }
@@ -131,7 +143,7 @@ impl Application {
             }
         }
         Ok(Self {
-            directory_checksum: 0,
+            writer_state: WriterState::default(),
             schema,
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
@@ -147,13 +159,13 @@ impl Application {
     /// Compiles the same queries against `schema`.
     pub fn replace_schema(&self, schema: Schema) -> Self {
         let application = Self::compile_each_query(Arc::new(schema), &self.queries_sql);
-        Self { directory_checksum: self.directory_checksum, ..application.expect("the queries were split before") }
+        Self { writer_state: self.writer_state.clone(), ..application.expect("the queries were split before") }
     }
 
     /// Encodes the schema and the query texts. Plans are not stored: [`Self::decode`] compiles them again.
     pub fn encode(&self) -> Vec<u8> {
         let encoded = EncodedApplication {
-            directory_checksum: self.directory_checksum,
+            writer_state: self.writer_state.clone(),
             schema: self.schema.clone(),
             queries_sql: self.queries_sql.clone(),
         };
@@ -170,9 +182,9 @@ impl Application {
             Some((&version, _)) => return Err(DecodeError::FormatVersion(version)),
             None => return Err(DecodeError::Malformed("it has 0 bytes".to_owned())),
         };
-        let EncodedApplication { directory_checksum, schema, queries_sql } =
+        let EncodedApplication { writer_state, schema, queries_sql } =
             serde_json::from_slice(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        Ok(Self { directory_checksum, ..Self::compile_each_query(schema, &queries_sql)? })
+        Ok(Self { writer_state, ..Self::compile_each_query(schema, &queries_sql)? })
     }
 
     pub fn get_schema(&self) -> &Arc<Schema> {

@@ -124,10 +124,11 @@ fn change_the_fingerprint_only_with_the_definition() {
 #[test]
 fn decode_only_a_complete_application_of_this_format() {
     let mut application = compile_files(SCHEMA, QUERIES, None).unwrap();
-    application.directory_checksum = u64::MAX;
+    application.writer_state = serde_json::from_value(json!({"directory_checksum": u64::MAX})).unwrap();
+    assert_ne!(application.writer_state, Default::default());
     let mut bytes = application.encode();
     let decoded = Application::decode(&bytes).unwrap();
-    assert_eq!((decoded.directory_checksum, decoded.get_schema()), (u64::MAX, application.get_schema()));
+    assert_eq!((&decoded.writer_state, decoded.get_schema()), (&application.writer_state, application.get_schema()));
     assert!((0..bytes.len()).all(|length| Application::decode(&bytes[..length]).is_err()));
     bytes[0] = 200;
     assert!(matches!(Application::decode(&bytes), Err(DecodeError::FormatVersion(200))));

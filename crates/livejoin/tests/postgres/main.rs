@@ -6,6 +6,7 @@ mod cluster;
 mod collations;
 mod connection_strings;
 mod database;
+mod deploy_history;
 mod faults;
 mod freshness;
 mod generated;

@@ -1,28 +1,17 @@
 //! Which application files are deployed, and which are to replace them.
 //!
-//! The log holds the files, so a deploy through the API survives restarts and failovers. It also holds the checksum of
-//! the directory that a source last deployed. A source deploys its directory only if that checksum differs, and has not
-//! changed since the source first read the log. So an edit applies, a restart does not undo a deploy, and a long-running
-//! standby does not undo another source's newer directory.
+//! The log's application holds the files, so a deploy survives restarts, failovers and forks. [`ApplicationDirectory`]
+//! decides whether a source deploys its directory.
 
 use std::collections::BTreeMap;
 
 use livejoin_progress::Version;
-use livejoin_sql::ApplicationSource;
-use livejoin_writer::{LogWriter, RowStore};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
 
-use super::checkpoint::SystemRow;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct DeployedFiles {
-    pub directory_checksum: u64,
+#[derive(Clone, Debug)]
+struct DeployedFiles {
+    history: DeployHistory,
     source: ApplicationSource,
-}
-
-impl SystemRow for DeployedFiles {
-    const KEY: &[u8] = b"postgres-application-1";
 }
 
 /// Identifies a deploy within one activation of the source.
@@ -40,8 +29,8 @@ pub(crate) struct Sources {
 }
 
 pub(super) struct Deployment {
+    directory: ApplicationDirectory,
     deployed: DeployedFiles,
-    is_logged: bool,
     pending: Option<(DeployId, DeployedFiles)>,
     /// The deploy that has replaced `deployed` since the last commit.
     promoted_id: Option<DeployId>,
@@ -55,18 +44,20 @@ pub(super) struct Deployment {
 }
 
 impl Deployment {
-    /// `initial_checksum` is the log's directory checksum when this source first read it.
-    pub fn restore(store: &RowStore, directory: &ApplicationSource, initial_checksum: Option<u64>) -> Self {
-        let directory_checksum = xxh3_64(&serde_json::to_vec(directory).expect("the files are strings"));
-        let directory = DeployedFiles { directory_checksum, source: directory.clone() };
-        let stored = DeployedFiles::read_row(store);
-        let is_edited = stored.as_ref().is_some_and(|stored| {
-            stored.directory_checksum != directory_checksum && initial_checksum == Some(stored.directory_checksum)
-        });
+    /// `current` is the log's application, which lacks the files if the first release stored it.
+    pub fn restore(current: Option<&Application>, directory: &ApplicationDirectory) -> Self {
+        let state = current.map(|current| current.writer_state.clone()).unwrap_or_default();
+        let history = directory.record_directory_deploy(&state.deploy_history);
+        let stored = state.source.map(|source| DeployedFiles { history: state.deploy_history, source });
+        let directory_files = DeployedFiles { history, source: directory.get_source().clone() };
+        let is_edited = stored.as_ref().is_some_and(|stored| directory.is_edit(&stored.history));
+        if let Some(message) = stored.as_ref().and_then(|stored| directory.explain_mismatch(&stored.history)) {
+            tracing::warn!(message);
+        }
         Self {
-            is_logged: stored.is_some(),
-            deployed: stored.unwrap_or_else(|| directory.clone()),
-            pending: is_edited.then_some((DIRECTORY_DEPLOY_ID, directory)),
+            directory: directory.clone(),
+            deployed: stored.unwrap_or_else(|| directory_files.clone()),
+            pending: is_edited.then_some((DIRECTORY_DEPLOY_ID, directory_files)),
             promoted_id: None,
             outcomes: BTreeMap::new(),
             last_id: DIRECTORY_DEPLOY_ID,
@@ -92,12 +83,12 @@ impl Deployment {
     /// Replaces the pending deploy.
     pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
         let replaced = self.pending.take();
-        let directory_checksum = replaced.as_ref().map_or(&self.deployed, |(_, files)| files).directory_checksum;
+        let history = self.directory.record_deploy(&self.deployed.history, &source);
         if let Some((id, _)) = replaced.filter(|(id, _)| *id != DIRECTORY_DEPLOY_ID) {
             self.outcomes.insert(id, Err("a later deploy has replaced this one".to_owned()));
         }
         self.last_id.0 += 1;
-        self.pending = Some((self.last_id, DeployedFiles { directory_checksum, source }));
+        self.pending = Some((self.last_id, DeployedFiles { history, source }));
         self.directory_error = None;
         self.has_new_sources = true;
         self.last_id
@@ -122,18 +113,20 @@ impl Deployment {
     pub fn promote_pending(&mut self) {
         let (id, files) = self.pending.take().expect("a deploy is pending");
         self.deployed = files;
-        self.is_logged = false;
         self.promoted_id = Some(id);
         self.directory_error = None;
     }
 
-    /// Adds the deployed files to the writer's newest commit, if the log lacks them. Their application must precede it.
-    pub fn write_files(&mut self, writer: &mut LogWriter) {
-        if !std::mem::replace(&mut self.is_logged, true) {
-            self.deployed.write_row(writer);
-        }
+    /// Returns what the next deployed application has to store.
+    pub fn build_writer_state(&self) -> WriterState {
+        let DeployedFiles { history, source } = self.deployed.clone();
+        WriterState { deploy_history: history, source: Some(source) }
+    }
+
+    /// Ends the promoted deploy, if there is one, with the commit at `version`. Its application must precede that.
+    pub fn finish_deploy(&mut self, version: Version) {
         if let Some(id) = self.promoted_id.take().filter(|id| *id != DIRECTORY_DEPLOY_ID) {
-            self.outcomes.insert(id, Ok(writer.get_version()));
+            self.outcomes.insert(id, Ok(version));
         }
     }
 

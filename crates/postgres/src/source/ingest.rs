@@ -475,7 +475,7 @@ impl Ingest<'_> {
                 self.write_tombstones();
             }
             self.active.update_revisions();
-            self.active.deployment.write_files(self.writer);
+            self.active.deployment.finish_deploy(version);
             self.write_checkpoint(false);
         }
         if let Some(anchor) = self.active.anchor.filter(|anchor| Some(*anchor) != old_anchor) {
@@ -542,7 +542,8 @@ impl Ingest<'_> {
         let changed = tables.take_application(&deployed, origin, deploy_position);
         let application = changed.as_ref().unwrap_or(&deployed);
         let schema = self.plan_routings(application, deploy_position);
-        if changed.is_some() || schema != **deployed.get_schema() {
+        let has_new_files = deployed.writer_state != self.active.deployment.build_writer_state();
+        if changed.is_some() || has_new_files || schema != **deployed.get_schema() {
             let application = application.replace_schema(schema);
             let checkpoint_position = self.writer.add_commit(self.writer.get_version().position + 1).position;
             if application.reads_clock() {
@@ -551,7 +552,7 @@ impl Ingest<'_> {
             self.active.get_snapshot_mut().deploy_position = checkpoint_position + 1;
             self.active.is_origin_changed = true;
             self.write_checkpoint(true);
-            self.deploy_application(Arc::new(application), checkpoint_position + 1);
+            self.deploy_application(application, checkpoint_position + 1);
         }
         let schema = self.replica.get_application().expect("a stream follows a snapshot").get_schema().clone();
         let Active { stream, origin, is_origin_changed, .. } = &mut *self.active;
@@ -563,7 +564,8 @@ impl Ingest<'_> {
         }
     }
 
-    pub(super) fn deploy_application(&mut self, application: Arc<Application>, position: u64) {
+    pub(super) fn deploy_application(&mut self, mut application: Application, position: u64) {
+        application.writer_state = self.active.deployment.build_writer_state();
         let version = self.writer.add_deploy(self.environment, position, application.encode().into());
         let tables = application.get_schema().tables.iter();
         let waiting_tables: Vec<_> = tables.filter_map(|it| Some((&it.name, it.wait_reason.as_ref()?))).collect();
@@ -571,7 +573,7 @@ impl Ingest<'_> {
         self.metrics.waiting_tables.set(waiting_tables.len() as i64);
         self.metrics.failed_queries.set(application.list_refused_queries().len() as i64);
         application.list_refused_queries().iter().for_each(|refused| tracing::error!("{refused}"));
-        self.replica.extend_application(application);
+        self.replica.extend_application(Arc::new(application));
     }
 
     pub(super) fn write_tombstones(&mut self) {

@@ -23,17 +23,16 @@ use livejoin_progress::Version;
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig};
-use livejoin_sql::ApplicationSource;
+use livejoin_sql::{ApplicationDirectory, ApplicationSource};
 use livejoin_writer::{
     LogWriter, NodeEvent, Replica, ReplicaWorkers, RowFile, WritePressure, WriterConfig, WriterNode,
 };
 use serde_json::json;
 
-use self::checkpoint::SystemRow;
 pub(crate) use self::checkpoint::{ServerIdentity, Snapshot};
 use self::cleanup::Cleanup;
+use self::deployment::Deployment;
 pub(crate) use self::deployment::Sources;
-use self::deployment::{DeployedFiles, Deployment};
 use self::handover::Handover;
 use self::ingest::Active;
 pub(crate) use self::ingest::{Ingest, ResumePoint};
@@ -77,8 +76,7 @@ pub(crate) struct Source {
     /// Whether this source has offered the epoch to another one since its check began to fail.
     has_offered_epoch: bool,
     handover: Handover,
-    /// The log's files when the replica was first loaded. `None` before that.
-    initial_files: Option<Option<DeployedFiles>>,
+    directory: ApplicationDirectory,
     metrics: SourceMetrics,
 }
 
@@ -96,6 +94,7 @@ impl Source {
         config.row_file.iter().for_each(|file| replica.set_row_file(file.clone()));
         let node = WriterNode::new(writer, replica, config.standby_delay);
         Self {
+            directory: ApplicationDirectory::new(config.directory.clone(), config.name.clone()),
             config,
             node,
             active: None,
@@ -104,7 +103,6 @@ impl Source {
             standby_check: None,
             has_offered_epoch: false,
             handover: Handover::default(),
-            initial_files: None,
             metrics,
         }
     }
@@ -173,10 +171,8 @@ impl Source {
                 }
                 NodeEvent::Activated => {
                     self.generation += 1;
-                    let store = self.node.replica.get_store();
-                    let initial_files = self.initial_files.get_or_insert_with(|| DeployedFiles::read_row(store));
-                    let initial_checksum = initial_files.as_ref().map(|files| files.directory_checksum);
-                    let deployment = Deployment::restore(store, &self.config.directory, initial_checksum);
+                    let application = self.node.replica.get_application().map(AsRef::as_ref);
+                    let deployment = Deployment::restore(application, &self.directory);
                     self.active = Some(Active::restore(&self.node.replica, self.node.writer.get_version(), deployment));
                 }
                 NodeEvent::Deactivated { .. } => {
@@ -262,6 +258,9 @@ impl Node for Source {
             }
             (message, _) => self.node.handle_message(environment, link, message),
         }
+        if self.node.replica.get_followed_head().is_some() {
+            self.directory.observe_application(self.node.replica.get_application().map(AsRef::as_ref));
+        }
         self.handle_node_events(environment);
     }
 
@@ -273,9 +272,6 @@ impl Node for Source {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
-        if self.initial_files.is_none() && self.node.replica.is_current() {
-            self.initial_files = Some(DeployedFiles::read_row(self.node.replica.get_store()));
-        }
         let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
         self.poll_active();
         self.handle_node_events(environment);

@@ -56,7 +56,7 @@ impl Ingest<'_> {
         let mut schema = Schema::clone(deployed.get_schema());
         schema.tables.iter_mut().for_each(|table| table.wait_reason = Some("it is being copied".to_owned()));
         let application = Application::compile_each_query(Arc::new(schema), deployed.get_queries_sql());
-        self.deploy_application(Arc::new(application.expect("the queries were split before")), position);
+        self.deploy_application(application.expect("the queries were split before"), position);
     }
 
     /// Makes a reload copy the tables of the pending deploy `id`. Returns false if it is no longer pending.
@@ -152,7 +152,7 @@ impl Ingest<'_> {
             table.has_unreadable_values = revision.is_some_and(|revision| revision.has_unreadable_values());
             table.wait_reason = unreplicated.map(|it| it.describe_missing_rows().to_owned());
         }
-        self.deploy_application(Arc::new(mapping.compile_application(schema)), position);
+        self.deploy_application(mapping.compile_application(schema), position);
         let origin = &mut self.active.origin;
         origin.snapshot = Some(Snapshot {
             server,

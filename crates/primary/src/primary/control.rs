@@ -11,7 +11,6 @@ use livejoin_protocol::record::LogState;
 use livejoin_sql::Application;
 
 use super::Primary;
-use crate::directory::compile_source;
 use crate::{ApiError, Outcome, Reply, Request};
 
 pub(super) enum Barrier {
@@ -71,8 +70,11 @@ impl<Caller> Primary<Caller> {
                 Err(ApiError::Unavailable("an earlier deploy is building its routings"))
             }
             Request::Deploy { source, allowed_drops } => {
-                let target =
-                    compile_source(source, allowed_drops, self.node.replica.get_application().map(Arc::as_ref));
+                let target = self.directory.compile_request(
+                    source,
+                    allowed_drops,
+                    self.node.replica.get_application().map(Arc::as_ref),
+                );
                 let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
                 else {
                     self.queue.postponed_deploy = Some(queued);

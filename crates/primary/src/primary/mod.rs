@@ -113,8 +113,8 @@ impl<Caller> Primary<Caller> {
         writer.set_metrics(metrics.writer.clone());
         Self {
             node: WriterNode::new(writer, replica, config.standby_delay),
+            directory: Directory::new(application, config.name.clone()),
             config,
-            directory: Directory::new(application),
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
             active: None,
             is_ready: false,
@@ -196,6 +196,9 @@ impl<Caller> Primary<Caller> {
             match event {
                 NodeEvent::Activated => {
                     self.metrics.activations.inc();
+                    if let Some(application) = self.node.replica.get_application() {
+                        self.directory.log_mismatch(application);
+                    }
                     self.active = Some(Active {
                         executor: Executor::new(self.config.seed, environment.get_time()),
                         are_routings_checked: false,
@@ -246,6 +249,9 @@ impl<Caller> Primary<Caller> {
 impl<Caller> Node for Primary<Caller> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         self.node.handle_message(environment, link, message);
+        if self.node.replica.get_followed_head().is_some() {
+            self.directory.observe_application(self.node.replica.get_application().map(Arc::as_ref));
+        }
         self.handle_node_events(environment);
         // A committed deploy or rewind must reach the replica before a later message can end the epoch.
         self.apply_log_progress(environment);
@@ -257,9 +263,6 @@ impl<Caller> Node for Primary<Caller> {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         let standby_deadline = self.node.poll_standby(environment);
-        if let Some(application) = self.node.replica.get_application().filter(|_| !self.is_active()) {
-            self.directory.observe_application(application);
-        }
         self.handle_node_events(environment);
         let has_more_work = self.is_active() && self.poll_active(environment);
         let now = environment.get_time();

@@ -4,7 +4,7 @@
 //! follows its backfill. So the new queries never read a whole table instead.
 
 use livejoin_cluster::Environment;
-use livejoin_data::{Route, Schema};
+use livejoin_data::{Route, Routing, Schema};
 use livejoin_sql::{Application, RequiredRoutings};
 use livejoin_writer::{FanOutLimits, RoutingDeploy, withdraw_routings};
 
@@ -51,13 +51,20 @@ impl<Caller> Primary<Caller> {
             schema.partition_count == current.get_schema().partition_count
                 && route.list_tables().all(|table| current.get_schema().get_table(table).is_some())
         };
-        let mut routings = schema.routings.iter().filter(|routing| !routing.is_retired());
-        if !routings.any(|routing| routing.needs_backfill() && can_build(&routing.route)) {
-            return Some(target.replace_schema(schema));
-        }
         let mut combined = current.list_required_routings();
         for (route, columns) in required.into_iter().filter(|(route, _)| can_build(route)) {
             combined.entry(route).or_default().extend(columns);
+        }
+        // A route of the current queries can keep a table replicated. Its routings are then built after the deploy.
+        let interim_schema = self.plan_schema(&current, &combined);
+        let is_unbuilt = |routing: &Routing| !routing.is_retired() && routing.needs_backfill();
+        let is_awaited = |routing: &Routing| {
+            is_unbuilt(routing)
+                && can_build(&routing.route)
+                && interim_schema.find_routing(&routing.route).is_some_and(is_unbuilt)
+        };
+        if !schema.routings.iter().any(is_awaited) {
+            return Some(target.replace_schema(schema));
         }
         tracing::info!("the deploy waits for its routings");
         self.deploy_routings(environment, &current, &combined);

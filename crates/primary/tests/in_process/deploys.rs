@@ -1,5 +1,7 @@
 use livejoin_primary::{Format, Precondition, Request, Transaction};
 use livejoin_progress::Version;
+use livejoin_sql::ApplicationSource;
+use livejoin_writer::FanOutLimits;
 use serde_json::json;
 
 use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
@@ -93,4 +95,87 @@ fn keep_stored_tables_and_columns_unless_the_request_names_them() {
     assert_eq!(get_query_name(&mut cluster), "deployed");
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2, 3]]));
     assert_eq!(cluster.read_rows("tags"), json!([[7]]));
+}
+
+fn restart_standby(cluster: &mut Cluster, query_name: &str) {
+    cluster.config.application = create_application(SCHEMA_SQL, query_name);
+    let standby_index = 1 - cluster.wait_for_active();
+    cluster.restart_primary(standby_index);
+    cluster.wait_until_ready();
+}
+
+fn deploy_query(cluster: &mut Cluster, query_name: &str) {
+    let source = create_application(SCHEMA_SQL, query_name);
+    cluster.execute_request(Request::Deploy { source, allowed_drops: Vec::new() }).unwrap();
+}
+
+/// Returns the name of the query that is deployed afterwards.
+fn promote_standby(cluster: &mut Cluster) -> String {
+    cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+    get_query_name(cluster)
+}
+
+#[test]
+fn keep_a_deploy_that_follows_the_start_of_a_standby() {
+    for standby_query_name in ["second", "never_deployed"] {
+        let mut cluster = Cluster::start(6);
+        deploy_query(&mut cluster, "second");
+        restart_standby(&mut cluster, standby_query_name);
+        deploy_query(&mut cluster, "third");
+        assert_eq!(promote_standby(&mut cluster), "third");
+    }
+}
+
+#[test]
+fn keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory() {
+    let mut cluster = Cluster::start(7);
+    restart_standby(&mut cluster, "second");
+    assert_eq!(promote_standby(&mut cluster), "second");
+    restart_standby(&mut cluster, "original");
+    assert_eq!(promote_standby(&mut cluster), "second");
+
+    deploy_query(&mut cluster, "third");
+    deploy_query(&mut cluster, "fourth");
+    for query_name in ["original", "second", "third"] {
+        restart_standby(&mut cluster, query_name);
+        assert_eq!(promote_standby(&mut cluster), "fourth", "{query_name}");
+    }
+}
+
+#[test]
+fn keep_a_deploy_that_makes_a_refused_directory_valid() {
+    let mut cluster = Cluster::start(8);
+    let issues_sql = SCHEMA_SQL.split_inclusive(';').next().unwrap();
+    cluster.config.application = create_application(issues_sql, "refused");
+    cluster.restart_primaries();
+    cluster.execute_request(create_deploy(issues_sql, &["labels"])).unwrap();
+    cluster.restart_primaries();
+    assert_eq!(get_query_name(&mut cluster), "deployed");
+}
+
+#[test]
+fn deploy_a_fan_out_route_to_a_table_that_the_current_queries_replicate() {
+    let create_source = |table_name: &str| ApplicationSource {
+        schema_sql: "CREATE TABLE users (id bigint PRIMARY KEY, name text);
+            CREATE TABLE issues (id bigint PRIMARY KEY, team_id bigint NOT NULL, user_id bigint);
+            CREATE TABLE owners (id bigint PRIMARY KEY, team_id bigint NOT NULL, user_id bigint);"
+            .to_owned(),
+        queries_sql: format!(
+            "-- name: {table_name}\nSELECT u.name FROM {table_name} t JOIN users u ON u.id = t.user_id \
+             WHERE t.team_id = :team_id;"
+        ),
+        ..create_application("", "")
+    };
+    let mut cluster = Cluster::start_with(9, |config| config.application = create_source("issues"));
+    let mut operations: Vec<_> = (0..10).map(|id| create_insert(id, 1)).collect();
+    operations.push(json!({"op": "insert", "table": "users", "row": {"id": 1}}));
+    cluster.commit_operations(&operations).unwrap();
+    for primary in &mut cluster.primaries {
+        primary.set_fan_out_limits(FanOutLimits { row_count_min: 1, ..FanOutLimits::default() });
+    }
+    cluster.execute_request(Request::Deploy { source: create_source("owners"), allowed_drops: Vec::new() }).unwrap();
+    assert_eq!(get_query_name(&mut cluster), "owners");
+    cluster.wait_until(|cluster| {
+        cluster.primaries[0].get_schema().unwrap().routings.iter().any(|routing| !routing.needs_backfill())
+    });
 }

@@ -10,6 +10,24 @@ use super::table::{ColumnDefinition, TableDefinition};
 use crate::error::{Result, bail};
 use crate::source::Partitioning;
 
+/// A writer follows every stream of every table, and a log server lets one reader follow 4,000,000 streams. The remainder
+/// is for the built-in tables.
+const STREAM_COUNT_MAX: u64 = 3_999_000;
+
+/// Fails if no writer could load the tables of `schema`.
+pub fn check_stream_count(schema: &Schema) -> Result<(), String> {
+    let count_streams = |table: &Table| table.partition_column.map_or(1, |_| u64::from(schema.partition_count));
+    let stream_count: u64 = schema.tables.iter().map(count_streams).sum();
+    if stream_count > STREAM_COUNT_MAX {
+        return Err(format!(
+            "the tables have {stream_count} streams, which exceeds the limit of {STREAM_COUNT_MAX}; \
+             each table with the partition column has {}",
+            schema.partition_count
+        ));
+    }
+    Ok(())
+}
+
 pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previous: &Schema) -> Result<Schema> {
     let partition_count = partitioning.count;
     let partition_column_name = partitioning.column.as_deref();
@@ -35,6 +53,9 @@ pub(crate) fn build_schema(file: &SchemaFile, partitioning: &Partitioning, previ
             build_table(definition, id, columns, partition_column_name)?
         };
         schema.tables.push(table);
+    }
+    if let (Err(message), Some(definition)) = (check_stream_count(&schema), file.tables.last()) {
+        bail!(definition.location, "{message}");
     }
     schema.tables.sort_by_key(|table| table.id);
     Ok(schema)
@@ -104,7 +125,10 @@ fn merge_columns(definition: &TableDefinition, old_table: &Table) -> Result<Vec<
         let (old_type, new_type) = (&old_column.data_type, &column.data_type);
         if !is_widening(old_type, new_type) {
             if let (DataType::Enum(_), DataType::Enum(_)) = (old_type, new_type) {
-                bail!(*location, "type {new_type} of {name} must keep every label that stored rows can hold");
+                bail!(
+                    *location,
+                    "type {new_type} of {name} must keep every label that stored rows can hold, in the same order"
+                );
             }
             bail!(*location, "the type of {name} cannot change from {old_type} to {new_type}; add a new column");
         }
@@ -126,7 +150,10 @@ fn is_widening(old_type: &DataType, new_type: &DataType) -> bool {
         (Numeric(Some((old_precision, old_scale))), Numeric(Some((new_precision, new_scale)))) => {
             old_precision <= new_precision && old_scale == new_scale
         }
-        (Enum(old_enum), Enum(new_enum)) => old_enum.labels.iter().all(|label| new_enum.labels.contains(label)),
+        (Enum(old_enum), Enum(new_enum)) => {
+            let mut new_labels = new_enum.labels.iter();
+            old_enum.labels.iter().all(|label| new_labels.any(|new_label| new_label == label))
+        }
         (Array(old_element), Array(new_element)) => is_widening(old_element, new_element),
         _ => old_type == new_type,
     }

@@ -16,6 +16,7 @@ use livejoin_data::{Collations, DataType, EnumType, Names, UnsupportedObject};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
+pub use self::evolution::check_stream_count;
 use self::names::DeclaredNames;
 use self::table::{ColumnType, INHERITANCE_CAUSE, TableDefinition, UnsupportedColumn, read_column_type};
 use crate::error::{Result, SqlError, bail};

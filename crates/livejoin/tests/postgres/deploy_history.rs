@@ -1,0 +1,58 @@
+//! Which queries a source uses after it has started.
+
+use livejoin_runtime::ReservedPort;
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_command, write_query};
+use crate::database::{Database, query_rows};
+use crate::recorder::Recorder;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);";
+
+fn create_query(release: u32) -> String {
+    format!("SELECT id, {release} AS release FROM items ORDER BY id")
+}
+
+fn deploy_release(cluster: &Cluster, release: u32) {
+    write_query(&cluster.get_path(""), &create_query(release));
+    let output = create_command(&cluster.get_path("")).args(["deploy", "--app=."]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Inserts a row, so that only a result from after the source's start can match.
+fn check_release(cluster: &Cluster, database: &Database, release: u32) {
+    database.execute("INSERT INTO items SELECT max(id) + 1, 1 FROM items");
+    let expected_rows = query_rows(&mut database.server.connect(), &create_query(release));
+    Recorder::start(cluster).wait_for_rows(cluster, &expected_rows);
+}
+
+#[test]
+fn keep_a_deploy_when_a_source_restarts_with_a_superseded_directory() {
+    let database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);
+    deploy_release(&cluster, 2);
+    deploy_release(&cluster, 3);
+    cluster.restart(&create_query(2), || {});
+    check_release(&cluster, &database, 3);
+}
+
+#[test]
+fn keep_a_deploy_whose_position_a_failover_of_postgres_discards() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);
+    check_release(&cluster, &database, 1);
+    let mut standby = database.server.create_base_backup(&["--write-recovery-conf"]);
+    deploy_release(&cluster, 2);
+
+    database.server.stop("immediate");
+    let side_port = ReservedPort::reserve(0).unwrap();
+    standby.resume_on_port(side_port.get_address().port());
+    standby.run_program("pg_ctl", &["promote"]);
+    standby.stop("fast");
+    standby.resume_on_port(database.port.get_address().port());
+    database.server = standby;
+    cluster.wait_for_timeline_above(1);
+    check_release(&cluster, &database, 2);
+
+    cluster.restart(&create_query(1), || {});
+    check_release(&cluster, &database, 2);
+}
