@@ -27,6 +27,10 @@ pub enum KeyError {
     ShortSecret(usize),
     #[error("the key is not an RSA, ECDSA or Ed25519 public key in PEM format")]
     InvalidPem,
+    #[error(
+        "the file has {0} certificates, which may be a chain; pass each one that signs tokens in a file of its own"
+    )]
+    CertificateChain(usize),
     #[error("the key set is not a JSON object with a \"keys\" array: {0}")]
     InvalidKeySet(#[from] serde_json::Error),
 }
@@ -115,10 +119,18 @@ impl Authenticator {
         Ok(())
     }
 
-    pub fn add_public_key(&mut self, pem: &[u8]) -> Result<(), KeyError> {
+    /// Adds every key of the PEM file `contents`.
+    pub fn add_public_key(&mut self, contents: &[u8]) -> Result<(), KeyError> {
+        let blocks = pem::parse_many(contents).ok().filter(|blocks| !blocks.is_empty()).ok_or(KeyError::InvalidPem)?;
+        let certificate_count = blocks.iter().filter(|block| block.tag() == "CERTIFICATE").count();
+        if certificate_count > 1 {
+            return Err(KeyError::CertificateChain(certificate_count));
+        }
         let parsers = [DecodingKey::from_rsa_pem, DecodingKey::from_ec_pem, DecodingKey::from_ed_pem];
-        let decoding_key = parsers.iter().find_map(|parse| parse(pem).ok()).ok_or(KeyError::InvalidPem)?;
-        self.static_keys.push(Arc::new(Key { decoding_key, jwk: None }));
+        for text in blocks.iter().map(pem::encode) {
+            let key = parsers.iter().find_map(|parse| parse(text.as_bytes()).ok());
+            self.static_keys.push(Arc::new(Key { decoding_key: key.ok_or(KeyError::InvalidPem)?, jwk: None }));
+        }
         Ok(())
     }
 

@@ -63,6 +63,12 @@ impl Catalog {
         Self { has_collation_mismatch: mismatch.is_some(), application, prepared_queries }
     }
 
+    /// Returns each query with its fingerprint.
+    pub fn list_prepared_queries(&self) -> impl Iterator<Item = (u64, Arc<PreparedQuery>)> {
+        let queries = self.application.list_queries().iter();
+        queries.map(|query| (query.fingerprint, self.prepared_queries[&query.name].clone()))
+    }
+
     /// Returns a message for each waiting table.
     pub fn list_wait_messages(&self) -> impl Iterator<Item = String> {
         self.application.get_schema().tables.iter().filter_map(format_wait_message)
@@ -71,9 +77,14 @@ impl Catalog {
     pub fn bind_query(&self, name: &str, params: &Params, claims: &JsonObject) -> Result<Binding, ClientError> {
         let query =
             self.application.get_query(name).map_err(|error| ClientError::new(error_code::UNKNOWN_QUERY, error))?;
-        let params = &params
-            .split_members()
-            .ok_or_else(|| ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object"))?;
+        if self.application.is_guard_only(query) {
+            let message =
+                format!("query \"{name}\" is a guard that selects more than constants, so clients cannot run it");
+            return Err(ClientError::new(error_code::UNKNOWN_QUERY, message));
+        }
+        let params = &params.split_members().ok_or_else(|| {
+            ClientError::new(error_code::INVALID_PARAMS, "\"params\" must be an object whose names are valid Unicode")
+        })?;
         let convert_error = |error| ClientError::new(error_code::INVALID_PARAMS, error);
         let parameters = query.bind_parameters(params, claims).map_err(convert_error)?;
         let guard_parameters = query.bind_guard_parameters(params, claims).map_err(convert_error)?;

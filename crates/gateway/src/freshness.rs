@@ -1,7 +1,7 @@
 //! Turns the writer's attestations into the answer to one question: when did a version last have every upstream commit?
 //!
 //! All times are on the gateway's own clock. The answers decide only what is reported and which subscriptions are
-//! suspended, never a frontier. See journal/freshness.md.
+//! suspended or wait, never a frontier. See journal/freshness.md.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -18,7 +18,10 @@ pub(crate) const LAG_THRESHOLD: Duration = Duration::from_millis(1500);
 /// a constant queueing delay for longer, and would report a step of the writer's clock as a delay for longer.
 const CLOCK_WINDOW: Duration = Duration::from_secs(60);
 
-const CHECKPOINT_RETENTION: Duration = STALENESS_THRESHOLD.saturating_mul(2);
+/// A guard grants no new access at a version that may lack a commit of this age. It exceeds a failover of any node.
+pub(crate) const GUARD_AGE_MAX: Duration = Duration::from_secs(30);
+
+const CHECKPOINT_RETENTION: Duration = GUARD_AGE_MAX;
 
 /// Converts times of the writer's clock in one epoch, whose offset from the gateway's clock is unknown.
 #[derive(Default)]

@@ -310,7 +310,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn adopt_context(&mut self, context: LogContext) -> anyhow::Result<()> {
         let is_deploy = self.context.as_ref().is_none_or(|current| current.application != context.application);
         if is_deploy {
-            self.services.catalog = Some(Catalog::new(Application::decode(&context.application)?));
+            let catalog = self.services.catalog.insert(Catalog::new(Application::decode(&context.application)?));
+            self.services.upstream.queries_by_fingerprint = catalog.list_prepared_queries().collect();
         }
         self.services.log_tag = context.log_tag;
         self.services.upstream.context_version = context.version;
@@ -384,7 +385,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     fn sweep_connections(&mut self) {
         let now = self.services.now;
         if self.sweep.try_restart(now, self.connections.keys()) {
-            self.services.upstream.subjects.remove_unused_accounts();
+            self.services.upstream.subjects.remove_unused_accounts(now);
         }
         let highest_frontier = self.services.upstream.get_highest_frontier();
         for _ in 0..self.sweep.get_slice_length(now) {

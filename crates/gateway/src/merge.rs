@@ -83,7 +83,9 @@ struct MergedChange<'a> {
     indexes: Vec<(u32, Text<'a>)>,
 }
 
-/// Returns the change that equals `changes` in sequence. It lacks the removed indexes, so it cannot be merged again.
+/// Returns the change that equals `changes` in sequence.
+///
+/// It lacks the removed indexes, so in another merge it can only be the first.
 pub(crate) fn merge_changes<'a>(
     changes: impl Iterator<Item = &'a ResultChange>,
     column_names: &ColumnNames,

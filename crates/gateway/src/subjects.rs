@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_protocol::change::ChangeBody;
@@ -19,6 +20,12 @@ use crate::{ClientError, ConnectionId, GatewayConfig};
 
 /// Smaller buffers are not counted, so that ordinary deliveries cost nothing.
 pub(crate) const CHARGED_BYTES_MIN: usize = 16 << 10;
+
+/// A subject's new connections and one-shot queries per second, as a multiple of `GatewayConfig::max_request_rate`.
+const ADMISSION_RATE_FACTOR: u32 = 5;
+
+/// The admissions of this period are granted at once. Those of a second one are delayed, and further ones refused.
+const ADMISSION_BURST_PERIOD: Duration = Duration::from_secs(5);
 
 /// Returns `name=value`, with the value as JSON.
 pub(crate) fn format_claim(claims: &JsonObject, name: &str) -> Option<Arc<str>> {
@@ -71,6 +78,8 @@ impl Drop for ChargedBytes {
 pub(crate) struct Subjects {
     /// Randomly seeded, because clients may choose their subject.
     accounts: HashMap<Arc<str>, Arc<Account>>,
+    /// When each recently admitted subject has its whole burst again, as in the generic cell rate algorithm.
+    admission_clocks: HashMap<Arc<str>, Instant>,
     /// The authenticated connections.
     connections: SecondaryMap<ConnectionId, Arc<Account>>,
     total_held_bytes: Arc<AtomicUsize>,
@@ -105,6 +114,24 @@ impl Subjects {
         Ok(())
     }
 
+    /// Returns when a new connection or one-shot query of `subject` may be served.
+    pub fn reserve_admission(
+        &mut self,
+        subject: Arc<str>,
+        now: Instant,
+        config: &GatewayConfig,
+    ) -> Result<Instant, ClientError> {
+        let rate = config.max_request_rate.max(1).saturating_mul(ADMISSION_RATE_FACTOR);
+        let clock = self.admission_clocks.entry(subject).or_insert(now);
+        let backlog = clock.saturating_duration_since(now) + Duration::from_secs(1) / rate;
+        if backlog > 2 * ADMISSION_BURST_PERIOD {
+            let message = format!("the token's subject starts over {rate} connections and one-shot queries per second");
+            return Err(ClientError::new(error_code::RATE_LIMITED, message));
+        }
+        *clock = now + backlog;
+        Ok(now + backlog.saturating_sub(ADMISSION_BURST_PERIOD))
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(account) = self.connections.remove(connection) {
             account.connection_count.fetch_sub(1, Relaxed);
@@ -112,7 +139,8 @@ impl Subjects {
     }
 
     /// Visits the accounts only once they far outnumber the connections.
-    pub fn remove_unused_accounts(&mut self) {
+    pub fn remove_unused_accounts(&mut self, now: Instant) {
+        self.admission_clocks.retain(|_, clock| *clock > now);
         if self.accounts.len() > 2 * self.connections.len() {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
         }
@@ -212,7 +240,7 @@ mod tests {
         });
         assert_eq!(admitted_counts, [32, 16, 8]);
         ids.keys().for_each(|id| subjects.remove_connection(id));
-        subjects.remove_unused_accounts();
+        subjects.remove_unused_accounts(Instant::now());
         assert!(subjects.accounts.is_empty());
     }
 }

@@ -146,3 +146,30 @@ fn revoke_the_tokens_of_an_emptied_key_set() {
         assert_eq!(identity.key.check_presence(), Err(TokenError::KeyRemoved));
     }
 }
+
+#[test]
+fn verify_with_every_key_of_a_pem_file() {
+    let keys = [Algorithm::ES256, Algorithm::ES256, Algorithm::EdDSA].map(|it| (it, generate_key(it)));
+    let blocks = keys.iter().map(|(_, (_, pem))| pem.replace('\n', "\r\n") + "# A comment\r\n");
+    let file = format!("\u{feff}{}", String::from_iter(blocks));
+    let mut authenticator = Authenticator::default();
+    authenticator.add_public_key(file.as_bytes()).unwrap();
+    for (algorithm, (key, _)) in &keys {
+        assert!(authenticator.verify_token(&sign_token(*algorithm, key, None, json!({"exp": 2000})), NOW_S).is_ok());
+    }
+    let invalid_file = file + "-----BEGIN PUBLIC KEY-----\nAAAA\n-----END PUBLIC KEY-----\n";
+    assert!(authenticator.add_public_key(invalid_file.as_bytes()).is_err());
+    let certificate = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
+    let error = authenticator.add_public_key(certificate.repeat(2).as_bytes()).unwrap_err();
+    assert!(error.to_string().contains("2 certificates"), "{error}");
+}
+
+#[test]
+fn keep_every_digit_of_a_numeric_claim() {
+    let claims = serde_json::value::RawValue::from_string(r#"{"exp":2000,"sub":108204268033311374519}"#.into());
+    let key = EncodingKey::from_secret(SECRET).unwrap();
+    let token = jsonwebtoken::encode(&Header::default(), &claims.unwrap(), &key).unwrap();
+    let mut authenticator = Authenticator::default();
+    authenticator.add_secret(SECRET).unwrap();
+    assert_eq!(authenticator.verify_token(&token, NOW_S).unwrap().claims["sub"].get(), "108204268033311374519");
+}

@@ -98,12 +98,24 @@ impl<'de> Deserialize<'de> for ClientMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionRequest {
     pub id: u64,
+    /// Empty if the member is missing or is not a string, which ends this subscription only.
+    #[serde(default, deserialize_with = "deserialize_query_name")]
     pub query: String,
     /// An object, or null for none. Any other value ends this subscription only.
     #[serde(default)]
     pub params: Params,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// A malformed token gets an empty handle, which resets this subscription only.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_resume_token")]
     pub resume: Option<ResumeToken>,
+}
+
+fn deserialize_query_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Ok(String::deserialize(<&RawValue>::deserialize(deserializer)?).unwrap_or_default())
+}
+
+fn deserialize_resume_token<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ResumeToken>, D::Error> {
+    let token = Option::deserialize(<&RawValue>::deserialize(deserializer)?);
+    Ok(token.unwrap_or(Some(ResumeToken { handle: String::new(), version: Version::INITIAL })))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binder::COLLATION_MISMATCH_TEXT;
 use crate::collation_names::define_system_collations;
+use crate::constant_columns::selects_only_constants;
 use crate::deploy_history::DeployHistory;
 use crate::error::{CompileError, Result, SqlError, abbreviate_text, bail, format_suggestion};
 use crate::guard::check_guard;
@@ -36,6 +37,8 @@ pub struct Application {
     queries_by_fingerprint: BTreeMap<u64, Arc<Query>>,
     /// The queries that do not compile, in file order. Only `decode` and `compile_each_query` accept any.
     refused_queries: Vec<RefusedQuery>,
+    /// The names after `-- allow:`, also those of refused queries.
+    guard_names: BTreeSet<String>,
     reads_clock: bool,
     warnings: Vec<CompileError>,
     row_security_table_names: Vec<String>,
@@ -148,6 +151,7 @@ impl Application {
             queries_sql: queries_sql.to_owned(),
             queries_by_name: queries.iter().map(|query| (query.name.clone(), query.clone())).collect(),
             queries_by_fingerprint: queries.iter().map(|query| (query.fingerprint, query.clone())).collect(),
+            guard_names: texts.iter().filter_map(|text| Some(text.guard.as_ref()?.0.clone())).collect(),
             reads_clock: queries.iter().any(|query| query.plan.reads_clock()),
             queries,
             refused_queries,
@@ -237,6 +241,12 @@ impl Application {
             let suggestion = format_suggestion(name, self.queries_by_name.keys().map(String::as_str));
             UnknownQuery::Undefined { name: abbreviate_text(name), suggestion }
         })
+    }
+
+    /// Returns whether clients may not run `query`. A guard is written for whether it has a row, so its select list was
+    /// not chosen for clients to read.
+    pub fn is_guard_only(&self, query: &Query) -> bool {
+        self.guard_names.contains(&query.name) && !selects_only_constants(&query.plan)
     }
 
     pub fn get_query_by_fingerprint(&self, fingerprint: u64) -> Option<&Arc<Query>> {

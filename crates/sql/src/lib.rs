@@ -8,6 +8,7 @@ mod application;
 mod array_effects;
 mod binder;
 mod collation_names;
+mod constant_columns;
 mod deploy_history;
 mod error;
 mod explain;

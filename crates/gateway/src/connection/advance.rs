@@ -8,19 +8,16 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ServerMessage, error_code};
+use livejoin_protocol::client::{ServerMessage, StaleCause, error_code};
 
+use super::catch_up::CatchUp;
 use super::subscription::Subscription;
 use super::{Connection, ConnectionKind, PendingGroup, Services};
+use crate::freshness::LAG_THRESHOLD;
 use crate::merge::MergeError;
 use crate::output::ResultsMessage;
 use crate::upstream::{CursorStatus, Upstream, VERSION_MAX, Wait};
 use crate::{ClientError, ConnectionId, Termination};
-
-/// A busy connection would outrun for ever a new subscription whose engine is slightly behind. So it waits for one
-/// whose first result has arrived, but only this long in each period: that view's input may be stalled.
-const CATCH_UP_WAIT: Duration = Duration::from_millis(100);
-const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
 
 /// The versions at which a set of cursors can all be read. Empty if `lower > upper`.
 #[derive(Clone, Copy)]
@@ -53,6 +50,7 @@ impl Connection {
         loop {
             self.cancel_waits(&mut services.upstream);
             self.bind_one_shot_query(services)?;
+            self.bind_waiting_requests(services);
             self.answer_syncs(services);
             if !self.take_step(services)? {
                 return Ok(());
@@ -101,7 +99,7 @@ impl Connection {
 
     fn answer_syncs(&mut self, services: &mut Services) {
         self.sync_versions.retain(|&version| {
-            let is_discarded = services.timelines.is_discarded(version);
+            let is_discarded = services.upstream.is_discarded(version);
             if is_discarded {
                 services.output.append_message(&ServerMessage::Rewound { version });
             }
@@ -119,17 +117,21 @@ impl Connection {
         version_limit: &mut Version,
     ) -> Result<bool, Termination> {
         let group = &mut self.pending_groups[group_index];
-        if let Some(version) = group.minimum_version {
-            if self.kind == ConnectionKind::Query {
-                services.check_not_discarded(version)?;
-            }
-            let upstream = &mut services.upstream;
+        if !group.unbound_requests.is_empty() {
+            return Ok(false);
+        }
+        if let Some(version) = group.minimum_version.filter(|_| self.kind == ConnectionKind::Query) {
+            services.check_not_discarded(version)?;
+        }
+        let upstream = &mut services.upstream;
+        let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
+        let has_failure = || cursors.clone().any(|cursor| upstream.get_failure(cursor).is_some());
+        if let Some(version) = group.minimum_version.max(group.resume_version.filter(|_| has_failure())) {
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
             if upstream.get_highest_frontier() < Some(version) {
                 self.waits.extend(upstream.wait_for_any_link(self.id, version));
                 return Ok(false);
             }
-            let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
             cursors.for_each(|cursor| upstream.retry_failed_cursor(cursor, version));
         }
         let Some(range) = find_readable_range(&mut services.upstream, &group.subscriptions, &mut self.waits)? else {
@@ -139,13 +141,21 @@ impl Connection {
             return Ok(false);
         }
         let cursors = group.subscriptions.iter().chain(&self.active_subscriptions).flat_map(Subscription::list_cursors);
-        let mut version = range.lower.max(active.lower).max(self.version.unwrap_or(Version::INITIAL));
+        let mut version =
+            range.lower.max(active.lower).max(group.guard_version).max(self.version.unwrap_or(Version::INITIAL));
         if let Some(minimum_version) = group.minimum_version.filter(|&minimum_version| minimum_version > version) {
             // The client's version need not be the end of a record. A failed view has no frontier.
             let upper = services.upstream.lower_below_gaps(cursors.clone(), range.upper);
             version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(upper) };
         }
         let version = services.skip_discarded(services.upstream.raise_above_gaps(cursors, version));
+        // If every view has failed, there is no frontier and no result.
+        if range.upper != VERSION_MAX
+            && group.subscriptions.iter().any(Subscription::has_guard)
+            && services.is_guard_outdated(version)
+        {
+            return Ok(self.raise_guard_version(services, group_index, range.upper.min(active.upper))?);
+        }
         if version <= range.upper.min(active.upper) {
             if self.kind == ConnectionKind::WebSocket && group.prepare_next_merge(services, self.id, version)? {
                 // The connection stays at or below `version`, so that the prepared merges remain those of the answer.
@@ -159,13 +169,18 @@ impl Connection {
         wait_for_cursors(&mut services.upstream, &group.subscriptions, version, &mut self.waits);
         wait_for_cursors(&mut services.upstream, &self.active_subscriptions, version, &mut self.waits);
         if range.upper < version {
-            let behind_since = group.behind_since.get_or_insert(services.now);
-            if services.now >= *behind_since + CATCH_UP_PERIOD {
-                *behind_since = services.now;
+            // A subscription with a longer lag would be suspended as soon as it has joined.
+            let wait_max = if self.accepts_suspension { LAG_THRESHOLD } else { Duration::MAX };
+            let catch_up = group.catch_up.get_or_insert(CatchUp::new(range.upper, services.now));
+            if group.suspension.is_none() && catch_up.has_waited(wait_max, services.now) {
+                let subscriptions = std::mem::take(&mut group.subscriptions);
+                self.suspend_subscriptions(services, subscriptions, StaleCause::Query);
+                return Ok(true);
             }
-            if services.now < *behind_since + CATCH_UP_WAIT {
+            catch_up.start_due_wait(range.upper, wait_max, services.now);
+            if services.now < catch_up.deadline {
                 *version_limit = version.min(*version_limit);
-                services.timers.insert((*behind_since + CATCH_UP_WAIT, self.id));
+                services.timers.insert((catch_up.deadline, self.id));
             }
         }
         Ok(false)

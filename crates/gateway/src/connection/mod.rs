@@ -1,6 +1,9 @@
 //! One client connection: its token, its subscriptions, and the version at which they all are.
 
 mod advance;
+mod binding;
+mod catch_up;
+mod guard_age;
 mod heartbeat;
 mod one_shot;
 mod requests;
@@ -16,10 +19,11 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::prefetch_value;
 use livejoin_progress::{TimelineHistory, Version};
-use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, error_code};
+use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, SubscriptionRequest, error_code};
 use slotmap::Key;
 use smallvec::SmallVec;
 
+use self::catch_up::CatchUp;
 pub(crate) use self::heartbeat::ANNOUNCED_BYTES_MIN;
 use self::heartbeat::Heartbeat;
 pub(crate) use self::reset_pacer::ResetPacer;
@@ -95,10 +99,20 @@ struct Credentials {
 /// The subscriptions of one `subscribe` message that has not been answered, or one suspended subscription.
 struct PendingGroup {
     subscriptions: Vec<Subscription>,
+    /// The entries that are not subscriptions yet. The group is not answered while it has any.
+    unbound_requests: Vec<SubscriptionRequest>,
+    /// Whether `unbound_requests` wait for `Connection::admitted_at`. Otherwise they wait for `resume_version`.
+    is_awaiting_admission: bool,
     minimum_version: Option<Version>,
+    /// The highest version of this log that the client has named, in the group's resume tokens or in `describe`.
+    resume_version: Option<Version>,
+    /// The group's guards are too old below this version.
+    guard_version: Version,
+    /// Whether the group's guards were too old at every readable version, when that was last checked.
+    is_guard_outdated: bool,
     requested_at: Instant,
-    /// When the group's views were first found to be behind the connection.
-    behind_since: Option<Instant>,
+    /// Present once the group's views have been found to be behind the connection.
+    catch_up: Option<CatchUp>,
     /// The cause, if the client was sent `suspended`.
     suspension: Option<StaleCause>,
     /// The large merges of the answer, which are made one per poll.
@@ -109,12 +123,21 @@ impl PendingGroup {
     fn new(subscriptions: Vec<Subscription>, minimum_version: Option<Version>, now: Instant) -> Self {
         Self {
             subscriptions,
+            unbound_requests: Vec::new(),
+            is_awaiting_admission: false,
             minimum_version,
+            resume_version: None,
+            guard_version: Version::INITIAL,
+            is_guard_outdated: false,
             requested_at: now,
-            behind_since: None,
+            catch_up: None,
             suspension: None,
             prepared_merges: MergeCache::default(),
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.subscriptions.is_empty() && self.unbound_requests.is_empty()
     }
 }
 
@@ -140,6 +163,8 @@ pub(crate) struct Connection {
     /// The request rate limit admits requests while this time is less than one burst ahead.
     request_clock: Instant,
     opened_at: Instant,
+    /// The limit on the rate of its subject's new connections delays the connection's requests until this time.
+    admitted_at: Instant,
     /// When pacing allows the next update.
     next_update_at: Instant,
     /// The time reserved for the update that carries the pending resets.
@@ -171,6 +196,7 @@ impl Connection {
             lag: Lag::default(),
             request_clock: now,
             opened_at: now,
+            admitted_at: now,
             next_update_at: now,
             reset_at: None,
             empty_update_at: now,
@@ -241,8 +267,13 @@ impl Connection {
         if is_heartbeat_due && services.output.get_message_count() == 0 {
             services.output.append_message(&ServerMessage::Heartbeat { next_bytes: None });
         }
-        // A one-shot query, and a `sync` without subscriptions, wait for one link, which may no longer be the best one.
-        Ok(self.is_empty_update_due || !self.sync_versions.is_empty() || self.kind == ConnectionKind::Query)
+        // A one-shot query, a resume, and a `sync` without subscriptions may wait for one link, which may no longer be
+        // the best one. An attestation wakes no connection.
+        let is_group_waiting = |group: &PendingGroup| group.resume_version.is_some() || group.is_guard_outdated;
+        Ok(self.is_empty_update_due
+            || !self.sync_versions.is_empty()
+            || self.kind == ConnectionKind::Query
+            || self.pending_groups.iter().any(is_group_waiting))
     }
 
     pub fn is_keepalive_due(&self, now: Instant) -> bool {
@@ -272,7 +303,7 @@ impl Connection {
         self.active_subscriptions.retain_mut(&mut is_kept);
         self.pending_groups.retain_mut(|group| {
             group.subscriptions.retain_mut(&mut is_kept);
-            !group.subscriptions.is_empty()
+            !group.is_empty()
         });
     }
 
@@ -292,12 +323,10 @@ impl Services {
         self.catalog.as_ref().expect("connections are refused until there is a context")
     }
 
-    /// Returns `version`, or the start of the current timeline if a rewind discarded `version`. That includes a lost
-    /// timeline: an engine that never read it passes its versions without their changes.
+    /// Returns `version`, or the start of the current timeline if `version` is discarded.
     fn skip_discarded(&self, version: Version) -> Version {
-        let is_discarded = || self.timelines.is_discarded(version) || self.timelines.is_timeline_lost(version.timeline);
         match self.timelines.get_forks().last() {
-            Some(&fork) if version < fork && is_discarded() => fork,
+            Some(&fork) if version < fork && self.upstream.is_discarded(version) => fork,
             _ => version,
         }
     }

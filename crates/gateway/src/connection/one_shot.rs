@@ -22,13 +22,13 @@ impl Connection {
         self.bind_one_shot_query(services)
     }
 
-    /// Turns `unbound_query` into a pending group, or waits for its `minimum_version`.
+    /// Turns `unbound_query` into a pending group, or waits for its admission or its `minimum_version`.
     pub(super) fn bind_one_shot_query(&mut self, services: &mut Services) -> Result<(), ClientError> {
-        let Some(request) = self.unbound_query.take() else { return Ok(()) };
+        let Some(request) = self.unbound_query.take_if(|_| services.now >= self.admitted_at) else { return Ok(()) };
         let QueryRequest { query, params, minimum_version } = QueryRequest::clone(&request);
         let subscriber = self.create_subscriber(services);
         let subscription_request = SubscriptionRequest { id: 0, query, params, resume: None };
-        match Subscription::open(services, &subscriber, subscription_request) {
+        match Subscription::open(services, &subscriber, &subscription_request) {
             Ok(subscription) => {
                 self.pending_groups.push(PendingGroup::new(vec![subscription], minimum_version, services.now));
             }
@@ -48,7 +48,7 @@ impl Connection {
 
 impl Services {
     pub(super) fn check_not_discarded(&self, minimum_version: Version) -> Result<(), ClientError> {
-        if self.timelines.is_discarded(minimum_version) {
+        if self.upstream.is_discarded(minimum_version) {
             let message = format!("a rewind discarded version {minimum_version}");
             return Err(ClientError::new(error_code::REWOUND, message));
         }

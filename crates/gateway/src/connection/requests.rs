@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, ServerMessage, SubscriptionRequest, error_code};
+use livejoin_protocol::client::{ClientMessage, ServerMessage, error_code};
 
-use super::subscription::{Subscriber, Subscription};
-use super::{Connection, ConnectionKind, Credentials, PendingGroup, Services};
+use super::subscription::Subscriber;
+use super::{Connection, ConnectionKind, Credentials, Services};
 use crate::subjects::format_subject;
 use crate::{ClientError, Termination};
 
@@ -53,12 +53,14 @@ impl Connection {
             (ClientMessage::Refresh { token }, true) => {
                 let expires_at = self.authenticate_token(services, &token)?;
                 services.output.append_message(&ServerMessage::Refreshed { expires_at });
-                self.rebind_subscriptions(services);
-                Ok(())
+                self.apply_claims(services)
             }
             (ClientMessage::Subscribe { subscriptions }, true) => self.add_subscriptions(services, subscriptions),
             (ClientMessage::Unsubscribe { mut ids }, true) => {
                 ids.sort_unstable();
+                for group in &mut self.pending_groups {
+                    group.unbound_requests.retain(|request| ids.binary_search(&request.id).is_err());
+                }
                 self.retain_subscriptions(|subscription| {
                     let is_removed = ids.binary_search(&subscription.id).is_ok();
                     is_removed.then(|| subscription.close_cursors(&mut services.upstream)).is_none()
@@ -83,7 +85,7 @@ impl Connection {
     }
 
     /// Binds every subscription again, after a change of the application or of the claims.
-    fn rebind_subscriptions(&mut self, services: &mut Services) {
+    pub(super) fn rebind_subscriptions(&mut self, services: &mut Services) {
         let subscriber = self.create_subscriber(services);
         self.retain_subscriptions(|subscription| {
             let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
@@ -111,7 +113,13 @@ impl Connection {
         let identity = (services.authenticator.verify_token(token, services.unix_time_s))
             .map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
         let subject = format_subject(&identity.claims, token);
-        services.upstream.subjects.admit_connection(self.id, subject, &services.config)?;
+        services.upstream.subjects.admit_connection(self.id, subject.clone(), &services.config)?;
+        if self.credentials.is_none() {
+            self.admitted_at = services.upstream.subjects.reserve_admission(subject, services.now, &services.config)?;
+            if self.admitted_at > services.now {
+                services.timers.insert((self.admitted_at, self.id));
+            }
+        }
         let claims_json = serde_json::to_string(&identity.claims).expect("the claims have string keys").into();
         self.credentials = Some(Credentials { claims_json, expires_at_s: identity.expires_at_s, key: identity.key });
         Ok(identity.expires_at_s)
@@ -129,50 +137,6 @@ impl Connection {
                 .map_or_else(Default::default, |it| it.subject.clone()),
             version: self.version.unwrap_or(Version::INITIAL),
         }
-    }
-
-    fn add_subscriptions(
-        &mut self,
-        services: &mut Services,
-        requests: Vec<SubscriptionRequest>,
-    ) -> Result<(), ClientError> {
-        let mut ids: Vec<u64> = self.iter_subscriptions().map(|subscription| subscription.id).collect();
-        let limit = services.config.max_subscriptions;
-        let free_count = limit.saturating_sub(ids.len());
-        ids.extend(requests.iter().map(|request| request.id));
-        ids.sort_unstable();
-        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(ClientError::new(
-                error_code::INVALID_MESSAGE,
-                format!("subscription id {} is in use", pair[0]),
-            ));
-        }
-        let subscriber = self.create_subscriber(services);
-        let mut subscriptions = Vec::with_capacity(requests.len().min(free_count));
-        let mut minimum_version = self.previous_version;
-        for request in requests {
-            let id = request.id;
-            // The engine enforces a token's version itself, and gives a reset if the log has lost it.
-            let enforces_minimum = request.resume.as_ref().map(|token| token.version) >= minimum_version;
-            let outcome = if subscriptions.len() < free_count {
-                Subscription::open(services, &subscriber, request)
-            } else {
-                let message = format!("a connection can have at most {limit} subscriptions");
-                Err(ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message))
-            };
-            match outcome {
-                Ok(subscription) => {
-                    minimum_version = minimum_version.filter(|_| !enforces_minimum);
-                    subscriptions.push(subscription);
-                }
-                Err(error) => services.append_error(Some(id), error),
-            }
-        }
-        if !subscriptions.is_empty() {
-            self.pending_groups.push(PendingGroup::new(subscriptions, minimum_version, services.now));
-            self.suspend_waiting_subscriptions(services);
-        }
-        Ok(())
     }
 
     fn add_sync_version(&mut self, version: Version) -> Result<(), ClientError> {

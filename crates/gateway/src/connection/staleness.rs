@@ -34,7 +34,7 @@ impl Lag {
             || services.freshness.is_behind(self.frontier, threshold, services.now)
     }
 
-    fn measure_frontier(&mut self, subscriptions: &[Subscription], services: &Services) {
+    pub fn measure_frontier(&mut self, subscriptions: &[Subscription], services: &Services) {
         let lower_frontier = |lowest: Version, subscription: &Subscription| {
             subscription.get_frontier(&services.upstream).map(|frontier| frontier.min(lowest))
         };
@@ -118,7 +118,7 @@ impl Services {
     }
 
     /// Returns the earliest stage that is behind, given that some result is.
-    fn find_stale_cause(&self) -> StaleCause {
+    pub(super) fn find_stale_cause(&self) -> StaleCause {
         if !self.freshness.is_behind(self.upstream.get_highest_frontier(), LAG_THRESHOLD, self.now) {
             return StaleCause::Query;
         }

@@ -3,6 +3,8 @@
 //! A connection advances with its slowest view, so the changes of its other views wait in the gateway. If that view
 //! does not move at all, they are dropped, and fetched later as one difference. A stalled input therefore costs a
 //! gateway at most a few deltas per view. A view that is merely late keeps moving, and its connection keeps its deltas.
+//!
+//! A fetch answer is never dropped here: the slowest view may be another fetch, and two would displace each other for ever.
 
 use std::time::{Duration, Instant};
 
@@ -53,6 +55,7 @@ impl Stall {
                 for cursor in list_cursors() {
                     if let CursorStatus::Readable { upper, .. } = upstream.get_cursor_status(cursor)
                         && upper > lowest_frontier
+                        && !upstream.has_unconsumed_answer(cursor)
                         && upstream.read_changes(cursor, upper).1.nth(HELD_CHANGE_COUNT_MAX).is_some()
                     {
                         upstream.suspend_cursor(cursor);

@@ -48,11 +48,11 @@ impl Subscription {
     pub fn open(
         services: &mut Services,
         subscriber: &Subscriber,
-        request: SubscriptionRequest,
+        request: &SubscriptionRequest,
     ) -> Result<Self, ClientError> {
         let binding = services.get_catalog().bind_query(&request.query, &request.params, &subscriber.claims)?;
         let tenant = subscriber.get_tenant(services, &binding.query);
-        let resume = request.resume.map(|token| Some((Handle::decode_text(&token.handle)?, token.version)));
+        let resume = request.resume.as_ref().map(|token| Some((Handle::decode_text(&token.handle)?, token.version)));
         let start = CursorStart {
             resume: resume.flatten(),
             forced_reset: (resume == Some(None)).then_some(ResetReason::UnknownHistory),
@@ -62,7 +62,7 @@ impl Subscription {
         let mut subscription = Self {
             id: request.id,
             query: binding.query,
-            params: request.params,
+            params: request.params.clone(),
             result: services.upstream.open_cursor(
                 subscriber.connection,
                 binding.view,
@@ -118,6 +118,10 @@ impl Subscription {
 
     pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + Clone + use<> {
         std::iter::once(self.result).chain(self.guard)
+    }
+
+    pub fn has_guard(&self) -> bool {
+        self.guard.is_some()
     }
 
     pub fn get_table_wait(&self) -> Option<&Staleness> {

@@ -28,7 +28,7 @@ impl Connection {
         for group in self.pending_groups.iter_mut().filter(|group| group.suspension.is_none()) {
             subscriptions.extend(group.subscriptions.extract_if(.., is_waiting));
         }
-        self.suspend_subscriptions(services, subscriptions);
+        self.suspend_subscriptions(services, subscriptions, StaleCause::Table);
     }
 
     /// Suspends the subscriptions that have lagged for `LAG_THRESHOLD` while they delay one that is current. Returns
@@ -56,14 +56,19 @@ impl Connection {
             }
         }
         let has_suspended = !subscriptions.is_empty();
-        self.suspend_subscriptions(services, subscriptions);
+        self.suspend_subscriptions(services, subscriptions, StaleCause::Query);
         has_suspended
     }
 
-    fn suspend_subscriptions(&mut self, services: &mut Services, subscriptions: Vec<Subscription>) {
-        self.pending_groups.retain(|group| !group.subscriptions.is_empty());
+    pub(super) fn suspend_subscriptions(
+        &mut self,
+        services: &mut Services,
+        subscriptions: Vec<Subscription>,
+        cause: StaleCause,
+    ) {
+        self.pending_groups.retain(|group| !group.is_empty());
         for subscription in subscriptions {
-            let staleness = subscription.get_table_wait().cloned().unwrap_or(Staleness::from(StaleCause::Query));
+            let staleness = subscription.get_table_wait().cloned().unwrap_or(Staleness::from(cause));
             let suspension = Some(staleness.cause);
             services.metrics.suspended_subscriptions.inc();
             services.output.append_message(&ServerMessage::Suspended { id: subscription.id, staleness });

@@ -14,6 +14,7 @@ use super::cursor::{CursorState, Failure};
 use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
+use crate::merge::MergeCache;
 use crate::{ClientError, ConnectionId};
 
 impl Upstream {
@@ -161,19 +162,24 @@ impl Upstream {
         self.highest_gap_end = self.highest_gap_end.max(gap.version);
     }
 
-    /// Suspends the cursors that hold the view's oldest deltas. The limits may be exceeded by one delta per view, so
-    /// that a delta of any size reaches the connections that keep up.
+    /// Compacts or suspends the cursors that hold the view's oldest deltas. The limits may be exceeded by one delta per
+    /// view, so that a delta of any size reaches the connections that keep up.
     fn enforce_buffer_limits(&mut self, key: ViewKey) {
         while let view = &self.views[key]
             && let Some(oldest_version) = view.deltas.front().map(|delta| delta.version)
             && (view.buffered_bytes > self.config.max_view_buffer_bytes
                 || self.buffered_bytes > self.config.max_buffer_bytes)
         {
+            // Beyond the total limit, every delta would cause a merge.
+            let is_view_full = view.buffered_bytes > self.config.max_view_buffer_bytes;
+            let mut cache = MergeCache::default();
             for id in view.cursors.clone() {
                 let cursor = &self.cursors[id];
                 if matches!(cursor.state, CursorState::Attached { version, .. } if version < oldest_version) {
                     self.woken_connections.push(cursor.connection);
-                    self.suspend_cursor(id);
+                    if !(is_view_full && self.compact_answer(id, &mut cache)) {
+                        self.suspend_cursor(id);
+                    }
                 }
             }
         }

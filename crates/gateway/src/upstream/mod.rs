@@ -9,6 +9,7 @@
 
 mod batch;
 mod chunks;
+mod compaction;
 mod cursor;
 mod fetch;
 mod gaps;
@@ -23,6 +24,7 @@ mod spread;
 mod view;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
@@ -39,7 +41,7 @@ use self::moves::Moves;
 use self::router::Router;
 pub(crate) use self::routing::EngineContact;
 use self::view::View;
-use crate::catalog::ViewSpec;
+use crate::catalog::{PreparedQuery, ViewSpec};
 use crate::subjects::Subjects;
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 
@@ -59,6 +61,7 @@ pub(crate) struct Upstream {
     config: GatewayConfig,
     metrics: GatewayMetrics,
     pub subjects: Subjects,
+    pub queries_by_fingerprint: FxHashMap<u64, Arc<PreparedQuery>>,
     cursors: SlotMap<CursorId, Cursor>,
     views: SlotMap<ViewKey, View>,
     /// Randomly seeded, because clients choose the parameters. Never iterated.
@@ -93,6 +96,7 @@ impl Upstream {
             config,
             metrics,
             subjects: Subjects::default(),
+            queries_by_fingerprint: FxHashMap::default(),
             cursors: SlotMap::default(),
             views: SlotMap::default(),
             views_by_spec: HashMap::new(),

@@ -4,12 +4,19 @@
 //! through the fork identifies the surviving result, and a client must be reset exactly if it holds another one. An
 //! engine applies the same rule to a fetch, for the forks up to the version of its answer.
 
+use livejoin_progress::Version;
 use livejoin_protocol::view::{FetchKind, ResetReason};
 
 use super::cursor::CursorState;
 use super::{CursorId, CursorRole, Upstream};
 
 impl Upstream {
+    /// Returns whether the log's history lacks `version`. That includes a timeline that a restore has lost: an engine
+    /// that never read it passes its versions without their changes.
+    pub fn is_discarded(&self, version: Version) -> bool {
+        self.timelines.is_discarded(version) || self.timelines.is_timeline_lost(version.timeline)
+    }
+
     /// Returns whether the client holds a result that a rewind discarded, and no fetch answer resets it. This is final
     /// once the view's frontier has reached the fork, before which the connection cannot advance.
     pub fn is_result_discarded(&self, id: CursorId) -> bool {
@@ -31,8 +38,12 @@ impl Upstream {
     }
 
     /// Fetches again if the cursor's changes cannot take it across a fork: a client needs the whole result of its reset,
-    /// or a guard's denial may be a discarded one.
+    /// a guard's denial may be a discarded one, or the view failed at a discarded version.
     pub fn refetch_rewound_cursor(&mut self, id: CursorId, accepts_difference: bool) {
+        if self.get_failure(id).is_some_and(|failure| self.is_discarded(failure.version)) {
+            self.cursors[id].state = CursorState::Suspended { since: Version::INITIAL };
+            return self.resume_cursor(id);
+        }
         let needs_fetch = match self.cursors[id].role {
             CursorRole::Result => !accepts_difference && self.is_result_discarded(id),
             CursorRole::Guard => self.has_denial_before_newest_fork(id),

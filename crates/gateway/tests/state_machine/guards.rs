@@ -1,8 +1,11 @@
 //! Guards. The clients of the harness fail on any guarded result at a version at which the guard has no row.
 
+use livejoin_protocol::attestation::UpstreamState;
+use livejoin_protocol::client::{ClientMessage, StaleCause};
 use livejoin_protocol::view::EndCause;
+use serde_json::json;
 
-use crate::harness::{Cluster, QUERIES, Table};
+use crate::harness::{Cluster, QUERIES, Table, Upstream, sign_token};
 
 fn start_with_member() -> Cluster {
     let mut cluster = Cluster::start();
@@ -122,4 +125,75 @@ fn hide_a_query_failure_from_a_client_that_has_lost_access() {
     cluster.end_views("private_items", 0, cause);
     cluster.run_for_ms(5);
     assert_forbidden(&cluster, client, 1);
+}
+
+#[test]
+fn grant_no_new_access_while_replication_is_stopped() {
+    let mut cluster = start_with_member();
+    cluster.commit_rows(Table::Members, 1, &[(1, [0, 0])]);
+    let [connected, resuming] = [(); 2].map(|()| cluster.add_client(&[("private_items", 0)]));
+    cluster.upstream = Upstream::State(UpstreamState::Disconnected);
+    cluster.run_for_ms(25_000);
+    assert!(cluster.run_query("private_items", 0).is_ok());
+    cluster.run_for_ms(6000);
+
+    cluster.disconnect_client(resuming);
+    cluster.connect_client(resuming);
+    let [revoked, member] = [0, 1].map(|list_id| cluster.add_client(&[("private_items", list_id)]));
+    let suspending = cluster.add_suspending_client(&[("private_items", 1), ("items", 1)]);
+    assert_eq!(cluster.run_query("private_items", 0).unwrap_err().code, "unavailable");
+    assert!(cluster.run_query("items", 0).is_ok());
+    assert_eq!([resuming, revoked, member].map(|client| cluster.clients[client].version), [None; 3]);
+    assert_eq!(cluster.clients[revoked].staleness_changes, [Some(StaleCause::UpstreamDisconnected)]);
+    assert_eq!(cluster.clients[suspending].suspensions, [(1, StaleCause::UpstreamDisconnected)]);
+    assert!(cluster.clients[suspending].subscriptions[&2].is_active);
+    cluster.assert_current(connected);
+
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.upstream = Upstream::Reached;
+    cluster.run_for_ms(1500);
+    assert_eq!([resuming, revoked].map(|client| cluster.clients[client].version), [None; 2]);
+    [connected, resuming, revoked].into_iter().for_each(|client| assert_forbidden(&cluster, client, 1));
+    [member, suspending].into_iter().for_each(|client| cluster.assert_current(client));
+}
+
+#[test]
+fn grant_no_new_access_from_a_stalled_guard() {
+    let mut cluster = start_with_member();
+    cluster.run_for_ms(5);
+    cluster.stall_list(0);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.run_for_ms(31_000);
+    assert_eq!(cluster.run_query("private_items", 0).unwrap_err().code, "unavailable");
+}
+
+#[test]
+fn grant_no_access_to_new_claims_while_replication_is_stopped() {
+    let mut cluster = start_with_member();
+    cluster.commit_rows(Table::Members, 1, &[(1, [0, 0])]);
+    let queries = QUERIES.replace("name: my_items\n", "name: my_items\n-- allow: is_member\n");
+    cluster
+        .log
+        .deploy_queries(&queries.replace("members WHERE list_id = :list_id", "members WHERE list_id = :jwt_list_id"));
+    cluster.run_for_ms(5);
+    let client = cluster.add_client(&[("my_items", 0)]);
+    cluster.upstream = Upstream::State(UpstreamState::Disconnected);
+    cluster.run_for_ms(31_000);
+    for (list_id, expected_errors) in [(0, vec![]), (1, vec![(None, "unavailable".to_owned())])] {
+        let token = sign_token(json!({"exp": 100, "list_id": list_id}));
+        cluster.send_message(client, ClientMessage::Refresh { token });
+        assert_eq!(cluster.clients[client].errors, expected_errors);
+    }
+}
+
+#[test]
+fn serve_a_guard_as_a_query_only_if_it_selects_no_stored_value() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("is_member", 0), ("private_items", 0)]);
+    cluster.assert_current(client);
+    cluster.log.deploy_queries(&QUERIES.replace("'member' AS role", "role"));
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].errors, [(Some(1), "unknown_query".to_owned())]);
+    assert_eq!(cluster.run_query("is_member", 0).unwrap_err().code, "unknown_query");
+    cluster.assert_current(client);
 }

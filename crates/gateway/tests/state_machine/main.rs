@@ -2,6 +2,7 @@
 
 mod delivery;
 mod description;
+mod failures;
 mod guards;
 mod harness;
 mod isolation;
@@ -9,4 +10,5 @@ mod random;
 mod recovery;
 mod requests;
 mod staleness;
+mod starvation;
 mod suspension;

@@ -200,11 +200,31 @@ fn send_nothing_on_a_timeline_that_the_log_has_lost() {
     cluster.log.records.last_mut().unwrap().lists = lists;
     fork_restored_log(&mut cluster, Version::new(3, head.position));
     cluster.send_message(client, ClientMessage::Sync { version: Version::new(2, 0) });
+    cluster.send_message(client, ClientMessage::Sync { version: Version::new(3, 0) });
     cluster.run_for_ms(5);
-    assert_eq!(cluster.take_transcript(client), "");
+    assert_eq!(cluster.take_transcript(client), "{\"type\":\"rewound\",\"version\":[2,0]}\n");
     cluster.engines[aware_engine].is_cut_off = false;
     cluster.run_for_ms(5);
     cluster.assert_current(client);
+}
+
+#[test]
+fn report_a_commit_of_a_lost_timeline_as_rewound() {
+    let mut cluster = Cluster::start();
+    let kept_version = cluster.commit_change(0);
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.send_message(client, ClientMessage::Sync { version: Version::new(2, 5) });
+    fork_restored_log(&mut cluster, Version::new(9, kept_version.position));
+    cluster.run_for_ms(5);
+    cluster.send_message(client, ClientMessage::Sync { version: Version::new(3, 10) });
+    cluster.send_message(client, ClientMessage::Sync { version: kept_version });
+    cluster.run_for_ms(5);
+    assert_eq!(cluster.take_transcript(client).matches("rewound").count(), 2);
+    let mut run_query = |version: Version| {
+        cluster.run_request(serde_json::json!({"query": "items", "params": {"list_id": 0}, "minimum_version": version}))
+    };
+    assert_eq!(run_query(Version::new(2, 5)).unwrap_err().code, "rewound");
+    assert!(run_query(kept_version).is_ok());
 }
 
 #[test]

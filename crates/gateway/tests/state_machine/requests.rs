@@ -171,3 +171,81 @@ fn answer_one_shot_queries() {
         rewound: a rewind discarded version [1, 1000]
     "#]].assert_eq(&(outcomes.join("\n") + "\n"));
 }
+
+#[test]
+fn end_or_reset_only_the_malformed_entries_of_a_subscribe() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    for (members, expected_code) in [
+        (r#""params":{}"#, "unknown_query"),
+        (r#""query":7"#, "unknown_query"),
+        (r#""query":"items\ud83d""#, "unknown_query"),
+        (r#""query":"items","params":{"list_id":"\ud83d"}"#, "invalid_params"),
+        (r#""query":"items","params":{"\ude80":1}"#, "invalid_params"),
+    ] {
+        cluster.send_text(client, &format!(r#"{{"type":"subscribe","subscriptions":[{{"id":2,{members}}}]}}"#));
+        assert_eq!(cluster.clients[client].errors.pop(), Some((Some(2), expected_code.to_owned())), "{members}");
+    }
+    let handle = cluster.clients[client].subscriptions[&1].resume.clone().unwrap().handle;
+    for token in [
+        json!("text").to_string(),
+        json!({"handle": handle}).to_string(),
+        json!({"handle": handle, "version": [1, -1]}).to_string(),
+        r#"{"handle":"\ud83d","version":[1,0]}"#.to_owned(),
+    ] {
+        cluster.send_message(client, ClientMessage::Unsubscribe { ids: vec![1] });
+        cluster.clients[client].subscriptions.get_mut(&1).unwrap().is_active = false;
+        let entry = format!(r#"{{"id":1,"query":"items","params":{{"list_id":0}},"resume":{token}}}"#);
+        cluster.send_text(client, &format!(r#"{{"type":"subscribe","subscriptions":[{entry}]}}"#));
+        cluster.run_for_ms(5);
+        assert_eq!(cluster.clients[client].resets.pop(), Some(ResetReason::UnknownHistory), "{token}");
+    }
+}
+
+#[test]
+fn bind_a_resume_to_the_application_of_its_version() {
+    let [mut current, mut delayed] = [(); 2].map(|()| {
+        let mut cluster = Cluster::start();
+        cluster.log.deploy_queries(&QUERIES.replace("name: items\n", "name: old_items\n"));
+        cluster.run_for_ms(5);
+        cluster.log.deploy_queries(QUERIES);
+        cluster
+    });
+    current.run_for_ms(5);
+    let client = current.add_client(&[("items", 0), ("items", 1), ("my_items", 0), ("items", 2)]);
+    delayed.engines.iter_mut().for_each(|engine| engine.is_cut_off = true);
+    current.disconnect_client(client);
+    delayed.clients = current.clients;
+    delayed.clients[client].subscriptions.get_mut(&4).unwrap().query_name = "undefined";
+    delayed.take_transcript(client);
+    delayed.connect_client(client);
+    delayed.run_for_ms(300);
+    delayed.unsubscribe_view(client, 2);
+    delayed.engines.iter_mut().for_each(|engine| engine.is_cut_off = false);
+    delayed.run_for_ms(10);
+    assert_eq!(delayed.clients[client].errors, [(Some(4), "unknown_query".to_owned())]);
+    assert_eq!(delayed.clients[client].resets, []);
+    assert_eq!(delayed.take_transcript(client).matches("subscribed").count(), 1);
+    delayed.assert_current(client);
+}
+
+#[test]
+fn pace_the_one_shot_queries_and_connections_of_one_subject() {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { max_request_rate: 2, ..Default::default() });
+    let token = sign_token(json!({"exp": 3600, "list_id": 0}));
+    let start_query = |cluster: &mut Cluster| {
+        let request = serde_json::from_str(r#"{"query":"my_items"}"#).unwrap();
+        cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request))
+    };
+    (0..99).for_each(|_| _ = start_query(&mut cluster).unwrap());
+    let client = cluster.add_client(&[("items", 0)]);
+    assert_eq!(start_query(&mut cluster).unwrap_err().code, "rate_limited");
+    assert_eq!(cluster.gateway.get_transport().terminations.len(), 50);
+    assert!(cluster.run_query("items", 0).is_ok(), "another subject is not delayed");
+    cluster.run_for_ms(2000);
+    assert_eq!(cluster.gateway.get_transport().terminations.len(), 70);
+    assert_eq!(cluster.clients[client].version, None);
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.gateway.get_transport().terminations.len(), 99);
+    cluster.assert_current(client);
+}

@@ -107,8 +107,11 @@ impl Rules<'_> {
 
     pub fn check_rewound(&self, version: Version) {
         let mut later_timelines = self.history.list_records_from(Version::new(version.timeline + 1, 0));
-        let is_discarded =
-            later_timelines.any(|record| record.is_fork && record.point.version.position < version.position);
+        let is_on_earlier_timeline = |id: RecordId| self.history.records[id].point.version.timeline < version.timeline;
+        let is_discarded = later_timelines.any(|record| {
+            let skips_timeline = record.previous.is_some_and(is_on_earlier_timeline);
+            record.is_fork && (record.point.version.position < version.position || skips_timeline)
+        });
         assert!(is_discarded, "unjustified error: {version} was reported as rewound, but no fork discards it");
     }
 

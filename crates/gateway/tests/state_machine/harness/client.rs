@@ -144,7 +144,10 @@ impl Client {
                 self.subscriptions.retain(|&key, _| Some(key) != id);
                 self.errors.push((id, code));
             }
-            ServerMessage::Rewound { version } => assert!(log.get_head().timelines.is_discarded(version)),
+            ServerMessage::Rewound { version } => {
+                let timelines = &log.get_head().timelines;
+                assert!(timelines.is_discarded(version) || timelines.is_timeline_lost(version.timeline));
+            }
             ServerMessage::Stale(staleness) => self.staleness_changes.push(Some(staleness.cause)),
             ServerMessage::Current => self.staleness_changes.push(None),
             ServerMessage::Suspended { id, staleness } => {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::attestation::Attestation;
@@ -30,6 +30,8 @@ pub struct Engine {
     pub reloads_at_fork: bool,
     /// The lists whose input stops at a record index.
     pub stalled_lists: BTreeMap<i64, usize>,
+    /// The time that each fetch of a list takes.
+    pub fetch_durations: BTreeMap<i64, Duration>,
 }
 
 struct View {
@@ -43,6 +45,8 @@ pub struct Link {
     pub engine_index: usize,
     pub requests: Vec<ViewRequest>,
     pub fetches: Vec<Fetch>,
+    /// When each fetch of `Engine::fetch_durations` is complete, by request id.
+    fetch_deadlines: BTreeMap<u64, Instant>,
     /// Events to send in the next batch, before the others.
     events: Vec<ViewEvent>,
     views: BTreeMap<ViewId, View>,
@@ -104,7 +108,7 @@ impl Link {
             responses.push(ViewResponse::Context(context));
         }
         self.advance_views(engine, log);
-        self.answer_fetches(engine, log);
+        self.answer_fetches(engine, log, now);
         let exceptions = engine.list_exceptions(log);
         let reached_count = self.awaited_versions.extract_if(..=record.version, |_| true).count();
         let is_heartbeat_due = self.sent_at.is_none_or(|sent_at| now >= sent_at + HEARTBEAT_INTERVAL);
@@ -175,7 +179,7 @@ impl Link {
         });
     }
 
-    fn answer_fetches(&mut self, engine: &Engine, log: &Log) {
+    fn answer_fetches(&mut self, engine: &Engine, log: &Log, now: Instant) {
         let head = &log.records[engine.record_index];
         self.fetches.retain(|fetch| {
             if engine.is_cold || head.version < fetch.minimum_version {
@@ -186,6 +190,11 @@ impl Link {
                 return false;
             };
             let list_id = (0..LIST_COUNT).find(|&id| encode_parameters(query, id) == fetch.parameters).unwrap();
+            if let Some(&duration) = engine.fetch_durations.get(&list_id)
+                && now < *self.fetch_deadlines.entry(fetch.request_id).or_insert(now + duration)
+            {
+                return true;
+            }
             let create_view =
                 || View { query: query.clone(), list_id, record_index: engine.get_complete_index(list_id) };
             let record_index = self.views.get(&fetch.view).map_or(create_view().record_index, |view| view.record_index);

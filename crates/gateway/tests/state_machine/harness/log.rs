@@ -23,7 +23,7 @@ SELECT title AS "ti""tle", rank FROM items WHERE list_id = :list_id ORDER BY ran
 -- name: my_items
 SELECT title, rank FROM items WHERE list_id = :jwt_list_id;
 -- name: is_member
-SELECT role, rank FROM members WHERE list_id = :list_id;
+SELECT 'member' AS role, 2 AS rank FROM members WHERE list_id = :list_id;
 -- name: private_items
 -- allow: is_member
 SELECT title, rank FROM items WHERE list_id = :list_id ORDER BY title;
@@ -63,7 +63,7 @@ pub fn compile_application(queries: &str) -> Rc<Application> {
 
 pub fn encode_parameters(query: &Query, list_id: i64) -> Vec<u8> {
     let values: JsonObject = serde_json::from_value(json!({"list_id": list_id})).unwrap();
-    let params = if query.name == "my_items" { JsonObject::new() } else { values.clone() };
+    let params = if query.parameters[0].claim.is_some() { JsonObject::new() } else { values.clone() };
     query.bind_parameters(&params, &values).unwrap()
 }
 

@@ -252,9 +252,12 @@ impl Cluster {
 
     /// Runs until a one-shot query has its outcome.
     pub fn run_query(&mut self, query_name: &str, list_id: i64) -> Result<serde_json::Value, ClientError> {
+        self.run_request(json!({"query": query_name, "params": {"list_id": list_id}}))
+    }
+
+    pub fn run_request(&mut self, request: serde_json::Value) -> Result<serde_json::Value, ClientError> {
         let token = sign_token(json!({"exp": 3600}));
-        let request = json!({"query": query_name, "params": {"list_id": list_id}}).to_string();
-        let request = serde_json::from_str(&request).unwrap();
+        let request = serde_json::from_str(&request.to_string()).unwrap();
         let id = self.call_gateway(|gateway, network| gateway.start_query(network, &token, request))?;
         loop {
             match self.gateway.get_transport_mut().terminations.remove(&id) {

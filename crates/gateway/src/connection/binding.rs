@@ -1,0 +1,107 @@
+//! The binding of the entries of a `subscribe`.
+//!
+//! Another gateway may have issued a resume token after a deploy that this one has not read yet. The answer is not below
+//! the token's version, so an entry that cannot be bound fails only once some link has passed that version.
+
+use livejoin_progress::Version;
+use livejoin_protocol::client::{SubscriptionRequest, error_code};
+use livejoin_protocol::view::Handle;
+
+use super::subscription::{Subscriber, Subscription};
+use super::{Connection, PendingGroup, Services};
+use crate::ClientError;
+
+impl Connection {
+    pub(super) fn add_subscriptions(
+        &mut self,
+        services: &mut Services,
+        requests: Vec<SubscriptionRequest>,
+    ) -> Result<(), ClientError> {
+        let mut ids: Vec<u64> = self.iter_subscriptions().map(|subscription| subscription.id).collect();
+        ids.extend(self.pending_groups.iter().flat_map(|group| &group.unbound_requests).map(|request| request.id));
+        let limit = services.config.max_subscriptions;
+        let free_count = limit.saturating_sub(ids.len());
+        ids.extend(requests.iter().map(|request| request.id));
+        ids.sort_unstable();
+        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(ClientError::new(
+                error_code::INVALID_MESSAGE,
+                format!("subscription id {} is in use", pair[0]),
+            ));
+        }
+        let subscriber = self.create_subscriber(services);
+        let subscriptions = Vec::with_capacity(requests.len().min(free_count));
+        let mut group = PendingGroup::new(subscriptions, self.previous_version, services.now);
+        group.resume_version = find_resume_version(services.log_tag, &requests).max(self.previous_version);
+        group.is_awaiting_admission = services.now < self.admitted_at;
+        for request in requests {
+            if group.subscriptions.len() + group.unbound_requests.len() >= free_count {
+                let message = format!("a connection can have at most {limit} subscriptions");
+                services.append_error(Some(request.id), ClientError::new(error_code::TOO_MANY_SUBSCRIPTIONS, message));
+            } else if group.is_awaiting_admission {
+                group.unbound_requests.push(request);
+            } else {
+                group.bind_request(services, &subscriber, request);
+            }
+        }
+        if !group.is_empty() {
+            self.pending_groups.push(group);
+            self.suspend_waiting_subscriptions(services);
+        }
+        Ok(())
+    }
+
+    /// Binds the entries whose wait is over, and registers the waits of the others.
+    pub(super) fn bind_waiting_requests(&mut self, services: &mut Services) {
+        if services.now < self.admitted_at {
+            return;
+        }
+        let mut has_bound_requests = false;
+        for group_index in 0..self.pending_groups.len() {
+            let group = &mut self.pending_groups[group_index];
+            if group.unbound_requests.is_empty() {
+                continue;
+            }
+            if std::mem::take(&mut group.is_awaiting_admission) || group.find_unreached_version(services).is_none() {
+                let subscriber = self.create_subscriber(services);
+                let group = &mut self.pending_groups[group_index];
+                for request in std::mem::take(&mut group.unbound_requests) {
+                    group.bind_request(services, &subscriber, request);
+                }
+                has_bound_requests = true;
+            }
+            if let Some(version) = self.pending_groups[group_index].find_unreached_version(services) {
+                self.waits.extend(services.upstream.wait_for_any_link(self.id, version));
+            }
+        }
+        if has_bound_requests {
+            self.pending_groups.retain(|group| !group.is_empty());
+            self.suspend_waiting_subscriptions(services);
+        }
+    }
+}
+
+impl PendingGroup {
+    fn bind_request(&mut self, services: &mut Services, subscriber: &Subscriber, request: SubscriptionRequest) {
+        match Subscription::open(services, subscriber, &request) {
+            Ok(subscription) => {
+                // The engine enforces a token's version itself, and gives a reset if the log has lost it.
+                self.minimum_version.take_if(|version| request.resume.is_some_and(|token| token.version >= *version));
+                self.subscriptions.push(subscription);
+            }
+            Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),
+            Err(error) => services.append_error(Some(request.id), error),
+        }
+    }
+
+    /// Returns `resume_version` until some link has passed it.
+    fn find_unreached_version(&self, services: &Services) -> Option<Version> {
+        self.resume_version.filter(|&version| services.upstream.get_highest_frontier() < Some(version))
+    }
+}
+
+fn find_resume_version(log_tag: u32, requests: &[SubscriptionRequest]) -> Option<Version> {
+    let tokens = requests.iter().filter_map(|request| request.resume.as_ref());
+    let own_tokens = tokens.filter(|token| Handle::decode_text(&token.handle).is_some_and(|it| it.log_tag == log_tag));
+    own_tokens.map(|token| token.version).max()
+}

@@ -1,0 +1,51 @@
+//! Frees a view's deltas without discarding the fetch answers that precede them.
+//!
+//! A connection advances only once all its fetches are answered. If the buffer limit of a busy view discarded its answer
+//! while a slow one is awaited, and then the reverse, the connection would never advance. So such a cursor merges the
+//! deltas into its answer, which the size of the result bounds.
+
+use std::sync::Arc;
+
+use livejoin_protocol::view::ResultChange;
+
+use super::cursor::{Answer, CursorState};
+use super::{CursorId, CursorRole, Upstream, VERSION_MAX};
+use crate::merge::{MergeCache, merge_changes};
+
+impl Upstream {
+    pub fn has_unconsumed_answer(&self, id: CursorId) -> bool {
+        matches!(self.cursors[id].state, CursorState::Attached { answer: Some(_), .. })
+    }
+
+    /// Merges all deltas of the cursor into its unconsumed answer. Returns false if it cannot, and then changes nothing.
+    pub(super) fn compact_answer(&mut self, id: CursorId, cache: &mut MergeCache) -> bool {
+        let cursor = &self.cursors[id];
+        let view = &self.views[cursor.view];
+        let (CursorState::Attached { version, answer: Some(answer) }, Some(last_delta), Some(query)) =
+            (&cursor.state, view.deltas.back(), self.queries_by_fingerprint.get(&view.spec.query_fingerprint))
+        else {
+            return false;
+        };
+        // A guard's denial and the reset at a fork are decided from single deltas.
+        if cursor.role == CursorRole::Guard
+            || version.timeline != self.timelines.get_current_timeline()
+            || self.subjects.check_held_bytes(cursor.connection, &self.config).is_err()
+        {
+            return false;
+        }
+        let indexes = view.find_deltas(*version, VERSION_MAX);
+        let changes = std::iter::once(&answer.change).chain(view.deltas.range(indexes.clone()).map(|it| &it.change));
+        let merge = || {
+            self.metrics.merges.inc();
+            let mut body = merge_changes(changes.clone(), &query.column_names)?;
+            self.subjects.charge_change(cursor.connection, &mut body);
+            Ok(body)
+        };
+        let Ok(body) = cache.get_or_merge(changes.clone(), merge) else { return false };
+        let answer = Answer { kind: answer.kind, change: ResultChange { body, ..last_delta.change } };
+        let cursor = &mut self.cursors[id];
+        cursor.state = CursorState::Attached { version: last_delta.version, answer: Some(Arc::new(answer)) };
+        self.buffered_bytes -= self.views[cursor.view].release_deltas(indexes);
+        true
+    }
+}

@@ -1,0 +1,57 @@
+//! A connection makes progress although its views are never ready at the same time.
+
+use std::time::Duration;
+
+use livejoin_gateway::GatewayConfig;
+use livejoin_protocol::client::StaleCause;
+use livejoin_protocol::view::EndCause;
+
+use crate::harness::Cluster;
+
+const COMMIT_INTERVAL_MS: u64 = 50;
+
+#[test]
+fn recover_a_connection_whose_busy_views_resume_slowly() {
+    for max_view_buffer_bytes in [1 << 20, 1000] {
+        let mut cluster = Cluster::start_with_config(GatewayConfig { max_view_buffer_bytes, ..Default::default() });
+        let client = cluster.add_client(&[("items", 0), ("items", 1), ("items", 2)]);
+        for (list_id, duration_s) in [(0, 4), (1, 6), (2, 8)] {
+            for engine in &mut cluster.engines {
+                engine.fetch_durations.insert(list_id, Duration::from_secs(duration_s));
+            }
+            cluster.end_views("items", list_id, EndCause::Invalidated);
+        }
+        for index in 0..9000 / COMMIT_INTERVAL_MS {
+            cluster.commit_change(index as i64 % 3);
+            cluster.run_for_ms(COMMIT_INTERVAL_MS);
+        }
+        cluster.assert_current(client);
+    }
+}
+
+/// Changes list 0 continuously, while the input of list 1 is `lag_ms` behind.
+fn commit_with_lag(cluster: &mut Cluster, lag_ms: u64, duration_ms: u64) {
+    for _ in 0..duration_ms / COMMIT_INTERVAL_MS {
+        cluster.commit_change(0);
+        let record_index = cluster.log.records.len().saturating_sub(1 + (lag_ms / COMMIT_INTERVAL_MS) as usize);
+        cluster.engines.iter_mut().for_each(|engine| _ = engine.stalled_lists.insert(1, record_index));
+        cluster.run_for_ms(COMMIT_INTERVAL_MS);
+    }
+}
+
+#[test]
+fn answer_a_subscribe_whose_view_has_a_constant_lag() {
+    for lag_ms in [200, 700, 1200, 3000] {
+        let mut cluster = Cluster::start();
+        let clients = [cluster.add_client(&[("items", 0)]), cluster.add_suspending_client(&[("items", 0)])];
+        commit_with_lag(&mut cluster, lag_ms, lag_ms);
+        clients.into_iter().for_each(|client| cluster.subscribe_views(client, &[("items", 1)]));
+        commit_with_lag(&mut cluster, lag_ms, 8000 + lag_ms * 3 / 2);
+        let is_active = clients.map(|client| cluster.clients[client].subscriptions[&2].is_active);
+        assert_eq!(is_active, [true, lag_ms < 1500], "lag of {lag_ms} ms");
+        if lag_ms >= 1500 {
+            assert_eq!(cluster.clients[clients[1]].suspensions, [(2, StaleCause::Query)]);
+            assert_eq!(cluster.clients[clients[1]].version, Some(cluster.log.get_head().version));
+        }
+    }
+}
