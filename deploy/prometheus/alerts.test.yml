@@ -209,3 +209,37 @@ tests:
           - exp_labels: { cause: upstream_behind, job: livejoin, severity: critical }
             exp_annotations:
               summary: "Results are more than 2 s behind the upstream (upstream_behind)."
+
+  # Nodes that are down export no series of their own.
+  - interval: 1m
+    input_series:
+      - series: up{instance="a",job="livejoin"}
+        values: 1x10 0x10
+      - series: livejoin_log_is_leader{instance="a",job="livejoin"}
+        values: 1x10 stale
+      - series: livejoin_engine_views{instance="b",job="livejoin"}
+        values: 0x10 stale
+      - series: livejoin_gateway_connections{instance="c",job="livejoin"}
+        values: 0x10 stale
+    alert_rule_test:
+      - { alertname: LivejoinLogHasNoLeader, eval_time: 9m, exp_alerts: [] }
+      - alertname: LivejoinLogHasNoLeader
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: livejoin, severity: critical }
+            exp_annotations:
+              summary: "The log has no leader, so nothing commits."
+      - { alertname: LivejoinNoEngine, eval_time: 9m, exp_alerts: [] }
+      - alertname: LivejoinNoEngine
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: livejoin, severity: critical }
+            exp_annotations:
+              summary: "No engine is up, so no result is delivered."
+      - { alertname: LivejoinNoGateway, eval_time: 9m, exp_alerts: [] }
+      - alertname: LivejoinNoGateway
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: livejoin, severity: critical }
+            exp_annotations:
+              summary: "No gateway is up, so no client can connect."

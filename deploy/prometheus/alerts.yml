@@ -23,7 +23,7 @@ groups:
           summary: "{{ $labels.instance }} restarts repeatedly."
 
       - alert: LivejoinLogHasNoLeader
-        expr: max by (job) (livejoin_log_is_leader) == 0
+        expr: count by (job) (up{job="livejoin"} or livejoin_log_is_leader) unless on (job) livejoin_log_is_leader == 1
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -37,6 +37,20 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No primary is active, so nothing commits."
+
+      - alert: LivejoinNoEngine
+        expr: count by (job) (up{job="livejoin"}) unless on (job) livejoin_engine_views
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No engine is up, so no result is delivered."
+
+      - alert: LivejoinNoGateway
+        expr: count by (job) (up{job="livejoin"}) unless on (job) livejoin_gateway_connections
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No gateway is up, so no client can connect."
 
       - alert: LivejoinLogUnderReplicated
         expr: livejoin_log_missing_parts + livejoin_log_shard_gaps > 0

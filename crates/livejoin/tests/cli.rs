@@ -152,6 +152,25 @@ fn keep_subscription_current_while_each_role_restarts() {
 }
 
 #[test]
+fn move_subscription_away_from_a_frozen_gateway() {
+    let project = Project::create();
+    let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1 --gateways 2");
+    let mut subscriber =
+        Process(project.build_command("subscribe my_notes --claim sub=7").stdout(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(subscriber.0.stdout.take().unwrap()).lines();
+    let mut row_counts = lines.map(|line| parse_rows(&line.unwrap()).as_array().unwrap().len() as u64);
+    assert_eq!(row_counts.next(), Some(0));
+
+    // The subscriber is connected to one of the two.
+    for (id, node) in (1..).zip(project.list_nodes().into_iter().filter(|node| node["role"] == "gateway")) {
+        send_signal(node["pid"].as_u64().unwrap(), Signal::STOP);
+        project.insert_note(id, "during the pause");
+        assert!(row_counts.any(|row_count| row_count == id));
+        send_signal(node["pid"].as_u64().unwrap(), Signal::CONT);
+    }
+}
+
+#[test]
 fn keep_data_and_secrets_across_restart_of_cluster() {
     let project = Project::create();
     let mut cluster = project.start_cluster(UP_COMMAND_LINE);
