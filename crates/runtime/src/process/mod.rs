@@ -77,6 +77,8 @@ pub async fn run_client<N: Node + 'static>(
     let driver =
         Rc::new(Driver::new(node, LinkTable::new(RuntimeMetrics::default(), authenticator.clone()), authenticator));
     driver.clone().run_polls(Box::new(|_, _| {}), is_finished).await;
+    // A node that is no longer polled would look like one in a long call.
+    driver.state.borrow_mut().table.set_keepalive(None);
     LocalHandle(driver)
 }
 
