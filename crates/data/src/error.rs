@@ -23,6 +23,17 @@ pub enum EvaluationError {
 pub(crate) type Result<T, E = EvaluationError> = std::result::Result<T, E>;
 
 impl EvaluationError {
+    /// Returns a replacement for a message that may contain an operand, which is always quoted text or a number.
+    pub fn find_redacted_message(&self) -> Option<&'static str> {
+        let (message, replacement) = match self {
+            Self::DivisionByZero => return None,
+            Self::OutOfRange(message) => (message, "a value is out of range"),
+            Self::InvalidInput(message) => (message, "invalid input for a cast"),
+            Self::InvalidArgument(message) => (message, "invalid argument for a function or operator"),
+        };
+        message.contains(|character: char| character == '"' || character.is_ascii_digit()).then_some(replacement)
+    }
+
     #[cold]
     pub(crate) fn from_overflow(type_name: impl Display) -> Self {
         Self::OutOfRange(format!("{type_name} out of range").into())

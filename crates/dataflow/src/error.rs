@@ -13,6 +13,8 @@ pub enum ViewError {
     UnreadableValue(Box<str>),
     #[error(transparent)]
     Evaluation(#[from] EvaluationError),
+    #[error("{kind}; the value is omitted, because it may belong to a row that the query's conditions exclude")]
+    RedactedEvaluation { kind: &'static str },
     #[error("more than one row returned by a subquery used as an expression")]
     MultipleRows,
     #[error("{clause} must not be negative, but is {value}")]
@@ -39,10 +41,21 @@ pub enum ViewError {
 }
 
 impl ViewError {
+    /// Removes the operands that the message of an evaluation error may quote.
+    pub(crate) fn redact_values(self) -> Self {
+        match self {
+            Self::Evaluation(error) if let Some(kind) = error.find_redacted_message() => {
+                Self::RedactedEvaluation { kind }
+            }
+            other => other,
+        }
+    }
+
     /// Returns the error code of the client protocol.
     pub fn get_code(&self) -> &'static str {
         match self {
             Self::Evaluation(_)
+            | Self::RedactedEvaluation { .. }
             | Self::UnreadableValue(_)
             | Self::MultipleRows
             | Self::RecursionCycle { .. }

@@ -1,7 +1,7 @@
 //! Decides whether the two systems agree.
 
 use livejoin_data::{Bump, DataType, encode_key};
-use livejoin_sql::Query;
+use livejoin_sql::{Node, Operator, Plan, Query};
 use livejoin_test_postgres::postgres::Statement;
 use livejoin_test_postgres::postgres::types::{Kind, Type};
 
@@ -51,6 +51,15 @@ fn encode_row_key(query: &Query, row: &TextRow) -> Vec<u8> {
     encode_key(row.iter().zip(&query.columns).map(|(text, column)| parse_datum(text, &column.data_type, &arena)))
 }
 
+/// Returns whether `plan` may evaluate an expression that can fail for a row that does not contribute to the result.
+fn may_evaluate_unused_rows(plan: &Plan) -> bool {
+    fn has_early_exit(node: &Node) -> bool {
+        matches!(node.operator, Operator::TopK { .. } | Operator::MaxOneRow { .. } | Operator::Window { .. })
+            || node.list_inputs().into_iter().any(has_early_exit)
+    }
+    plan.may_fail_on_excluded_rows || has_early_exit(&plan.root)
+}
+
 pub fn compare_view(
     case: &QueryCase,
     query: &Query,
@@ -75,6 +84,12 @@ pub fn compare_view(
                 let previous = index.checked_sub(1).and_then(|index| actual.get(&index));
                 report.non_empty_result_count += usize::from(!rows.is_empty());
                 report.changed_result_count += usize::from(previous.is_some_and(|previous| previous != outcome));
+            }
+            (Outcome::Rows(_), Outcome::TooLarge) => {
+                return Err(format!("after transaction {index}: only livejoin exceeds a size limit"));
+            }
+            (Outcome::Rows(_), Outcome::Error(message)) if !may_evaluate_unused_rows(&query.plan) => {
+                return Err(format!("after transaction {index}: only livejoin fails, with {message}"));
             }
             (Outcome::TooLarge, _) | (_, Outcome::TooLarge) => report.skipped_result_count += 1,
             (Outcome::Error(expected_message), Outcome::Error(message))

@@ -46,6 +46,8 @@ pub struct Plan {
     pub output: Vec<Variable>,
     /// `Some` for a query with `ORDER BY`: the order of the result, over `root.columns`.
     pub order: Option<Vec<SortKey>>,
+    /// True if an expression can fail on a row that a later condition excludes. No error may then quote a value.
+    pub may_fail_on_excluded_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use livejoin_data::{DataType, Datum, Schema, Table, TableId};
 
 use crate::plan::{Aggregate, Recursion, Scalar, SortKey, Variable, VariableInfo, Window};
+use crate::query::has_claim_prefix;
 use crate::scalar::{self, ScalarExt};
 
 pub(crate) type VariableSet = BTreeSet<Variable>;
@@ -49,6 +50,19 @@ impl Variables {
     /// Returns whether `expression` has one value per view: it reads only parameters and literals.
     pub fn is_view_constant(&self, expression: &Scalar) -> bool {
         expression.list_variables().iter().all(|variable| variable.get_index() < self.parameter_count)
+    }
+
+    pub fn is_claim(&self, variable: Variable) -> bool {
+        variable.get_index() < self.parameter_count
+            && has_claim_prefix(self.get_info(variable).name.trim_start_matches(':'))
+    }
+
+    /// Returns whether `expression` can fail because of a column's value, and not only because of parameters.
+    pub fn can_fail_on_rows(&self, expression: &Scalar) -> bool {
+        let Some((function, arguments)) = expression.as_call() else { return false };
+        expression.can_fail()
+            && !self.is_view_constant(expression)
+            && (function.is_fallible() || arguments.iter().any(|argument| self.can_fail_on_rows(argument)))
     }
 }
 
@@ -220,6 +234,14 @@ impl Item {
         matches!(self, Self::MaxOneRow(_) | Self::Recursion(_))
             || self.list_scalars().into_iter().any(Scalar::can_fail)
             || self.list_inputs().into_iter().any(Block::can_fail)
+    }
+
+    /// Returns whether `is_match` holds for an expression of the item, or of its inputs at any depth.
+    pub fn has_scalar(&self, is_match: &impl Fn(&Scalar) -> bool) -> bool {
+        self.list_scalars().into_iter().any(is_match)
+            || self.list_inputs().into_iter().any(|input| {
+                input.predicates.iter().any(is_match) || input.items.iter().any(|item| item.has_scalar(is_match))
+            })
     }
 
     /// Returns whether the item has a row for every assignment of its free variables.

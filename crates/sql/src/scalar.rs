@@ -55,7 +55,7 @@ impl ScalarExt for Scalar {
 
     fn can_fail(&self) -> bool {
         match self.as_call() {
-            None => false,
+            None | Some((Function::IsTrueOrError, _)) => false,
             Some((function, _)) if function.is_cast() => self.is_fallible(),
             Some((function, arguments)) => {
                 *function != Function::Array && function.is_fallible() || arguments.iter().any(Self::can_fail)
@@ -180,7 +180,7 @@ pub(crate) fn build_equality(left: &Scalar, right: &Scalar) -> Scalar {
 
 fn is_never_null(expression: &Scalar) -> bool {
     match expression.as_call() {
-        Some((Function::IsNull | Function::IsDistinctFrom, _)) => true,
+        Some((Function::IsNull | Function::IsDistinctFrom | Function::IsTrueOrError, _)) => true,
         Some((Function::Not, [operand]) | (Function::Coalesce, [.., operand])) => is_never_null(operand),
         _ => expression.as_literal().is_some_and(|datum| !datum.is_null()),
     }
@@ -195,6 +195,18 @@ fn build_is_true(predicate: Scalar) -> Scalar {
 
 pub(crate) fn build_is_not_true(predicate: Scalar) -> Scalar {
     Scalar::new_not(build_is_true(predicate))
+}
+
+/// Returns a condition that holds if `predicate` is true or fails.
+pub(crate) fn build_is_true_or_error(predicate: &Scalar) -> Scalar {
+    match predicate.can_fail() {
+        true => Scalar::new_call(Function::IsTrueOrError, vec![predicate.clone()], DataType::Boolean),
+        false => predicate.clone(),
+    }
+}
+
+pub(crate) fn as_is_true_or_error(predicate: &Scalar) -> Option<&Scalar> {
+    if let Some((Function::IsTrueOrError, [operand])) = predicate.as_call() { Some(operand) } else { None }
 }
 
 pub(crate) fn build_is_positive(row_count: Variable) -> Scalar {

@@ -43,6 +43,9 @@ impl<C> Expr<C> {
                 combine_truths(truths, matches!(connective, Function::Or))
             }
             Some((Function::Not, [operand])) => Ok(operand.evaluate_truth(get_column, arena)?.map(|value| !value)),
+            Some((Function::IsTrueOrError, [operand])) => {
+                Ok(Some(operand.evaluate_predicate(get_column, arena).unwrap_or(true)))
+            }
             Some((Function::IsNull, [operand])) => Ok(Some(operand.evaluate(get_column, arena)?.is_null())),
             _ => self.evaluate(get_column, arena).map(convert_to_truth),
         }
@@ -58,7 +61,7 @@ impl<C> Expr<C> {
         let mut values = arguments.iter().map(|argument| argument.evaluate(get_column, arena));
         match (function, arguments) {
             (Function::And | Function::Or, _)
-            | (Function::Not | Function::IsNull, [_])
+            | (Function::Not | Function::IsTrueOrError | Function::IsNull, [_])
             | (Function::Compare(_), [_, _]) => self.evaluate_truth(get_column, arena).map(Datum::from),
             (Function::Case, [branches @ .., otherwise]) => {
                 for branch in branches.chunks_exact(2) {

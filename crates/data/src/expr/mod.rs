@@ -48,6 +48,8 @@ pub enum Function {
     /// Any number of arguments, evaluated from left to right until one is true.
     Or,
     Not,
+    /// True if its argument is true or fails, and otherwise false. Only the planner creates it.
+    IsTrueOrError,
     IsNull,
     IsDistinctFrom,
     /// Both arguments have the same representation, so `=` agrees with equality of their keys.
@@ -271,6 +273,7 @@ impl<C> Expr<C> {
     /// Returns false only if evaluation succeeds for all column values.
     pub fn is_fallible(&self) -> bool {
         self.as_call().is_some_and(|(function, arguments)| match (function, arguments) {
+            (Function::IsTrueOrError, _) => false,
             (_, [source]) if function.is_cast() && coercion::is_infallible_cast(&source.data_type, &self.data_type) => {
                 source.is_fallible()
             }

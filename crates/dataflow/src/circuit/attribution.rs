@@ -62,6 +62,7 @@ impl Circuit {
         // A scope is above the scope that contains it, so every binding is visited once.
         while let Some(((scope, binding), error)) = errors.pop_last() {
             if scope == ROOT_SCOPE {
+                let error = if self.program.may_fail_on_excluded_rows { error.redact_values() } else { error };
                 failed_views.push((binding, error));
                 continue;
             }

@@ -77,6 +77,16 @@ impl Queue {
     }
 }
 
+/// A half-applied record can exceed a view's row limit although neither the old nor the new version does. Such a view
+/// loses its operator state, and is evaluated again once the inputs are at the new version.
+#[derive(Default)]
+pub(crate) struct ViewRestarts {
+    /// The views without operator state.
+    pub pending_bindings: Vec<Slot>,
+    /// Whether their evaluation has started. From then on, a view beyond the limit fails.
+    pub has_started: bool,
+}
+
 pub(crate) struct Circuit {
     pub program: Rc<Program>,
     pub bindings: Bindings,
@@ -95,6 +105,8 @@ pub(crate) struct Circuit {
     has_large_queues: bool,
     /// The lowest total row count since views were last checked against their limit.
     checked_row_count: usize,
+    /// The root bindings that exceeded the row limit within the running record.
+    pub restarts: ViewRestarts,
     /// The work since `acquire_queues`.
     task_work: usize,
 }
@@ -140,6 +152,7 @@ impl Circuit {
             has_queued_work: false,
             has_large_queues: false,
             checked_row_count: 0,
+            restarts: ViewRestarts::default(),
             task_work: 0,
             program,
         }
@@ -179,6 +192,7 @@ impl Circuit {
     #[inline]
     pub fn acquire_queues(&mut self, resources: &mut Resources) {
         self.task_work = 0;
+        self.restarts = ViewRestarts::default();
         self.queues = resources.spare_queues.pop().unwrap_or_default();
         if self.queues.len() <= self.program.steps.len() {
             self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
@@ -258,11 +272,18 @@ impl Circuit {
         self.scans.iter().any(Scan::may_read_uncounted_rows)
     }
 
-    /// Removes the operator state of a root `binding`, which can then be enqueued again. No work may be queued.
+    /// Removes the operator state of a root `binding`, which can then be enqueued again. It must have no queued work.
     pub fn clear_view_state(&mut self, binding: Slot, resources: &mut Resources) {
         self.remove_binding_state(ROOT_SCOPE, binding, resources);
         self.bindings.clear_binding(ROOT_SCOPE, binding);
         self.collect_garbage(resources);
+    }
+
+    /// Discards the operator state, the queued work and the output of a root `binding`, and lists it in `restarts`.
+    pub fn schedule_restart(&mut self, binding: Slot, resources: &mut Resources) {
+        self.purge_queues(Some(binding));
+        self.clear_view_state(binding, resources);
+        self.restarts.pending_bindings.push(binding);
     }
 
     /// Returns whether a call of `advance` that did no work has left steps that wait for the rows of a stored input.
@@ -292,12 +313,13 @@ impl Circuit {
             let mut may_be_queued = false;
             while let Some((scope, binding)) = self.bindings.remove_unreferenced(&resources.hasher) {
                 self.remove_binding_state(scope, binding, resources);
+                self.restarts.pending_bindings.retain(|&view| (ROOT_SCOPE, view) != (scope, binding));
                 may_be_queued |= self.has_queued_work || scope == ROOT_SCOPE;
             }
             if !may_be_queued || self.queues.is_empty() {
                 return;
             }
-            self.purge_queues();
+            self.purge_queues(None);
         }
     }
 
@@ -485,14 +507,17 @@ impl Circuit {
         }
     }
 
-    /// Drops the queued work of removed bindings, before their slots are reused.
-    fn purge_queues(&mut self) {
+    /// Drops the queued work of removed bindings, before their slots are reused, and of the root binding `cleared_view`.
+    fn purge_queues(&mut self, cleared_view: Option<Slot>) {
         for (step_id, queue) in self.queues.iter_mut().enumerate() {
             let step = self.program.steps.get(step_id);
             let scope = step.map_or(ROOT_SCOPE, |step| step.input_scope);
-            queue.new_bindings.retain(|&binding| self.bindings.get_values(scope, binding).is_some());
+            let is_purged = |bindings: &Bindings, binding: Slot| {
+                bindings.get_values(scope, binding).is_none() || scope == ROOT_SCOPE && cleared_view == Some(binding)
+            };
+            queue.new_bindings.retain(|&binding| !is_purged(&self.bindings, binding));
             queue.changes.retain(|change| {
-                let is_removed = self.bindings.get_values(scope, change.binding).is_none();
+                let is_removed = is_purged(&self.bindings, change.binding);
                 if let Some(StepKind::JoinLeft(join)) = step.map(|step| step.kind)
                     && is_removed
                     && change.right_binding != NO_SLOT

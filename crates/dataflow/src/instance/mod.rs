@@ -18,7 +18,7 @@ use livejoin_progress::{Frontiers, Version};
 
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
-use self::skip::{CostModel, restart_views};
+use self::skip::{CostModel, restart_oversized_views, restart_views};
 use self::usage::Usage;
 use self::views::Views;
 pub(crate) use self::views::{TenantView, TenantWork};
@@ -348,7 +348,13 @@ fn advance_circuit(
     let mut is_awaiting_rows = false;
     loop {
         if target.circuit.is_size_check_due() {
-            let oversized_views = target.circuit.find_oversized_views();
+            let mut oversized_views = target.circuit.find_oversized_views();
+            if target.task.kind == TaskKind::Record && target.circuit.has_work() && !target.circuit.restarts.has_started
+            {
+                for (binding, _) in oversized_views.drain(..) {
+                    target.circuit.schedule_restart(binding, runner.resources);
+                }
+            }
             target.fail_views(oversized_views, runner.sink);
             // The removal of an instance frees its rows in steps.
             if target.views.is_empty() {
@@ -361,7 +367,10 @@ fn advance_circuit(
             target.circuit.suspend_reads(runner.resources);
         }
         if !target.circuit.has_work() {
-            return Ok(());
+            if target.circuit.restarts.pending_bindings.is_empty() {
+                return Ok(());
+            }
+            restart_oversized_views(target);
         }
         if runner.fuel == 0 {
             return Err(Outcome::OutOfFuel);

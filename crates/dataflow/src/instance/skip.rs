@@ -12,10 +12,10 @@ use livejoin_progress::Version;
 
 use super::Instance;
 use super::results::ResultTarget;
-use super::views::ViewState;
+use super::views::{View, ViewState};
 use crate::Limits;
 use crate::bindings::ROOT_SCOPE;
-use crate::circuit::Resources;
+use crate::circuit::{Circuit, Resources};
 use crate::collections::Slot;
 use crate::tuple::{RowChange, copy_tuple};
 
@@ -139,14 +139,28 @@ pub(super) fn restart_views(
         let Some(view) = views.get_view(binding).filter(|view| view.state != ViewState::Queued) else { continue };
         let work = 1 + circuit.bindings.get_row_count(ROOT_SCOPE, binding);
         circuit.clear_view_state(binding, resources);
-        let output = circuit.get_output();
-        view.result
-            .visit_rows(|id, tuple| output.push_back(RowChange::new(binding, id, Some(copy_tuple(tuple)), None)));
+        retract_result(binding, view, circuit);
         circuit.add_work(work);
         *fuel = fuel.saturating_sub(work);
     }
     views.restart_views(|binding| circuit.enqueue_binding(ROOT_SCOPE, binding));
     true
+}
+
+/// Starts the evaluation of the views whose state the running record has discarded. The circuit must have no work left.
+#[cold]
+pub(super) fn restart_oversized_views(ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>) {
+    circuit.restarts.has_started = true;
+    for binding in std::mem::take(&mut circuit.restarts.pending_bindings) {
+        views.discard_unfinished_changes(binding);
+        retract_result(binding, views.get_view(binding).expect("a root binding has a view"), circuit);
+        circuit.enqueue_binding(ROOT_SCOPE, binding);
+    }
+}
+
+fn retract_result(binding: Slot, view: &View, circuit: &mut Circuit) {
+    let output = circuit.get_output();
+    view.result.visit_rows(|id, tuple| output.push_back(RowChange::new(binding, id, Some(copy_tuple(tuple)), None)));
 }
 
 #[cfg(test)]

@@ -200,6 +200,11 @@ impl Views {
         }
     }
 
+    /// Forgets the output of `binding` in the tasks that left it suspended.
+    pub(super) fn discard_unfinished_changes(&mut self, binding: Slot) {
+        self.unfinished.iter_mut().filter(|view| view.binding == binding).for_each(|view| view.changes.clear());
+    }
+
     /// Sets the state of each unfinished view at the end of a task.
     pub(super) fn mark_suspended_views(&mut self, is_suspended: impl Fn(Slot) -> bool) {
         for &UnfinishedView { binding, .. } in &self.unfinished {

@@ -57,6 +57,8 @@ pub(crate) struct ResultUpdate {
     pub is_prefetched: bool,
     pub previous_checksum: u64,
     previous_order_sum: u64,
+    /// The size of the new values of updated rows so far. It is a lower bound on the size of the new result.
+    changed_value_bytes: usize,
     pub delta: Delta,
 }
 
@@ -170,6 +172,7 @@ impl ViewResult {
                 return self.load_rows(changes, output, buffers).map(|()| changes.len());
             }
             update.delta.clear();
+            update.changed_value_bytes = 0;
             (update.previous_checksum, update.previous_order_sum) = (self.checksum, self.order_sum);
             update.pass = if is_live { Pass::OldValues } else { Pass::Insertions };
         }
@@ -205,8 +208,8 @@ impl ViewResult {
             prefetch_results(changes[slice.clone()].iter().map(|change| (&*self, change, output)));
         }
         for change in &mut changes[slice.clone()] {
-            self.apply_old_row(change, output, buffers, &mut update.delta);
-            check_bytes(update.delta.get_value_bytes(), output)?;
+            self.apply_old_row(change, output, buffers, update);
+            check_bytes(update.changed_value_bytes, output)?;
         }
         if update.pass == Pass::Removals {
             update.delta.removed_indexes.sort_unstable();
@@ -228,19 +231,19 @@ impl ViewResult {
         RowChange { id, old, new, .. }: &mut RowChange,
         output: &OutputDefinition,
         buffers: &mut Buffers,
-        delta: &mut Delta,
+        update: &mut ResultUpdate,
     ) {
         let Some(old) = old else { return };
         match new {
-            Some(new) => self.update_values(*id, old, new, output, delta),
+            Some(new) => self.update_values(*id, old, new, output, update),
             None => {
                 self.add_values(*id, old, -1, output);
-                delta.deleted_keys.push(self.compute_key(*id, output));
+                update.delta.deleted_keys.push(self.compute_key(*id, output));
             }
         }
         match new.take_if(|new| output.order.is_unchanged(old, new)) {
             Some(new) => self.rows.replace_tuple(*id, new),
-            None => delta.removed_indexes.push(self.rows.find_index(&output.order, *id, old, buffers) as u32),
+            None => update.delta.removed_indexes.push(self.rows.find_index(&output.order, *id, old, buffers) as u32),
         }
     }
 
@@ -343,7 +346,7 @@ impl ViewResult {
         old: &[Source],
         new: &[Source],
         output: &OutputDefinition,
-        delta: &mut Delta,
+        ResultUpdate { delta, changed_value_bytes, .. }: &mut ResultUpdate,
     ) {
         let salt = self.salt;
         let changed_columns = output.columns.iter().enumerate().filter_map(|(column, location)| {
@@ -351,6 +354,7 @@ impl ViewResult {
             let seed = combine_hashes(id ^ salt, column as u64);
             self.add_value(seed, old_value, -1);
             self.add_value(seed, value, 1);
+            *changed_value_bytes += value.as_bytes().len();
             Some((column, value))
         });
         delta.add_updated_row(|| compute_row_key(salt, id, output), changed_columns);

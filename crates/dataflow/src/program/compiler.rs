@@ -45,6 +45,7 @@ pub(crate) fn compile_program(
         operator_factories: Vec::new(),
         clock: None,
         has_parameters: !plan.parameters.is_empty(),
+        may_fail_on_excluded_rows: plan.may_fail_on_excluded_rows,
         processed_row_count: Default::default(),
         output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
     };

@@ -97,6 +97,8 @@ pub(crate) struct Program {
     pub clock: Option<ProgramClock>,
     /// Views with parameters spread over partitions, also if no input is confined.
     pub has_parameters: bool,
+    /// Copied from the plan.
+    pub may_fail_on_excluded_rows: bool,
     /// The fuel that all instances have used.
     pub processed_row_count: std::cell::Cell<u64>,
 }

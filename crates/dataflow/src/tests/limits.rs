@@ -155,3 +155,51 @@ fn reach_the_row_limit_promptly_when_one_record_fills_both_sides_of_a_join() {
     let work = fixture.dataflow.get_processed_row_count(fingerprint);
     assert!(work < 50 * ROW_COUNT, "{work}");
 }
+
+#[test]
+fn keep_a_view_that_exceeds_the_row_limit_only_within_a_record() {
+    let limits = Limits { intermediate_rows_max: 1000, ..Limits::default() };
+    let sql =
+        "SELECT i.id, u.name FROM issues i JOIN users u ON u.manager_id = i.priority WHERE i.project_id = :project";
+    let format_each = |template: &str| (1..100).map(|id| template.replace('#', &id.to_string())).collect::<String>();
+    let mut fixture = Fixture::new(compile_application(&format!("-- name: main\n{sql};")), limits);
+    fixture.commit("put users 0 1 ann 1; put issues 0 1 1 7 open 1; put issues 1000 1 2 7 open 1");
+    fixture.commit(&format_each("put issues # 1 1 7 open 1;"));
+    let views = ["project=1", "project=2"].map(|arguments| fixture.subscribe("main", arguments));
+    for (template, expected_row_counts) in [
+        ("delete issues #; put users # 1 ann 1;", [100, 100]),
+        ("delete users #; put issues # 1 1 7 open 1;", [100, 1]),
+    ] {
+        fixture.commit(&format_each(template));
+        assert_eq!(fixture.failures, []);
+        assert_eq!(views.map(|view| fixture.dataflow.get_result(view).row_count), expected_row_counts);
+    }
+}
+
+#[test]
+fn keep_a_result_at_the_byte_limit_when_every_value_changes() {
+    let sql = "-- name: main\nSELECT status, title FROM issues;";
+    let result_bytes_max = livejoin_data::encode_row(["open".into(), "old".into()]).len();
+    let mut fixture = Fixture::new(compile_application(sql), Limits { result_bytes_max, ..Limits::default() });
+    fixture.commit("put issues 1 1 1 7 open 1 old");
+    let view = fixture.subscribe("main", "");
+    fixture.commit("put issues 1 1 1 7 done 1 new");
+    assert_eq!(fixture.failures, []);
+    fixture.commit("put issues 1 1 1 7 open 1 long");
+    assert_eq!(
+        fixture.failures,
+        [(view, get_record_version(3), ViewError::ResultTooLarge { limit: result_bytes_max })]
+    );
+}
+
+#[test]
+fn quote_no_value_of_a_row_that_a_later_condition_may_exclude() {
+    let mut fixture = Fixture::from_query(
+        "SELECT total FROM (SELECT max(project_id) AS project_id, sum(title::int) AS total FROM issues GROUP BY status) s
+         WHERE project_id = :project",
+    );
+    fixture.subscribe("main", "project=1");
+    fixture.commit("put issues 1 1 2 7 open 1 secret");
+    let message = fixture.failures[0].2.to_string();
+    assert!(message.contains("invalid input") && !message.contains("secret"), "{message}");
+}

@@ -19,6 +19,8 @@ pub(super) struct Lowering<'a> {
     pub schema: &'a Schema,
     pub variables: &'a mut Variables,
     pub known_values: KnownValues,
+    /// Becomes the plan's field of that name.
+    pub may_fail_on_excluded_rows: bool,
     /// The first sort key of each window so far.
     ordering_columns: VariableSet,
 }
@@ -34,6 +36,8 @@ enum Stage {
     Selective(f64),
     /// Needed to decide which rows exist, but able to multiply rows.
     Required,
+    /// As `RequiredFallible`, but tests a claim, and so probably excludes the rows of other tenants.
+    RequiredFallibleWithClaim,
     /// Needed to decide which rows exist, but able to raise an error.
     RequiredFallible,
     /// Only extends the surviving rows.
@@ -42,7 +46,13 @@ enum Stage {
 
 impl<'a> Lowering<'a> {
     pub fn new(schema: &'a Schema, variables: &'a mut Variables) -> Self {
-        Self { schema, variables, known_values: KnownValues::new(), ordering_columns: VariableSet::new() }
+        Self {
+            schema,
+            variables,
+            known_values: KnownValues::new(),
+            may_fail_on_excluded_rows: false,
+            ordering_columns: VariableSet::new(),
+        }
     }
 
     pub fn lower_block(&mut self, block: Block) -> Node {
@@ -58,26 +68,37 @@ impl<'a> Lowering<'a> {
             source = build_node(Operator::PreviousRows { columns }, false);
         }
         let gate = conditions.take_ready(&unbound, &self.known_values, self.variables);
-        let mut node = build_filter(source, gate);
+        let mut deferred = Vec::new();
+        let mut node = build_filter(source, self.defer_errors(gate, None, &mut deferred));
         while !items.is_empty() {
-            let item = items.remove(self.select_next_item(&items, &conditions, &outputs, &unbound));
+            if !can_exclude_rows(&items, &conditions) {
+                node = build_filter(node, std::mem::take(&mut deferred));
+            }
+            let item = items.remove(self.select_next_item(&node, &items, &conditions, &outputs, &unbound));
             unbound = &unbound - &item.list_outputs();
             let predicates = conditions.take_ready(&unbound, &self.known_values, self.variables);
+            let is_last = !can_exclude_rows(&items, &conditions);
+            let predicates = self.prepare_predicates(predicates, &item, is_last, &mut deferred);
             node = self.join_item(node, item, predicates);
         }
+        node = build_filter(node, deferred);
         node.has_at_most_one_row |= has_at_most_one_row;
         node
     }
 
     fn select_next_item(
         &self,
+        left: &Node,
         items: &[Item],
         conditions: &Conditions,
         block_outputs: &VariableSet,
         unbound: &VariableSet,
     ) -> usize {
         let mut required = conditions.list_variables();
-        let mut best = (Stage::Extending, None);
+        let list_predicates = |item: &Item| {
+            conditions.clone().take_ready(&(unbound - &item.list_outputs()), &self.known_values, self.variables)
+        };
+        let mut candidates = Vec::new();
         // An item precedes the items that read its columns, and the earliest item wins a tie.
         for (index, item) in items.iter().enumerate().rev() {
             let free_variables = item.list_free_variables();
@@ -96,7 +117,9 @@ impl<'a> Lowering<'a> {
             let stage = if !is_required {
                 Stage::Extending
             } else if is_subordinate && item.can_fail() {
-                Stage::RequiredFallible
+                let mut variables = free_variables;
+                variables.extend(list_predicates(item).iter().flat_map(Scalar::list_variables));
+                if self.has_claim(&variables) { Stage::RequiredFallibleWithClaim } else { Stage::RequiredFallible }
             } else if item.is_never_empty() && !is_single_row {
                 Stage::Required
             } else {
@@ -105,11 +128,17 @@ impl<'a> Lowering<'a> {
                 let row_count = self.estimate_candidate(item, conditions, unbound);
                 Stage::Selective(if row_count > 2.0 { row_count * weight } else { row_count })
             };
-            if stage <= best.0 {
-                best = (stage, Some(index));
-            }
+            candidates.push((stage, index));
         }
-        best.1.expect("the first item reads no column of a later one")
+        candidates.sort_by(|first, second| first.partial_cmp(second).expect("an estimate is not NaN"));
+        let (_, best_index) = *candidates.first().expect("the first item reads no column of a later one");
+        if !self.has_avoidable_errors(&items[best_index], &list_predicates(&items[best_index])) {
+            return best_index;
+        }
+        let restriction = candidates.into_iter().find(|&(stage, index)| {
+            stage < Stage::RequiredFallible && self.is_restriction(&items[index], &list_predicates(&items[index]), left)
+        });
+        restriction.map_or(best_index, |(_, index)| index)
     }
 
     fn join_item(&mut self, left: Node, item: Item, mut predicates: Vec<Scalar>) -> Node {
@@ -227,6 +256,10 @@ impl<'a> Lowering<'a> {
         }
         build_node(Operator::UnionAll { branches, outputs }, false)
     }
+}
+
+fn can_exclude_rows(items: &[Item], conditions: &Conditions) -> bool {
+    !conditions.is_empty() || !items.iter().all(Item::is_never_empty)
 }
 
 pub(super) fn is_key(predicate: &Scalar, outputs: &VariableSet) -> bool {

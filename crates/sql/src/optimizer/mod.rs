@@ -11,12 +11,14 @@
 //! No pass uses statistics, so every node derives the same plan from the same schema and query text.
 //!
 //! An expression that can fail, such as a division, is never evaluated on a row that PostgreSQL reliably excludes
-//! first: it follows the predicates that cannot fail, a selected expression follows all joins and predicates, and a
-//! subquery below `CASE` keeps its gate. A scalar subquery that reads no column of its block may precede all of it.
+//! first: a predicate raises its error only after all others ([`fallible`]), a selected expression follows all joins and
+//! predicates, and a subquery below `CASE` keeps its gate. A scalar subquery that reads no column of its block may precede
+//! all of it.
 
 mod block_copy;
 mod conditions;
 mod cost;
+mod fallible;
 mod first_rows;
 mod limits;
 mod lower;
@@ -52,12 +54,14 @@ pub(crate) fn build_plan(
     let mut rewriter = rewrite::Rewriter { schema, variables: &mut variables };
     rewriter.rewrite_windows(&mut block, None);
     let block = rewriter.rewrite_block(block);
-    let root = lower::Lowering::new(schema, &mut variables).lower_block(block);
+    let mut lowering = lower::Lowering::new(schema, &mut variables);
+    let root = lowering.lower_block(block);
+    let may_fail_on_excluded_rows = lowering.may_fail_on_excluded_rows;
     let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
     let mut root = prune::prune_node(root, &required);
     limits::LimitPushdown { schema, variables: &mut variables }.rewrite_node(&mut root);
     let partition_value = partition::confine_scans(&mut root, schema, &variables);
     let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
     let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
-    (Plan { root, variables: variables.infos, parameters, output, order }, partition_value)
+    (Plan { root, variables: variables.infos, parameters, output, order, may_fail_on_excluded_rows }, partition_value)
 }

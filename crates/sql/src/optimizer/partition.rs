@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use livejoin_data::{DataType, FanOut, Route, RouteLink, Schema, Table};
 
 use crate::plan::{JoinKind, Node, Operator, Recursion, Scalar, Scan, Variable};
-use crate::query::has_claim_prefix;
 use crate::relation::{VariableSet, Variables};
 use crate::scalar::{self, ScalarExt};
 
@@ -182,8 +181,6 @@ impl<'a> Analysis<'a> {
     fn new(schema: &'a Schema, variables: &Variables, partition_value: &'a Scalar) -> Self {
         let parameters = partition_value.list_variables();
         let data_type = &partition_value.data_type;
-        let is_claim =
-            |variable: &Variable| has_claim_prefix(variables.get_info(*variable).name.trim_start_matches(':'));
         Self {
             schema,
             partition_value,
@@ -192,7 +189,7 @@ impl<'a> Analysis<'a> {
             routed_rows: Vec::new(),
             score: Score {
                 has_identifier_type: data_type.is_integer() || *data_type == DataType::Uuid,
-                is_claim: parameters.iter().any(is_claim),
+                is_claim: parameters.iter().any(|variable| variables.is_claim(*variable)),
                 ..Score::default()
             },
         }

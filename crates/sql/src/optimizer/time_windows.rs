@@ -127,7 +127,8 @@ impl<'a> WindowPlanner<'a> {
             let conjunct = scalar::strip_is_true(&conjunct);
             if self.find_innermost_comparison(conjunct).is_some() {
                 if exact.is_empty() {
-                    self.evaluated_operand = self.match_comparison(conjunct).map(|it| it.operand.clone());
+                    let comparison = scalar::as_is_true_or_error(conjunct).unwrap_or(conjunct);
+                    self.evaluated_operand = self.match_comparison(comparison).map(|it| it.operand.clone());
                 }
                 relaxed.push(self.relax_predicate(conjunct, true));
                 exact.push(conjunct.clone());
@@ -148,6 +149,9 @@ impl<'a> WindowPlanner<'a> {
             return self.relax_comparison(operand, if outcome { comparison } else { comparison.negate() }, bound);
         }
         match predicate.as_call() {
+            Some((Function::IsTrueOrError, [operand])) if outcome => {
+                scalar::build_is_true_or_error(&self.relax_predicate(operand, true))
+            }
             Some((Function::Not, [operand])) => self.relax_predicate(operand, !outcome),
             Some((connective @ (Function::And | Function::Or), operands)) => {
                 let operands = operands.iter().map(|operand| self.relax_predicate(operand, outcome)).collect();

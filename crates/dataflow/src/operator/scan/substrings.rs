@@ -122,6 +122,9 @@ impl RequiredSubstrings {
             let is_false = environment.evaluate_predicate(predicate, &Bump::new()) == Ok(false);
             return is_false.then_some(Self(Vec::new()));
         }
+        if let Some((Function::IsTrueOrError, [operand])) = predicate.as_call() {
+            return Self::from_predicate(operand, environment, texts);
+        }
         let derive = |operand| Self::from_predicate(operand, environment, texts);
         match match_connective(predicate) {
             Some((Function::And, operands)) => {

@@ -204,7 +204,9 @@ impl QueryFacts {
                 let is_total = function.is_cast() || TOTAL_FUNCTIONS.contains(&configured.get_name());
                 ValueFacts::from_nullability(common.is_not_null && is_total)
             }
-            Function::Collate(_) | Function::Any(_) | Function::All(_) | Function::NullIf => ValueFacts::default(),
+            Function::Collate(_) | Function::IsTrueOrError | Function::Any(_) | Function::All(_) | Function::NullIf => {
+                ValueFacts::default()
+            }
         }
     }
 }

@@ -1,0 +1,121 @@
+//! A row that one condition excludes never fails a view, whatever the join order and the order of the conditions.
+
+use livejoin_differential::{Arguments, QueryCase, Scenario, run_scenario};
+use livejoin_test_postgres::TestPostgres;
+
+const SCHEMA: &str = "
+    CREATE TABLE projects (id bigint PRIMARY KEY, team_id bigint NOT NULL, readers text[]);
+    CREATE TABLE fields (id bigint PRIMARY KEY, team_id bigint NOT NULL, project_id bigint, name text, value text);
+    CREATE TABLE members (user_id text, team_id bigint, PRIMARY KEY (user_id, team_id));
+    CREATE TABLE sizes (id integer PRIMARY KEY);";
+
+const ROWS: &str = "
+    INSERT INTO projects VALUES (1, 1, '{ann}'), (2, 2, '{bob}');
+    INSERT INTO members VALUES ('ann', 1), ('bob', 2);
+    INSERT INTO sizes VALUES (5), (6);
+    INSERT INTO fields VALUES (1, 1, 1, 'size', '5'), (2, 2, 2, 'size', '5'), (3, 1, 1, 'size', '2')";
+
+/// Further tables, and a condition that restricts `f` to team 1.
+const TENANT_CONDITIONS: &[(&str, &str)] = &[
+    ("", "f.team_id = :jwt_team"),
+    ("", "f.team_id::text = :jwt_team"),
+    ("", "f.team_id IN (SELECT team_id FROM members WHERE user_id = :jwt_sub)"),
+    ("", "f.team_id IN (SELECT team_id FROM members WHERE lower(user_id) = :jwt_sub)"),
+    ("", "f.team_id = (SELECT team_id FROM members WHERE user_id = :jwt_sub)"),
+    ("", "f.team_id = ANY(ARRAY(SELECT team_id FROM members WHERE user_id = :jwt_sub))"),
+    ("", "EXISTS (SELECT FROM members m WHERE m.team_id = f.team_id AND m.user_id = :jwt_sub)"),
+    (", projects p", "p.id = f.project_id AND p.team_id = :jwt_team"),
+    (", projects p", "p.id = f.project_id AND p.team_id = :team"),
+    (", projects p", "p.id = f.project_id AND :jwt_sub = ANY(p.readers)"),
+    (", projects p, members m", "p.id = f.project_id AND m.team_id = p.team_id AND m.user_id = :jwt_sub"),
+];
+
+/// The same, through subqueries that can be evaluated only once `f` has a row.
+const CORRELATED_CONDITIONS: &[(&str, &str)] = &[
+    ("", "(f.team_id = 0 OR EXISTS (SELECT FROM members m WHERE m.team_id = f.team_id AND m.user_id = :jwt_sub))"),
+    ("", "(SELECT user_id FROM members m WHERE m.team_id = f.team_id) = :jwt_sub"),
+];
+
+const SELECTORS: &[&str] = &["true", "f.id = :id", "f.name = :name"];
+
+/// Each fails on a `value` that is not a number.
+const STATEMENTS: &[&str] = &[
+    "SELECT f.id FROM $fields f $tables WHERE f.value::int > 3 AND $conditions",
+    "SELECT f.id FROM $fields f $tables WHERE $conditions AND f.value::int = 5",
+    "SELECT f.id FROM $fields f $tables WHERE $conditions AND f.value::int > 3 ORDER BY f.id LIMIT 2",
+    "SELECT f.id FROM $fields f $tables WHERE $conditions ORDER BY f.value::int LIMIT 2",
+    "SELECT f.id FROM $fields f $tables WHERE $conditions AND f.value NOT LIKE :pattern",
+    "SELECT f.id FROM $fields f $tables WHERE $conditions AND to_timestamp(f.value::int) < now()",
+    "SELECT count(*) FROM $fields f $tables WHERE $conditions AND f.value::int > 3",
+    "SELECT f.name, sum(f.id) FROM $fields f $tables WHERE $conditions AND f.value::int > 3 GROUP BY f.name",
+    "SELECT f.id, sum(f.value::int) FROM $fields f $tables WHERE $conditions GROUP BY f.id",
+    "SELECT f.project_id, count(*) FROM $fields f $tables WHERE $conditions AND f.value::int > 3 GROUP BY 1",
+    "SELECT DISTINCT f.value::int FROM $fields f $tables WHERE $conditions",
+    "SELECT DISTINCT ON (f.name) f.id FROM $fields f $tables WHERE $conditions AND f.value::int > 3 ORDER BY f.name, 1",
+    "SELECT f.id, count(*) OVER () FROM $fields f $tables WHERE $conditions AND f.value::int > 3 ORDER BY 1 LIMIT 2",
+    "SELECT f.id FROM sizes s, $fields f $tables WHERE s.id = f.value::int AND $conditions",
+    "SELECT f.id FROM sizes s, $fields f $tables WHERE s.id > f.value::int AND $conditions",
+    "SELECT f.id, s.id AS size FROM $fields f LEFT JOIN sizes s ON s.id = f.value::int $tables WHERE $conditions",
+    "SELECT f.id FROM $fields f $tables WHERE f.value::int IN (SELECT id FROM sizes) AND $conditions",
+    "SELECT f.id FROM $fields f $tables WHERE f.value::int NOT IN (SELECT id FROM sizes) AND $conditions",
+    "SELECT f.id FROM $fields f $tables WHERE f.value::int < (SELECT max(id) FROM sizes) AND $conditions",
+    "SELECT f.id FROM $fields f $tables WHERE f.id IN (SELECT id FROM $fields g WHERE value::int > 3) AND $conditions",
+    "SELECT f.id FROM $fields f $tables
+     WHERE EXISTS (SELECT FROM $fields g WHERE g.id = f.id AND g.name = :name AND g.value::int > 3) AND $conditions",
+    "SELECT s.id FROM sizes s WHERE EXISTS (SELECT FROM $fields f $tables WHERE f.value::int = s.id AND $conditions)",
+    "SELECT s.id FROM sizes s WHERE s.id IN (SELECT f.value::int FROM $fields f $tables WHERE $conditions)",
+    "WITH own AS MATERIALIZED (SELECT f.* FROM $fields f $tables WHERE $conditions)
+     SELECT id FROM own WHERE value::int > 3",
+    "SELECT f.id FROM (SELECT *, value::int AS number FROM $fields g) f $tables WHERE number > 3 AND $conditions",
+];
+
+fn create_arguments(id: &str) -> Arguments {
+    [("id", id), ("name", "size"), ("pattern", "sec\\"), ("jwt_sub", "ann"), ("jwt_team", "1"), ("team", "1")]
+        .map(|(name, value)| (name.to_owned(), Some(value.to_owned())))
+        .into()
+}
+
+/// PostgreSQL reads only the fields of team 1, so that its result does not depend on its plan.
+fn check_statements(statements: &[&str], tenant_conditions: &[(&str, &str)], transactions: &[&str]) {
+    let mut queries = Vec::new();
+    for statement in statements {
+        for (tables, condition) in tenant_conditions {
+            for selector in SELECTORS {
+                let conditions = format!("{selector} AND {condition}");
+                let sql = statement.replace("$tables", tables).replace("$conditions", &conditions);
+                queries.push(QueryCase {
+                    sql: sql.replace("$fields", "fields"),
+                    oracle_sql: Some(sql.replace("$fields", "(SELECT * FROM fields WHERE team_id = 1 OFFSET 0)")),
+                    views: vec![create_arguments("1"), create_arguments("2")],
+                    ..QueryCase::default()
+                });
+            }
+        }
+    }
+    let transactions = transactions.iter().map(|statement| vec![statement.to_string()]).collect();
+    let scenario = Scenario { schema_sql: SCHEMA.to_owned(), transactions, queries, ..Scenario::default() };
+    let report = run_scenario(&TestPostgres::start(), &scenario);
+    report.assert_no_failures();
+    assert_eq!(report.compared_query_count, scenario.queries.len());
+}
+
+#[test]
+fn ignore_an_invalid_value_of_another_tenant() {
+    let transactions = [
+        ROWS,
+        "UPDATE fields SET value = 'secret' WHERE id = 2",
+        "UPDATE fields SET value = '6' WHERE id = 3",
+        "UPDATE fields SET value = '1' WHERE id = 1",
+        "UPDATE fields SET value = 'secret', team_id = 2, project_id = 2 WHERE id = 3",
+    ];
+    check_statements(STATEMENTS, &[TENANT_CONDITIONS, CORRELATED_CONDITIONS].concat(), &transactions);
+    let union = "SELECT f.id
+        FROM (SELECT * FROM $fields g WHERE value::int > 3 UNION ALL SELECT * FROM $fields g WHERE value = '2') f $tables
+        WHERE $conditions";
+    check_statements(&[union], TENANT_CONDITIONS, &transactions);
+}
+
+#[test]
+fn fail_on_an_invalid_value_that_no_condition_excludes() {
+    check_statements(&STATEMENTS[..2], TENANT_CONDITIONS, &[ROWS, "UPDATE fields SET value = 'large' WHERE id = 1"]);
+}

@@ -1,0 +1,30 @@
+# X1: another tenant's row failed a subscription, and the error quoted it
+
+**Found by** a review of the admitted exceptions. An independent model then reproduced it.
+
+**Symptom.** The tenant condition was a join or a subquery, and `WHERE` had `value::int > 3`. Another tenant's non-numeric
+value ended the subscription, and the error quoted it. With `id = :id`, a client could choose the row. `LIKE :pattern` with a
+final backslash leaked in the same way, since it fails only if the text starts with the rest of the pattern.
+
+**Cause.** The planner applied each predicate as soon as its columns were defined. Predicates that can fail came last only
+within one scan, and in no particular order among themselves.
+
+**Fix.** Such a predicate is applied twice (`optimizer/fallible.rs`). `is_true_or_error(p)` keeps the early position and
+never fails; `p` follows all joins and conditions of its block. Both agree unless `p` fails, so no result changes, and a row
+that passes every other condition still raises its error. A lookup key that can fail, and a grouping, union or window with
+such an expression, now follow the items that restrict them. Partial aggregation leaves such predicates above the join.
+
+Where the planner still cannot put an expression after all conditions, it marks the plan, and errors of that plan omit quoted
+text and numbers. The remaining shapes are a subquery with grouping, `UNION`, a window or `LIMIT` whose tenant condition is
+outside and cannot enter it, and a tenant that is reached only through a failing join key. PostgreSQL evaluates those in the
+same order.
+
+**Rejected.** Only moving the predicate to the end would make every `ILIKE` search join all rows first, and would not order
+`team_id::text = :team` before `value::int > 3`. Only redacting the message would still end the subscription, which reveals
+one bit per attempt. `MATERIALIZED` needs no meaning of its own.
+
+**Tests.** `differential/tests/excluded_rows.rs` combines 26 statements, 13 tenant conditions and 3 selectors; 480
+combinations failed before. `quote_no_value_of_a_row_that_a_later_condition_may_exclude` in `dataflow` covers the redaction.
+
+**Cost.** One more evaluation per matching row. A range whose bound can fail on an outer row is not read from an index unless
+its table is the last to join. A subquery that can fail and reads no claim may now join after a larger table.
