@@ -5,16 +5,24 @@ use sqlparser::tokenizer::Location;
 
 use crate::array_effects::can_element_remove_rows;
 use crate::error::{Result, bail, format_suggestion};
+use crate::guard_rows::{always_has_row, may_return_false};
 use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
 use crate::query::{Parameter, Query};
 
 /// `declared_names` are the parameters after `with` in the annotation of `guarded`, which is at `location`.
 pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[String], location: Location) -> Result<()> {
     let guard_name = &guard.name;
-    if guard.plan.root.is_never_empty() {
+    if always_has_row(&guard.plan) {
         bail!(
             location,
             "guard query \"{guard_name}\" always returns a row, so it would allow everyone; put its condition in WHERE"
+        );
+    }
+    if may_return_false(&guard.plan) {
+        bail!(
+            location,
+            "guard query \"{guard_name}\" selects a boolean, but any row allows access, also one that is false; put its \
+             condition in WHERE, and select 1"
         );
     }
     let guard_parameters = guard.parameters.iter().filter(|parameter| parameter.claim.is_none());

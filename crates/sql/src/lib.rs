@@ -4,6 +4,7 @@
 //! and the optimizer, to a [`plan::Plan`]. SQL that a plan cannot express with PostgreSQL's result is refused with
 //! its location. Compilation is deterministic.
 
+mod annotation;
 mod application;
 mod array_effects;
 mod binder;
@@ -13,6 +14,7 @@ mod deploy_history;
 mod error;
 mod explain;
 mod guard;
+mod guard_rows;
 mod join_keys;
 mod limits;
 mod names;

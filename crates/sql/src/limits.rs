@@ -24,6 +24,9 @@ pub(crate) const FRAME_OFFSET_MAX: u64 = 100;
 /// Recursive terms inside each other. Each level multiplies the time that pruning takes.
 pub(crate) const RECURSION_NESTING_MAX: usize = 3;
 
+/// The encoded parameters of one view, which gateways and engines keep. Twice the size limit of a client's message.
+pub(crate) const PARAMETER_BYTES_MAX: usize = 512 << 10;
+
 pub(crate) fn create_nesting_error(location: Location) -> SqlError {
     SqlError::new(location, format!("the SQL exceeds the nesting limit of {NESTING_DEPTH_MAX} levels"))
 }

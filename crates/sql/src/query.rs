@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::binder::{BoundStatement, bind_statement};
 use crate::error::{Result, abbreviate_text, format_suggestion};
+use crate::limits::PARAMETER_BYTES_MAX;
 use crate::optimizer::build_plan;
 use crate::plan::{Plan, Scalar, Variable};
 use crate::query_file::QueryText;
@@ -79,10 +80,16 @@ pub enum ParameterError {
     Reserved { name: String },
     #[error("parameter \"{name}\": {cause}")]
     InvalidValue { name: String, cause: EvaluationError },
+    #[error(
+        "with parameter \"{name}\", the parsed parameters take {byte_count} bytes and exceed the limit of \
+         {PARAMETER_BYTES_MAX} bytes; a number such as 1e300 counts with all its digits"
+    )]
+    TooLarge { name: String, byte_count: usize },
 }
 
 impl Query {
     pub(crate) fn compile(schema: &Schema, user_types: &UserTypes, text: &QueryText) -> Result<Self> {
+        text.error.clone().map_or(Ok(()), Err)?;
         let BoundStatement { variables, block, columns, order, settings_checksum, collations, clock, field_names } =
             bind_statement(schema, user_types, &text.tokens)?;
         let (names, output): (Vec<String>, Vec<Variable>) = columns.into_iter().unzip();
@@ -244,6 +251,9 @@ impl Query {
                 .parse_parameter(data_type, |data_type| parse_json(json, data_type, &arena), &arena)
                 .map_err(|cause| ParameterError::InvalidValue { name: name.clone(), cause })?;
             append_datum(&mut row, datum);
+            if row.len() > PARAMETER_BYTES_MAX {
+                return Err(ParameterError::TooLarge { name: name.clone(), byte_count: row.len() });
+            }
         }
         Ok(row)
     }

@@ -1,8 +1,12 @@
 //! Splits `queries.sql` into named statements and reads their annotations.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
-use crate::error::{Result, bail};
+use crate::annotation::{Annotation, list_intended_guards, normalize_comment, parse_annotation, split_key};
+use crate::error::{Result, SqlError, bail};
 use crate::tokens::tokenize_text;
 
 pub(crate) struct QueryText {
@@ -14,90 +18,123 @@ pub(crate) struct QueryText {
     pub declared_guard_parameters: Vec<String>,
     /// Without whitespace, comments and the final semicolon. Each `:name` is one placeholder token.
     pub tokens: Vec<TokenWithSpan>,
+    /// Refuses this query alone, so that the other queries of a stored application still compile.
+    pub error: Option<SqlError>,
+}
+
+/// A normalized comment that is not a valid annotation.
+struct Comment {
+    text: String,
+    location: Location,
+    /// The query that contains it, or the two between which it stands. May extend beyond the last query.
+    query_indexes: Range<usize>,
+    /// Set if it is an invalid guard annotation.
+    error: Option<SqlError>,
 }
 
 pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
     let mut queries: Vec<QueryText> = Vec::new();
+    let mut comments = Vec::new();
     for token in tokenize_text(text)? {
-        match (&token.token, queries.last_mut()) {
+        let location = token.span.start;
+        let (comment, error) = match (&token.token, queries.last_mut()) {
             (Token::Whitespace(Whitespace::SingleLineComment { comment, .. }), _) => {
-                apply_annotation(&mut queries, comment, token.span.start)?;
+                match apply_annotation(&mut queries, comment, location) {
+                    Ok(true) => continue,
+                    Err(error) if has_name_key(comment) => return Err(error),
+                    outcome => (comment, outcome.err()),
+                }
             }
-            (Token::Whitespace(Whitespace::MultiLineComment(comment)), _)
-                if comment.trim_start().to_ascii_lowercase().starts_with("allow:") =>
-            {
-                bail!(token.span.start, "the guard annotation must be a line comment: \"-- allow: NAME\"")
+            (Token::Whitespace(Whitespace::MultiLineComment(comment)), _) => (comment, None),
+            (Token::Whitespace(_), _) => continue,
+            (_, Some(query)) => {
+                query.append_token(token)?;
+                continue;
             }
-            (Token::Whitespace(_), _) => {}
-            (_, Some(query)) => query.append_token(token)?,
-            (_, None) => bail!(token.span.start, "a query must follow a line \"-- name: NAME\""),
-        }
+            (_, None) => bail!(location, "a query must follow a line \"-- name: NAME\""),
+        };
+        let query_indexes = queries.len().saturating_sub(1)..queries.len() + usize::from(is_between_queries(&queries));
+        comments.push(Comment { text: normalize_comment(comment), location, query_indexes, error });
     }
+    refuse_malformed_annotations(&mut queries, comments);
     for query in &mut queries {
         query.tokens.pop_if(|token| token.token == Token::SemiColon);
         if query.tokens.is_empty() {
-            bail!(query.location, "query \"{}\" has no statement", query.name);
+            query.error = Some(SqlError::new(query.location, format!("query \"{}\" has no statement", query.name)));
         }
     }
     Ok(queries)
 }
 
-fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Location) -> Result<()> {
-    if let [key, name] | [key, name, "with", _, ..] = comment.split_whitespace().collect::<Vec<_>>()[..]
-        && key.eq_ignore_ascii_case("allow")
-        && !name.contains(':')
-    {
-        bail!(location, "the guard annotation needs a colon: \"-- allow: {name}\"");
-    }
-    let Some((key, value)) = comment.split_once(':') else { return Ok(()) };
-    let key = key.trim_start_matches('-').trim().to_ascii_lowercase();
-    if key != "name" && key != "allow" {
-        // A misspelled guard annotation must not leave the query unprotected.
-        let is_guard_synonym = key == "guard" && value.split_whitespace().count() == 1;
-        if strsim::osa_distance(&key, "allow") <= 1 || key == "allowed" || is_guard_synonym {
-            bail!(location, "unknown annotation \"{key}\"; did you mean \"allow\"?");
-        }
-        return Ok(());
-    }
-    let (name, declared_parameters) = match value.split_whitespace().collect::<Vec<_>>()[..] {
-        [name, with, ref list @ ..] if key == "allow" && with.eq_ignore_ascii_case("with") => {
-            (name.to_owned(), parse_parameter_list(&list.join(" "), location)?)
-        }
-        _ => (value.trim().to_owned(), Vec::new()),
-    };
-    if name.is_empty() || !name.chars().all(|character| character.is_alphanumeric() || "_-.".contains(character)) {
-        bail!(location, "\"{name}\" is not a query name: use letters, digits, \"_\", \"-\" and \".\"");
-    }
-    if key == "name" {
-        if let Some(other) = queries.iter().find(|query| query.name == name) {
-            bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
-        }
-        queries.push(QueryText {
-            name,
-            location,
-            guard: None,
-            declared_guard_parameters: Vec::new(),
-            tokens: Vec::new(),
-        });
-        return Ok(());
-    }
-    let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty()) else {
-        bail!(location, "\"-- allow:\" must be between the line \"-- name: NAME\" and its statement");
-    };
-    if query.guard.replace((name, location)).is_some() {
-        bail!(location, "query \"{}\" already has a guard; combine the conditions in one guard query", query.name);
-    }
-    query.declared_guard_parameters = declared_parameters;
-    Ok(())
+fn is_between_queries(queries: &[QueryText]) -> bool {
+    queries.last().is_none_or(|query| query.tokens.last().is_some_and(|token| token.token == Token::SemiColon))
 }
 
-/// Parses `:first, :second` into names without colons.
-fn parse_parameter_list(text: &str, location: Location) -> Result<Vec<String>> {
-    let parse_name = |element: &str| match element.trim().strip_prefix(':') {
-        Some(name) if !name.is_empty() && !name.contains(' ') => Ok(name.to_owned()),
-        _ => bail!(location, "expected parameters after \"with\", as in \"with :secret, :code\", found \"{text}\""),
-    };
-    text.split(',').map(parse_name).collect()
+fn has_name_key(comment: &str) -> bool {
+    split_key(comment).is_some_and(|(key, _)| key == "name")
+}
+
+/// Returns whether the line comment is an annotation.
+fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Location) -> Result<bool> {
+    let normalized_comment = normalize_comment(comment);
+    let annotation = parse_annotation(&normalized_comment, location);
+    // With a full-width colon, `name` may also start the description of a column.
+    if has_name_key(&normalized_comment)
+        && !has_name_key(comment)
+        && (annotation.is_err() || !is_between_queries(queries))
+    {
+        return Ok(false);
+    }
+    match annotation? {
+        None => return Ok(false),
+        Some(Annotation::Name(name)) => {
+            if let Some(other) = queries.iter().find(|query| query.name == name) {
+                bail!(location, "query \"{name}\" is already defined at line {}", other.location.line);
+            }
+            let (guard, declared_guard_parameters, tokens, error) = Default::default();
+            queries.push(QueryText { name, location, guard, declared_guard_parameters, tokens, error });
+        }
+        Some(Annotation::Allow { name, parameters }) => {
+            let Some(query) = queries.last_mut().filter(|query| query.tokens.is_empty()) else {
+                bail!(location, "\"-- allow:\" must be between the line \"-- name: NAME\" and its statement");
+            };
+            if query.guard.replace((name, location)).is_some() {
+                bail!(
+                    location,
+                    "query \"{}\" already has a guard; combine the conditions in one guard query",
+                    query.name
+                );
+            }
+            query.declared_guard_parameters = parameters;
+        }
+    }
+    Ok(true)
+}
+
+/// Sets the error of each query that one of `comments` may be meant to guard.
+fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment>) {
+    let query_names: BTreeSet<String> = queries.iter().map(|query| query.name.clone()).collect();
+    for Comment { text, location, query_indexes, error } in comments {
+        let end = query_indexes.end.min(queries.len());
+        let adjacent_queries = &mut queries[query_indexes.start..end];
+        let is_explained = |name: &&str| {
+            adjacent_queries
+                .last()
+                .is_some_and(|query| query.name == *name || query.guard.as_ref().is_some_and(|it| it.0 == *name))
+        };
+        let mut guards = list_intended_guards(&text, &|name| query_names.contains(name)).into_iter();
+        let error = error.or_else(|| {
+            let name = guards.find(|name| !is_explained(name))?;
+            let message = format!(
+                "this comment resembles a guard annotation but is not one; write the line \"-- allow: {name}\" after the \
+                 line \"-- name: NAME\", or reword the comment"
+            );
+            Some(SqlError::new(location, message))
+        });
+        for query in adjacent_queries.iter_mut().filter(|query| query.error.is_none()) {
+            query.error.clone_from(&error);
+        }
+    }
 }
 
 impl QueryText {

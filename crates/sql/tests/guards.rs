@@ -1,0 +1,133 @@
+//! What looks like a guard either guards its query or is refused.
+
+use livejoin_sql::{Application, ApplicationSource, CompileError};
+
+const SCHEMA: &str = "CREATE TABLE members (user_id text PRIMARY KEY, is_admin boolean NOT NULL)";
+const MEMBERS: &str = "FROM members WHERE user_id = :jwt_sub";
+
+/// In `guard`, `$members` stands for the rows of the token's user.
+fn compile_guarded(annotation: &str, guard: &str) -> Result<Application, CompileError> {
+    let guard = guard.replace("$members", MEMBERS);
+    let queries_sql = format!(
+        "-- name: result\n{annotation}\nSELECT user_id FROM members;\n-- name: is_member\n{guard};\n-- name: other\nSELECT 1"
+    );
+    Application::compile(&ApplicationSource { schema_sql: SCHEMA.to_owned(), queries_sql, config_toml: None }, None)
+}
+
+/// Returns `None` if the application is refused.
+fn has_guard(annotation: &str) -> Option<bool> {
+    let application = compile_guarded(annotation, "SELECT 1 $members").ok()?;
+    Some(application.get_query("result").unwrap().guard.is_some())
+}
+
+#[test]
+fn apply_an_annotation_with_full_width_or_invisible_characters() {
+    for annotation in [
+        "-- allow\u{ff1a}is_member",
+        "--\u{3000}ALLOW\u{a0}\u{ff1a}\u{3000}is_member\r",
+        "-- \u{ff41}\u{ff4c}\u{ff4c}\u{ff4f}\u{ff57}: is_member",
+        "-- \u{200b}\u{feff}allow\u{2060}: is_member\u{200e}",
+    ] {
+        assert_eq!(has_guard(annotation), Some(true), "{annotation}");
+    }
+    let application = compile_guarded("SELECT 1;\n-- name\u{ff1a}second", "SELECT 1 $members").unwrap();
+    assert!(application.get_query("second").is_ok());
+}
+
+#[test]
+fn refuse_a_comment_that_resembles_a_guard_annotation() {
+    let annotations = [
+        "/** allow: is_member */",
+        "/*\n * The members.\n * allow: is_member\n */",
+        "/* -- allow: is_membr */",
+        "/* allow\u{ff1a}is_member */",
+        "/* allow is_member */",
+        "-- allow = is_member",
+        "-- allow=is_membr",
+        "-- allow; is_member",
+        "-- allow(is_member)",
+        "-- allow -> is_member",
+        "-- allow-is_member",
+        "-- allow\u{2236} is_member",
+        "-- allow \"is_member\" with :secret",
+        "-- allow is_member -- members only",
+        "-- @allow is_member",
+        "-- # allow: is_member",
+        "-- -- allow: is_member",
+        "-- allow if is_member",
+        "-- allow_if: is_member",
+        "-- guard = is_member",
+        "-- requires: is_member",
+        "-- The members. allow: is_member",
+        "SELECT 1; /** allow: is_member */\n-- name: second",
+    ];
+    assert_eq!(Vec::from_iter(annotations.into_iter().filter(|it| has_guard(it).is_some())), [""; 0]);
+}
+
+#[test]
+fn accept_prose_about_guards() {
+    for comment in [
+        "-- Allow every user to read this.",
+        "-- Allow other users to read this.",
+        "/* Policy: public. See is_member. */",
+        "-- see: is_member",
+    ] {
+        assert_eq!(has_guard(comment), Some(false), "{comment}");
+    }
+    assert_eq!(has_guard("-- Guarded by is_member.\n-- allow: is_member"), Some(true));
+}
+
+#[test]
+fn refuse_only_the_stored_query_with_a_malformed_annotation() {
+    let stored = String::from_utf8(compile_guarded("-- note", "SELECT 1 $members").unwrap().encode()).unwrap();
+    let application = Application::decode(stored.replace("-- note", "-- allow = is_member").as_bytes()).unwrap();
+    assert_eq!(["result", "other"].map(|name| application.get_query(name).is_ok()), [false, true]);
+}
+
+#[test]
+fn refuse_a_guard_whose_condition_removes_no_row() {
+    let guards = [
+        "SELECT EXISTS (SELECT $members) UNION SELECT EXISTS (SELECT $members AND is_admin)",
+        "SELECT count(*) $members UNION ALL SELECT count(*) $members AND is_admin",
+        "SELECT 1 $members UNION SELECT count(*) $members",
+        "VALUES (EXISTS (SELECT $members))",
+        "VALUES ((SELECT 1 $members)), (2)",
+        "SELECT DISTINCT total FROM (SELECT count(*) AS total $members UNION ALL SELECT 1) s",
+        "SELECT count(*) $members UNION ALL SELECT 1 ORDER BY 1 LIMIT 1",
+        "SELECT count(*) $members OFFSET 0",
+        "SELECT count(*) $members HAVING count(*) >= 0",
+        "SELECT 1 WHERE (SELECT count(*) $members) IS NOT NULL",
+        "SELECT 1 WHERE EXISTS (SELECT count(*) $members)",
+        "SELECT 1 WHERE :jwt_is_admin OR EXISTS (SELECT count(*) $members)",
+        "SELECT 1 WHERE EXISTS (SELECT count(*) $members UNION SELECT 1 $members)",
+        "SELECT DISTINCT ON (total) total FROM (SELECT count(*) AS total $members UNION ALL SELECT 1) s",
+        "SELECT m.user_id FROM (VALUES (1)) v LEFT JOIN members m ON m.user_id = :jwt_sub",
+        "SELECT is_admin $members",
+        "SELECT user_id = :jwt_sub FROM members",
+        "SELECT true $members UNION SELECT EXISTS (SELECT $members) FROM members",
+    ];
+    let is_refused = |guard: &&str| {
+        compile_guarded("-- allow: is_member", guard).is_err_and(|error| error.message.contains("condition in WHERE"))
+    };
+    assert_eq!(Vec::from_iter(guards.into_iter().filter(|guard| !is_refused(guard))), [""; 0]);
+}
+
+#[test]
+fn accept_a_guard_whose_condition_removes_its_rows() {
+    for guard in [
+        "SELECT 1 $members UNION SELECT 1 WHERE :jwt_is_admin",
+        "SELECT true $members UNION SELECT true WHERE :jwt_is_admin LIMIT 1",
+        "SELECT true AS found FROM members m JOIN members n USING (is_admin) WHERE m.user_id = :jwt_sub",
+        "SELECT is_admin $members AND is_admin",
+        "SELECT is_admin $members AND is_admin = true",
+        "SELECT * $members",
+        "SELECT count(*) $members HAVING count(*) > 0",
+        "SELECT count(*) > 0 $members HAVING count(*) > 0",
+        "SELECT count(*) $members GROUP BY user_id",
+        "SELECT 1 WHERE EXISTS (SELECT $members) OR EXISTS (SELECT $members AND is_admin)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT $members)",
+        "SELECT 1 WHERE (SELECT count(*) $members GROUP BY is_admin) IS NOT NULL",
+    ] {
+        compile_guarded("-- allow: is_member", guard).unwrap_or_else(|error| panic!("{guard}: {error}"));
+    }
+}
