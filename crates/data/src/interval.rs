@@ -73,6 +73,9 @@ struct Builder {
     used_units: u32,
     /// PostgreSQL reads a whole ISO 8601 number as a double, which rounds its fraction differently.
     is_iso: bool,
+    /// The value of `microseconds` after a field `HH:MM:SS`. PostgreSQL reads fields from right to left, and that field
+    /// overwrites the fraction of a day that it has read so far.
+    final_microseconds: Option<i128>,
 }
 
 impl Builder {
@@ -119,10 +122,12 @@ impl Builder {
     }
 
     fn add_time(&mut self, field: &str) -> Option<()> {
-        [TimeUnit::Hour, TimeUnit::Minute, TimeUnit::Second].into_iter().try_for_each(|unit| self.mark_unit(unit))?;
+        use TimeUnit::*;
+        [Hour, Minute, Second, Millisecond, Microsecond].into_iter().try_for_each(|unit| self.mark_unit(unit))?;
         let mut rest = field.strip_prefix(['+', '-']).unwrap_or(field);
         let time = datetime::take_time(&mut rest).filter(|_| rest.is_empty())?;
         self.microseconds += i128::from(if field.starts_with('-') { -time } else { time });
+        self.final_microseconds = Some(self.microseconds);
         Some(())
     }
 
@@ -178,7 +183,8 @@ pub(crate) fn parse_interval(input: &str) -> Result<Interval> {
     if parsed.is_none() || builder.used_units == 0 {
         return Err(EvaluationError::from_syntax("interval", input));
     }
-    Interval::from_fields([builder.months, builder.days, builder.microseconds].map(|field| sign * field))
+    let microseconds = builder.final_microseconds.unwrap_or(builder.microseconds);
+    Interval::from_fields([builder.months, builder.days, microseconds].map(|field| sign * field))
 }
 
 pub(crate) fn append_interval(output: &mut Vec<u8>, interval: Interval) {

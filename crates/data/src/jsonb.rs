@@ -17,6 +17,9 @@ use crate::{EvaluationError, numeric};
 /// The maximum nesting depth of a json or jsonb value. Bounds the recursion of every operation.
 pub const JSON_DEPTH_MAX: usize = 100;
 
+/// Stored rows can have an empty array or object at one more level.
+const STORED_DEPTH_MAX: usize = JSON_DEPTH_MAX + 1;
+
 pub(crate) type Member<'a> = (Cow<'a, str>, &'a str);
 
 /// The top level of a JSON value. Children are unparsed text.
@@ -95,20 +98,25 @@ pub(crate) fn validate_json(text: &str) -> Result<()> {
 }
 
 pub(crate) fn is_canonical(text: &str) -> bool {
-    canonicalize_jsonb(text).is_ok_and(|canonical| canonical == text.as_bytes())
+    canonicalize_within_depth(text, STORED_DEPTH_MAX).is_ok_and(|canonical| canonical == text.as_bytes())
 }
 
 /// Converts any JSON text to the output form of jsonb.
 pub(crate) fn canonicalize_jsonb(text: &str) -> Result<Vec<u8>> {
+    canonicalize_within_depth(text, JSON_DEPTH_MAX)
+}
+
+fn canonicalize_within_depth(text: &str, depth_max: usize) -> Result<Vec<u8>> {
     let value: &RawValue = serde_json::from_str(text).map_err(convert_syntax_error)?;
-    let mut writer = CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: false };
+    let mut writer = CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: false, depth_max };
     writer.append_value(value.get(), 0)?;
     Ok(writer.output)
 }
 
 /// Returns the canonical one among equal jsonb values.
 pub(crate) fn trim_number_scales(text: &[u8]) -> Vec<u8> {
-    let mut writer = CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: true };
+    let mut writer =
+        CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: true, depth_max: STORED_DEPTH_MAX };
     writer.append_value(decode_utf8(text), 0).expect("JSON values are validated on input");
     writer.output
 }
@@ -116,11 +124,13 @@ pub(crate) fn trim_number_scales(text: &[u8]) -> Vec<u8> {
 struct CanonicalWriter {
     output: Vec<u8>,
     trims_scales: bool,
+    /// The number of arrays and objects that may be nested.
+    depth_max: usize,
 }
 
 impl CanonicalWriter {
     fn append_value(&mut self, text: &str, depth: usize) -> Result<()> {
-        if depth > JSON_DEPTH_MAX {
+        if depth >= self.depth_max && text.trim_ascii_start().starts_with(['[', '{']) {
             return Err(EvaluationError::OutOfRange(format!("JSON nesting exceeds {JSON_DEPTH_MAX} levels").into()));
         }
         match JsonNode::parse(text)? {

@@ -52,7 +52,7 @@ pub use functions::Builtin;
 pub use json::{append_json, append_json_row, append_json_string, parse_json};
 pub use jsonb::JSON_DEPTH_MAX;
 pub use key::{append_key, encode_key};
-pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName};
+pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName, truncate_name};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};
 pub use routing::{FanOut, ReplicatedRoute, Route, RouteLink, Routing};

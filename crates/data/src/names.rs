@@ -5,6 +5,14 @@ use serde::{Deserialize, Serialize};
 /// The SQL schema of an object whose declaration names none.
 pub const DEFAULT_SCHEMA_NAME: &str = "public";
 
+/// PostgreSQL's `NAMEDATALEN` - 1.
+const NAME_BYTES_MAX: usize = 63;
+
+/// Returns the part of an identifier that is significant in PostgreSQL.
+pub fn truncate_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(NAME_BYTES_MAX)]
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {
     /// The name of the upstream database, which may qualify a schema name.
@@ -43,9 +51,10 @@ impl ObjectName {
 
     /// Returns whether `parts`, which is a name with or without a schema, refers to this object.
     pub fn is_named(&self, parts: &[String]) -> bool {
+        let is_same = |first: &str, second: &str| truncate_name(first) == truncate_name(second);
         match parts {
-            [name] => self.is_visible && self.name == *name,
-            [schema, name] => self.name == *name && self.get_schema_name() == schema,
+            [name] => self.is_visible && is_same(&self.name, name),
+            [schema, name] => is_same(&self.name, name) && is_same(self.get_schema_name(), schema),
             _ => false,
         }
     }

@@ -25,7 +25,7 @@ fn infer_parameter_types() {
         (resolve_operator("@>", vec![create_column("jsonb"), create_parameter()]), "jsonb"),
         (resolve_operator("IS NULL", vec![create_parameter()]), "unknown"),
         (resolve_quantified("=", false, create_column("uuid"), create_parameter()), "uuid[]"),
-        (resolve_in_list(create_column("date"), vec![create_parameter(), Expr::new_null()]), "date"),
+        (resolve_in_list(create_column("date"), vec![create_parameter(), Expr::new_null()], |_| false), "date"),
         (resolve_function("coalesce", vec![create_parameter(), create_number("1")]), "integer"),
         (resolve_cast(create_parameter(), &DataType::Numeric(Some((4, 2)))), "numeric"),
     ] {
@@ -44,7 +44,10 @@ fn insert_only_casts_that_change_values_and_fold_constants() {
         (resolve_operator("=", vec![create_column("int4"), create_column("int8")]), "c = c"),
         (resolve_operator("=", vec![create_column("varchar"), create_column("text")]), "c = c"),
         (resolve_operator("<", vec![create_column("int4"), sum]), "c::numeric < 1.5"),
-        (resolve_in_list(create_column("int8"), vec![create_number("1"), Expr::new_string("2")]), "c = ANY('{1,2}')"),
+        (
+            resolve_in_list(create_column("int8"), vec![create_number("1"), Expr::new_string("2")], |_| false),
+            "c = ANY('{1,2}')",
+        ),
         (resolve_operator("IS NOT NULL", vec![create_column("int4")]), "NOT (c IS NULL)"),
         (resolve_operator("/", vec![create_number("1"), create_number("0")]), "1 / 0"),
     ] {

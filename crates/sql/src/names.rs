@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use livejoin_data::Schema;
+use livejoin_data::{Schema, Table, truncate_name};
 use sqlparser::tokenizer::Token;
 
 use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
@@ -11,7 +11,11 @@ use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
 pub(crate) fn find_table_key(schema: &Schema, parts: &[String]) -> Option<String> {
     match &schema.names {
         Some(names) => names.find_table(parts).map(|table| table.key.clone()),
-        None => Some(join_name(parts)),
+        None => {
+            let name = join_name(parts);
+            let is_named = |table: &&Table| table.name.split('.').map(truncate_name).eq(name.split('.'));
+            Some(schema.tables.iter().find(is_named).map_or(name.clone(), |table| table.name.clone()))
+        }
     }
 }
 

@@ -9,6 +9,19 @@ use crate::error::{Result, bail};
 use crate::limits::{NESTING_DEPTH_MAX, TOKEN_COUNT_MAX, create_nesting_error};
 use crate::tokens::is_keyword;
 
+/// The parser builds a chain such as `a OR b OR c` as a tree with up to one level per token, and cloning, comparing and
+/// dropping the tree recurse. Only the used part of a stack takes memory.
+const STACK_BYTES_PER_TOKEN: usize = 16 << 10;
+
+/// For the recursion that `NESTING_DEPTH_MAX` bounds.
+const BASE_STACK_BYTES: usize = 2 << 20;
+
+/// Runs `operation` on a stack that suffices for any syntax tree of `tokens`. The tree must not outlive it.
+pub(crate) fn run_with_syntax_stack<T>(tokens: &[TokenWithSpan], operation: impl FnOnce() -> T) -> T {
+    let stack_bytes = BASE_STACK_BYTES + tokens.len().min(TOKEN_COUNT_MAX) * STACK_BYTES_PER_TOKEN;
+    stacker::maybe_grow(stack_bytes, stack_bytes, operation)
+}
+
 /// Applies `parse` to `tokens`, which must be non-empty, free of whitespace, and consumed entirely.
 pub(crate) fn parse_tokens<T>(
     tokens: &[TokenWithSpan],

@@ -6,9 +6,33 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use crate::error::{Result, SqlError};
 
 pub(crate) fn tokenize_text(text: &str) -> Result<Vec<TokenWithSpan>> {
-    Tokenizer::new(&PostgreSqlDialect {}, text)
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
         .tokenize_with_location()
-        .map_err(|error| SqlError::new(error.location, format!("syntax error: {}", error.message)))
+        .map_err(|error| SqlError::new(error.location, format!("syntax error: {}", error.message)))?;
+    let mut output = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        output.push(token);
+        merge_unicode_identifier(&mut output)?;
+    }
+    Ok(output)
+}
+
+/// Replaces a final `U&"..."`, which the tokenizer reads as an operation, by the identifier that it denotes.
+fn merge_unicode_identifier(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    if let [.., prefix, ampersand, TokenWithSpan { token: Token::Word(word), span }] = tokens.as_slice()
+        && is_keyword(&prefix.token, "u")
+        && ampersand.token == Token::Ampersand
+        && word.quote_style == Some('"')
+    {
+        let span = prefix.span.union(span);
+        let literal = tokenize_text(&format!("U&'{}'", word.value.replace('\'', "''"))).unwrap_or_default();
+        let [TokenWithSpan { token: Token::UnicodeStringLiteral(name), .. }] = literal.as_slice() else {
+            return Err(SqlError::new(span.start, "syntax error: the identifier has an invalid Unicode escape"));
+        };
+        tokens.truncate(tokens.len() - 3);
+        tokens.push(TokenWithSpan::new(Token::make_word(name, Some('"')), span));
+    }
+    Ok(())
 }
 
 pub(crate) fn tokenize_without_whitespace(text: &str) -> Result<Vec<TokenWithSpan>> {
@@ -116,7 +140,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Reads up to the end, or to the first token outside brackets at which `is_end` holds.
-    pub fn read_until(&mut self, is_end: impl Fn(Self) -> bool) -> Self {
+    pub fn read_until(&mut self, mut is_end: impl FnMut(Self) -> bool) -> Self {
         let start = self.tokens;
         let mut depth = 0_usize;
         while !self.is_empty() && (depth > 0 || !is_end(*self)) {
@@ -127,6 +151,17 @@ impl<'a> Cursor<'a> {
             }
         }
         Self { tokens: &start[..start.len() - self.tokens.len()], end: self.get_location() }
+    }
+
+    /// As [`Self::read_until`], but reads at least one token, and does not stop between `CASE` and `END`.
+    pub fn read_expression_until(&mut self, is_end: impl Fn(Self) -> bool) -> Self {
+        let (token_count, mut case_depth) = (self.tokens.len(), 0_usize);
+        self.read_until(|rest| {
+            let is_outside = case_depth == 0 && rest.tokens.len() < token_count;
+            case_depth += usize::from(rest.starts_with_any(&["case"]));
+            case_depth = case_depth.saturating_sub(usize::from(rest.starts_with_any(&["end"])));
+            is_outside && is_end(rest)
+        })
     }
 
     /// Reads the remaining tokens as comma-separated elements.

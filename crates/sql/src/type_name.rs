@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, ObjectName, Schema};
+use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, ObjectName, Schema, truncate_name};
 use sqlparser::tokenizer::Token;
 
 use crate::error::{Result, SqlError};
-use crate::tokens::Cursor;
+use crate::tokens::{Cursor, tokenize_without_whitespace};
 
 /// Enums and domains, under each name that refers to them.
 pub(crate) type UserTypes = BTreeMap<String, DataType>;
@@ -35,9 +35,19 @@ pub(crate) fn index_user_types(names: &[ObjectName], types_by_key: &BTreeMap<Str
     user_types
 }
 
+pub(crate) fn parse_type_name(text: &str, user_types: &UserTypes) -> Result<DataType> {
+    let tokens = tokenize_without_whitespace(text)?;
+    let mut cursor = Cursor::new(&tokens);
+    let data_type = read_type_name(&mut cursor, user_types)?;
+    cursor.expect_end("the end of the type name").map(|()| data_type)
+}
+
 pub(crate) fn read_type_name(cursor: &mut Cursor<'_>, user_types: &UserTypes) -> Result<DataType> {
     let location = cursor.get_location();
-    let mut name = cursor.read_name_parts()?.join(".");
+    let parts = cursor.read_name_parts()?;
+    let mut name = parts.join(".");
+    let truncated_name = Vec::from_iter(parts.iter().map(|part| truncate_name(part))).join(".");
+    let is_truncated = truncated_name != name;
     let mut modifiers = Vec::new();
     for suffix in ["precision", "varying", "with time zone", "without time zone"] {
         if cursor.consume_keywords(suffix) {
@@ -47,7 +57,7 @@ pub(crate) fn read_type_name(cursor: &mut Cursor<'_>, user_types: &UserTypes) ->
             modifiers = cursor.read_list()?.into_iter().filter_map(parse_modifier).collect();
         }
     }
-    let mut data_type = match user_types.get(&name) {
+    let mut data_type = match user_types.get(&name).or(user_types.get(&truncated_name).filter(|_| is_truncated)) {
         Some(data_type) => data_type.clone(),
         None => DataType::from_name(&name, &modifiers).map_err(|error| SqlError::new(location, error))?,
     };

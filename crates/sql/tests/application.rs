@@ -371,3 +371,91 @@ fn refuse_more_windows_than_relations() {
     compile_windows(98).unwrap();
     assert!(compile_windows(99).unwrap_err().message.contains("exceeds the limit of 100"));
 }
+
+fn compile_statement(statement: &str) -> Result<Application, String> {
+    compile_files(SCHEMA, &format!("-- name: q\n{statement}"), None).map_err(|error| error.message)
+}
+
+/// Runs on a test thread's 2 MiB stack.
+#[test]
+fn compile_or_refuse_the_longest_operator_chains() {
+    for statement in [
+        "SELECT id FROM issues WHERE EXISTS (SELECT @)",
+        "SELECT (SELECT @) AS x FROM issues ORDER BY (SELECT @ AS y)",
+        "SELECT count(*) OVER w FROM issues WINDOW w AS (ORDER BY @)",
+    ] {
+        let token_count = 9_900 / statement.matches('@').count();
+        let compile_chain = |chain: String| compile_statement(&statement.replace('@', &format!("id = 1{chain}")));
+        assert!(compile_chain(" ISNULL".repeat(token_count)).unwrap_err().contains("nesting limit"));
+        compile_chain(" OR true".repeat(token_count / 2)).unwrap();
+    }
+    let default = format!("EXISTS (SELECT 1{})", " ISNULL".repeat(9_900));
+    compile_files(&SCHEMA.replace("body text", &format!("flag boolean DEFAULT ({default})")), "", None).unwrap();
+}
+
+#[test]
+fn refuse_parameters_that_expand_beyond_the_limit() {
+    for data_type in ["jsonb", "numeric[]", "jsonb[]"] {
+        let application = compile_statement(&format!("SELECT :list::{data_type}")).unwrap();
+        let bind_list = |number: &str| {
+            let params = serde_json::from_str(&format!("{{\"list\": [{}]}}", [number].repeat(43_000).join(",")));
+            let row = application.get_query("q").unwrap().bind_parameters(&params.unwrap(), &JsonObject::new());
+            row.map(|row| row.len())
+        };
+        bind_list("10308").unwrap();
+        assert!(bind_list("1e308").unwrap_err().to_string().contains("limit of 524288 bytes"));
+    }
+}
+
+#[test]
+fn refuse_json_beyond_100_levels() {
+    let application = compile_statement("SELECT :value::jsonb").unwrap();
+    let is_accepted = |depth: usize, core: &str| {
+        let params = serde_json::from_str(&format!("{{\"value\": {}{core}{}}}", "[".repeat(depth), "]".repeat(depth)));
+        application.get_query("q").unwrap().bind_parameters(&params.unwrap(), &JsonObject::new()).is_ok()
+    };
+    assert_eq!([is_accepted(100, "1"), is_accepted(101, ""), is_accepted(100, "{}")], [true, false, false]);
+}
+
+#[test]
+fn refuse_a_sum_in_single_precision() {
+    for call in ["sum(id::real)", "sum(id::real) OVER ()"] {
+        let message = compile_statement(&format!("SELECT {call} FROM issues")).unwrap_err();
+        assert!(message.contains("sum(real) is not supported"), "{message}");
+    }
+    compile_statement("SELECT sum(id::real::double precision), avg(id::real) FROM issues").unwrap();
+}
+
+#[test]
+fn refuse_tokens_that_postgres_does_not_read_as_names() {
+    let source = "FROM (SELECT 1 AS current_role, 2 AS current_schema) s";
+    for expression in ["current_role", "current_schema", "0b101", "0o17", "1a"] {
+        assert!(compile_statement(&format!("SELECT {expression} {source}")).is_err(), "{expression}");
+    }
+    compile_statement(&format!("SELECT s.current_role, \"current_schema\", 1\"a\" {source}")).unwrap();
+}
+
+#[test]
+fn accept_every_default_that_postgres_accepts() {
+    let compile_column = |definition: &str| compile_files(&SCHEMA.replace("body text", definition), "", None);
+    for (definition, expected_default) in [
+        ("jsonb DEFAULT '{\"a\":1}'::json", Some("{\"a\": 1}")),
+        ("json DEFAULT '{}'::jsonb", Some("{}")),
+        ("text[] DEFAULT ARRAY[]::integer[]", Some("{}")),
+        ("jsonb[] DEFAULT ARRAY['1'::json]", Some("{1}")),
+        ("integer DEFAULT CASE WHEN true THEN CASE WHEN false THEN NULL::integer ELSE 2 END ELSE NULL END", Some("2")),
+        ("integer DEFAULT CASE WHEN (random() > (0.5)::double precision) THEN 1 ELSE NULL::integer END", None),
+        ("character varying(2) DEFAULT 'abc'::character varying", None),
+        ("integer DEFAULT (1 / 0)", None),
+        ("text DEFAULT (XMLELEMENT(NAME a, XMLATTRIBUTES(1 AS b)))::text", None),
+        ("text DEFAULT concat(VARIADIC ARRAY['a'::text])", None),
+    ] {
+        let application = compile_column(&format!("body {definition} NOT NULL")).unwrap_or_else(|it| panic!("{it}"));
+        let column = application.get_schema().find_table("issues").unwrap().columns.last().unwrap();
+        let default = column.default.as_ref().map(|value| value.as_datum().to_string());
+        assert_eq!((default.as_deref(), column.is_nullable), (expected_default, false), "{definition}");
+    }
+    for definition in ["body integer DEFAULT true", "body integer DEFAULT 'a'", "body date DEFAULT now() note text"] {
+        assert!(compile_column(definition).is_err(), "{definition}");
+    }
+}

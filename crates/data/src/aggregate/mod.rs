@@ -75,6 +75,13 @@ pub fn resolve_aggregate<C>(name: &str, arguments: Vec<Expr<C>>) -> Result<Aggre
         _ => argument,
     };
     let data_type = function.get_result_type(&argument.data_type).ok_or_else(create_error)?;
+    if function == AggregateFunction::Sum && data_type == DataType::Real {
+        return Err(TypeError::Mismatch(
+            "sum(real) is not supported, because PostgreSQL rounds it to 24 bits after each row, so that the order of \
+             rows can change its leading digits; cast the argument to double precision or numeric"
+                .into(),
+        ));
+    }
     Ok(AggregateCall { function, argument: Some(argument), data_type })
 }
 

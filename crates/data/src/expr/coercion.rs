@@ -42,6 +42,15 @@ pub(super) fn is_implicit_cast(source: &DataType, target: &DataType) -> bool {
     }
 }
 
+fn is_assignment_cast(source: &DataType, target: &DataType) -> bool {
+    use DataType::*;
+    match (source, target) {
+        (Json, Jsonb) | (Jsonb, Json) | (_, Text | Varchar(_)) => true,
+        (Array(source), Array(target)) => is_assignment_cast(source, target),
+        _ => is_implicit_cast(source, target) || is_implicit_cast(target, source),
+    }
+}
+
 fn is_explicit_cast(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
     match (source, target) {
@@ -128,10 +137,7 @@ pub fn resolve_default<C>(default: Expr<C>, target: &DataType) -> Result<Value, 
         return Err(TypeError::Mismatch("a default must be a constant".into()));
     }
     let source = &default.data_type;
-    if !(is_implicit_cast(source, target)
-        || (!source.is_string() && is_implicit_cast(target, source))
-        || target.is_string())
-    {
+    if !is_assignment_cast(source, target) {
         return Err(TypeError::Mismatch(format!("column is of type {target} but its default is of type {source}")));
     }
     let (default, arena) = (resolve_cast(default, &target.strip_modifiers())?, Bump::new());

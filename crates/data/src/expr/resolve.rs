@@ -116,20 +116,30 @@ pub fn resolve_case<C>(branches: Vec<(Expr<C>, Expr<C>)>, otherwise: Option<Expr
     Ok(Expr::new_call(Function::Case, arguments, data_type))
 }
 
-/// Resolves `operand IN (items)`, to `=` for one item and to `= ANY(ARRAY[items])` for more.
-pub fn resolve_in_list<C: Clone>(operand: Expr<C>, items: Vec<Expr<C>>) -> Resolved<C> {
-    let types = [&operand].into_iter().chain(&items).map(|expression| &expression.data_type);
-    match find_common_type("IN", types) {
-        Ok(data_type) if items.len() > 1 && data_type.get_element_type().is_none() => {
-            let data_type = data_type.strip_modifiers();
-            let array = Expr::new_call(Function::Array, coerce_arguments(items, &data_type)?, data_type.into_array());
-            resolve_quantified("=", false, operand, array)
-        }
-        _ => {
-            let comparisons = items.into_iter().map(|item| resolve_operator("=", vec![operand.clone(), item]));
-            comparisons.collect::<Result<_, _>>().map(Expr::new_or)
-        }
+/// Resolves `operand IN (items)` to a disjunction of equalities.
+///
+/// As in PostgreSQL, two or more items that read no column of the current query level take a common type with `operand`,
+/// and become `= ANY(ARRAY[...])`. Each item for which `reads_column` holds selects its own operator.
+pub fn resolve_in_list<C: Clone>(
+    operand: Expr<C>,
+    mut items: Vec<Expr<C>>,
+    reads_column: impl Fn(&Expr<C>) -> bool,
+) -> Resolved<C> {
+    let constants = items.iter().filter(|item| !reads_column(item));
+    let types: Vec<_> = [&operand].into_iter().chain(constants).map(|expression| &expression.data_type).collect();
+    let mut comparisons = Vec::new();
+    if types.len() > 2
+        && let Ok(data_type) = find_common_type("IN", types).map(|data_type| data_type.strip_modifiers())
+        && data_type.get_element_type().is_none()
+    {
+        let elements = coerce_arguments(items.extract_if(.., |item| !reads_column(item)).collect(), &data_type)?;
+        let array = Expr::new_call(Function::Array, elements, data_type.into_array());
+        comparisons.push(resolve_quantified("=", false, operand.clone(), array)?);
     }
+    for item in items {
+        comparisons.push(resolve_operator("=", vec![operand.clone(), item])?);
+    }
+    Ok(Expr::new_or(comparisons))
 }
 
 /// Resolves `operand operator ANY(array)`, or `ALL(array)` if `is_all`.

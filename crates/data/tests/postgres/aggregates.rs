@@ -37,6 +37,10 @@ fn match_aggregates() {
         for data_type in
             list_types().into_iter().filter(|data_type| name != "array_agg" || data_type.get_element_type().is_none())
         {
+            if name == "sum" && data_type == DataType::Real {
+                assert!(resolve_aggregate(name, vec![Expr::new_column((), data_type)]).is_err());
+                continue;
+            }
             // With more than two floats, PostgreSQL's sum depends on their order.
             let is_float = matches!(data_type, DataType::Real | DataType::Double);
             for _ in 0..30 * oracle.scale {

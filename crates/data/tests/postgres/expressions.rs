@@ -200,7 +200,7 @@ fn match_conditional_expressions() {
         Construct::new("CASE WHEN $0 THEN $1 ELSE $2 END", |mut arguments| {
             resolve_case(vec![(arguments.remove(0), arguments.remove(0))], arguments.pop())
         }),
-        Construct::new("$0 IN ($1, $2)", |mut arguments| resolve_in_list(arguments.remove(0), arguments)),
+        Construct::new("$0 IN ($1, $2)", |mut arguments| resolve_in_list(arguments.remove(0), arguments, |_| false)),
         Construct::new("ARRAY[$0, $1]", |arguments| resolve_array(arguments, None)),
     ];
     check_constructs(list_functions("coalesce/2 nullif/2 greatest/2 least/3").chain(quantified).chain(others));

@@ -71,7 +71,7 @@ fn list_aggregates(family: Family) -> &'static [(&'static str, Family)] {
             ("json_agg({a} ORDER BY {a})::text", Text),
         ],
         Numeric => &[("sum({a})", Numeric), ("max({a})", Numeric), ("min({a})", Numeric)],
-        Float => &[("sum({a})", Float), ("floor(avg({a}))", Float), ("min({a})", Float), ("max({a})", Float)],
+        Float => &[("sum(({a})::double precision)", Float), ("floor(avg({a}))", Float), ("min({a})", Float), ("max({a})", Float)],
         Text => &[
             ("min({a})", Text), ("max({a})", Text), ("string_agg(({a})::text, ',' ORDER BY ({a})::text)", Text),
             ("array_agg(({a})::text ORDER BY ({a})::text NULLS FIRST)", TextArray),

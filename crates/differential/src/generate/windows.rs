@@ -229,6 +229,8 @@ impl Generator<'_> {
         };
         let is_row_count = function == "count" && self.random.draw_percent(60);
         let argument = if is_row_count { "*".to_owned() } else { self.generate_expression(scope, family, 1) };
+        let needs_cast = function == "sum" && family == Family::Float;
+        let argument = if needs_cast { format!("({argument})::double precision") } else { argument };
         let mut filter_scope = scope.clone();
         filter_scope.local.retain(|operand| operand.origin != Origin::Grouping);
         let filter = self.random.draw_percent(20).then(|| self.generate_condition(&filter_scope, 1));

@@ -23,8 +23,8 @@ use crate::limits::EXPRESSION_SIZE_MAX;
 use crate::plan::Scalar;
 use crate::relation::Item;
 use crate::scalar::{self, ScalarExt};
-use crate::tokens::{Cursor, join_name, tokenize_without_whitespace};
-use crate::type_name::read_type_name;
+use crate::tokens::join_name;
+use crate::type_name::parse_type_name;
 
 pub(super) struct ExpressionBinder<'b, 'a> {
     pub binder: &'b mut Binder<'a>,
@@ -212,13 +212,8 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
     }
 
     fn resolve_type(&self, data_type: &ast::DataType) -> Result<DataType> {
-        let parse_type = || {
-            let tokens = tokenize_without_whitespace(&data_type.to_string())?;
-            let mut cursor = Cursor::new(&tokens);
-            let data_type = read_type_name(&mut cursor, self.binder.user_types)?;
-            cursor.expect_end("the end of the type name").map(|()| data_type)
-        };
-        parse_type().map_err(|error| SqlError { location: self.binder.location, ..error })
+        parse_type_name(&data_type.to_string(), self.binder.user_types)
+            .map_err(|error| SqlError { location: self.binder.location, ..error })
     }
 
     fn bind_cast(&mut self, operand: &Expr, data_type: &DataType) -> Result<Scalar> {

@@ -1,6 +1,8 @@
 //! `FROM` clauses: tables, derived tables and joins.
 
-use livejoin_data::{DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_operator};
+use livejoin_data::{
+    DataType, TypeError, UnsupportedObject, coerce_implicitly, find_common_type, resolve_operator, truncate_name,
+};
 use sqlparser::ast::{self, Ident, JoinConstraint, JoinOperator, ObjectName, TableFactor, TableWithJoins};
 use sqlparser::tokenizer::Location;
 
@@ -201,7 +203,7 @@ impl Binder<'_> {
             self.non_null_variables.extend((!column.is_nullable).then_some(variable));
             self.collations.define_table_column(variable, column);
             reference.columns.push((index, variable));
-            columns.push(NamedColumn { name: column.name.clone(), variable });
+            columns.push(NamedColumn { name: truncate_name(&column.name).to_owned(), variable });
         }
         for object in &self.schema.unsupported {
             if let UnsupportedObject::Column { table: table_name, column, index, .. } = object
@@ -209,7 +211,10 @@ impl Binder<'_> {
             {
                 let variable = self.variables.create_variable(column, DataType::Unknown);
                 self.unsupported_columns.insert(variable, object);
-                columns.insert(columns.len().min(*index), NamedColumn { name: column.clone(), variable });
+                columns.insert(
+                    columns.len().min(*index),
+                    NamedColumn { name: truncate_name(column).to_owned(), variable },
+                );
             }
         }
         self.table_references.push(reference.clone());

@@ -2,6 +2,7 @@
 //!
 //! A statement is bound twice. In the first pass a parameter takes the type that its first typed context gives it, so
 //! `:status IS NULL OR status = :status` needs no cast. The rest become text, and the second pass uses these types.
+//! [`parameter_types`] defines which context is the first.
 
 mod aggregate;
 mod clock;
@@ -11,6 +12,7 @@ mod expression;
 mod from;
 mod operator;
 mod order;
+mod parameter_types;
 mod query;
 mod recursion;
 mod refused_syntax;
@@ -29,12 +31,14 @@ use livejoin_data::{
     Collation, DataType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
     find_common_type, resolve_default,
 };
+use sqlparser::ast;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::clock::ClockUses;
 pub(crate) use self::collation::COLLATION_MISMATCH_TEXT;
 use self::collation::{CollationResolver, remove_markers};
 use self::expression::ExpressionBinder;
+use self::parameter_types::ClauseOrder;
 use self::recursion::OpenCommonTable;
 use self::refused_syntax::check_refused_syntax;
 use self::scope::Scope;
@@ -42,7 +46,7 @@ use self::settings::{bind_block_settings, check_syntax_settings};
 use self::whole_row::WholeRows;
 use crate::error::{Result, SqlError, bail};
 use crate::limits::{NESTING_DEPTH_MAX, RELATION_COUNT_MAX, create_nesting_error};
-use crate::parser::parse_tokens;
+use crate::parser::{parse_tokens, run_with_syntax_stack};
 use crate::plan::{Scalar, SortKey, Variable, VariableInfo};
 use crate::relation::{Block, Item, TableReference, VariableSet, Variables};
 use crate::scalar::ScalarExt;
@@ -74,9 +78,25 @@ pub(crate) fn bind_statement(
     }
     check_syntax_settings(tokens, &schema.settings)?;
     check_refused_syntax(tokens)?;
-    let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
+    run_with_syntax_stack(tokens, || {
+        let statement = parse_tokens(tokens, |parser| parser.parse_query())?;
+        let bind_in_order = |clause_order| bind_syntax_tree(schema, user_types, tokens, &statement, clause_order);
+        // PostgreSQL refuses `SELECT cardinality(:ids) ... WHERE id = ANY(:ids)`, which only the other order can type.
+        bind_in_order(ClauseOrder::Postgres).or_else(|_| bind_in_order(ClauseOrder::Evaluation))
+    })
+}
+
+fn bind_syntax_tree(
+    schema: &Schema,
+    user_types: &UserTypes,
+    tokens: &[TokenWithSpan],
+    statement: &ast::Query,
+    clause_order: ClauseOrder,
+) -> Result<BoundStatement> {
+    let cursor = Cursor::new(tokens);
     let mut binder = Binder::new(schema, user_types, collect_parameters(tokens)?, cursor.get_location());
-    binder.bind_query(&statement, Scope::ROOT)?;
+    binder.clause_order = clause_order;
+    binder.bind_query(statement, Scope::ROOT)?;
 
     let query_locations = binder.whole_rows.query_locations;
     let mut parameters = binder.variables.infos;
@@ -86,7 +106,7 @@ pub(crate) fn bind_statement(
     }
     let mut binder = Binder::new(schema, user_types, parameters, cursor.get_location());
     binder.whole_rows.query_locations = query_locations;
-    let mut query = binder.bind_query(&statement, Scope::ROOT)?;
+    let mut query = binder.bind_query(statement, Scope::ROOT)?;
     remove_markers(&mut query.block);
     bind_block_settings(&mut query.block, &mut binder.settings).map_err(attach_location(cursor.get_location()))?;
     binder.clock.extract_block_bounds(&mut query.block, &mut binder.variables);
@@ -119,12 +139,35 @@ pub(crate) fn evaluate_default(
     user_types: &UserTypes,
 ) -> Result<Option<Value>> {
     let location = Cursor::new(tokens).get_location();
-    let expression = parse_tokens(tokens, |parser| parser.parse_expr())?;
-    let schema = Schema::default();
-    let mut binder = Binder::new(&schema, user_types, Vec::new(), location);
-    let default = ExpressionBinder::new(&mut binder, Scope::ROOT, "DEFAULT").bind_expression(&expression);
-    let (Ok(default), None) = (default, binder.clock.now) else { return Ok(None) };
-    resolve_default(default, data_type).map(Some).map_err(attach_location(location))
+    run_with_syntax_stack(tokens, || {
+        let expression = match parse_tokens(tokens, |parser| parser.parse_expr()) {
+            Err(_) if is_delimited_expression(Cursor::new(tokens)) => return Ok(None),
+            result => result?,
+        };
+        let schema = Schema::default();
+        let mut binder = Binder::new(&schema, user_types, Vec::new(), location);
+        let default = ExpressionBinder::new(&mut binder, Scope::ROOT, "DEFAULT").bind_expression(&expression);
+        let (Ok(default), None) = (default, binder.clock.now) else { return Ok(None) };
+        let is_typed = default.data_type != DataType::Unknown;
+        match resolve_default(default, data_type) {
+            // PostgreSQL raises this error only when an insert uses the default.
+            Err(TypeError::InvalidLiteral(_)) if is_typed => Ok(None),
+            result => result.map(Some).map_err(attach_location(location)),
+        }
+    })
+}
+
+/// Returns whether the tokens are one parenthesized expression, call, array or `CASE`, possibly with a cast. `pg_dump`
+/// writes all syntax that the parser lacks in that form, whereas a missing comma after a default leaves further tokens.
+fn is_delimited_expression(mut cursor: Cursor<'_>) -> bool {
+    let is_start = |rest: Cursor<'_>| {
+        matches!(rest.peek_token(), Token::LParen | Token::LBracket) || rest.starts_with_any(&["case"])
+    };
+    if !is_start(cursor) && (cursor.read_name_parts().is_err() || !is_start(cursor)) {
+        return false;
+    }
+    cursor.read_expression_until(|_| true);
+    cursor.is_empty() || cursor.peek_token() == &Token::DoubleColon
 }
 
 /// Returns the parameters in order of first appearance, without types.
@@ -160,6 +203,11 @@ struct Binder<'a> {
     collations: CollationResolver<'a>,
     clock: ClockUses,
     whole_rows: WholeRows,
+    clause_order: ClauseOrder,
+    /// Types that apply at the end of the current query, unless another context has typed the parameter by then.
+    postponed_types: Vec<(Variable, DataType)>,
+    /// The column name of each scalar subquery, by its location.
+    subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
     non_null_variables: VariableSet,
     table_references: Vec<TableReference>,
@@ -185,6 +233,9 @@ impl<'a> Binder<'a> {
             collations: CollationResolver::new(&schema.collations),
             clock: ClockUses::default(),
             whole_rows: WholeRows::default(),
+            clause_order: ClauseOrder::Evaluation,
+            postponed_types: Vec::new(),
+            subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),

@@ -10,7 +10,8 @@ use super::subquery::as_subquery;
 use super::syntax::{as_special_call, flatten_chain, fold_number};
 use crate::error::{Result, abbreviate_text, bail};
 use crate::plan::Scalar;
-use crate::scalar;
+use crate::relation::{Item, VariableSet};
+use crate::scalar::{self, ScalarExt};
 
 impl ExpressionBinder<'_, '_> {
     pub(super) fn bind_operator(&mut self, expression: &Expr) -> Result<Scalar> {
@@ -104,7 +105,11 @@ impl ExpressionBinder<'_, '_> {
             bail!(self.binder.location, "IN needs at least one value");
         }
         let resolved = match <[Scalar; 1]>::try_from(self.bind_row(operand)?) {
-            Ok([operand]) => resolve_in_list(operand, self.bind_expressions(items)?),
+            Ok([operand]) => {
+                let items = self.bind_expressions(items)?;
+                let local_variables = self.list_local_variables();
+                resolve_in_list(operand, items, |item| !item.list_variables().is_disjoint(&local_variables))
+            }
             Err(fields) => {
                 let comparisons = items
                     .iter()
@@ -113,6 +118,33 @@ impl ExpressionBinder<'_, '_> {
             }
         };
         self.check_resolved(resolved)
+    }
+
+    /// Returns the columns of the current query level, and the results of the subqueries and calls so far that read them.
+    fn list_local_variables(&self) -> VariableSet {
+        let namespace = self.scope.namespace;
+        let columns = namespace.relations.iter().flat_map(|relation| &relation.columns).chain(&namespace.columns);
+        let mut variables: VariableSet = columns.map(|column| column.variable).collect();
+        let add_items = |variables: &mut VariableSet, items: &[Item]| {
+            for item in items {
+                if !item.list_free_variables().is_disjoint(variables) {
+                    variables.extend(item.list_outputs());
+                }
+            }
+        };
+        if let Some(aggregation) = &self.aggregation {
+            add_items(&mut variables, &aggregation.input.items);
+            for aggregate in &aggregation.aggregates {
+                if aggregate.list_scalars().any(|scalar| !scalar.list_variables().is_disjoint(&variables)) {
+                    variables.insert(aggregate.output);
+                }
+            }
+        }
+        if let Some(calls) = &self.window_calls {
+            variables.extend(calls.list_dependent_outputs(&variables));
+        }
+        add_items(&mut variables, &self.items);
+        variables
     }
 
     fn bind_quantified(&mut self, operand: &Expr, operator: &str, is_all: bool, right: &Expr) -> Result<Scalar> {

@@ -7,6 +7,7 @@ use sqlparser::ast::{
 use sqlparser::tokenizer::Location;
 
 use super::expression::ExpressionBinder;
+use super::parameter_types::ClauseOrder;
 use super::scope::{Scope, get_name};
 use super::select::find_output_column;
 use super::syntax::{locate_body, locate_expression, locate_query};
@@ -40,20 +41,36 @@ impl Binder<'_> {
             let common_tables = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
             let scope = scope.nest_common_tables(common_tables, query.with.as_ref().is_some_and(|with| with.recursive));
             let location = binder.location;
+            let postponed_count = binder.postponed_types.len();
+            if binder.clause_order == ClauseOrder::Postgres {
+                let relation_count = binder.relation_count;
+                binder.check_unused_common_tables(common_tables.iter(), scope)?;
+                binder.relation_count = relation_count;
+            }
             let bound = binder.bind_body(&query.body, get_order_by(query, location)?, scope)?;
             binder.location = location;
             let bound = binder.bind_limit(bound, query, scope)?;
             bound.columns.iter().for_each(|column| binder.collations.make_implicit(column.variable));
-            // An unused definition is still checked.
-            for table in common_tables.iter().rev() {
-                if !binder.used_common_tables.contains(&table.alias.name.span.start)
-                    && let Some((table, scope)) = scope.find_common_table(&get_name(&table.alias.name))
-                {
-                    binder.bind_common_table(table, scope)?;
-                }
-            }
+            binder.check_unused_common_tables(common_tables.iter().rev(), scope)?;
+            binder.apply_postponed_types(postponed_count);
             Ok(bound)
         })
+    }
+
+    /// Binds those of `tables` that were not bound so far.
+    fn check_unused_common_tables<'t>(
+        &mut self,
+        tables: impl Iterator<Item = &'t ast::Cte>,
+        scope: Scope<'_>,
+    ) -> Result<()> {
+        for table in tables {
+            if !self.used_common_tables.contains(&table.alias.name.span.start)
+                && let Some((table, scope)) = scope.find_common_table(&get_name(&table.alias.name))
+            {
+                self.bind_common_table(table, scope)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn bind_body(
@@ -228,8 +245,8 @@ impl Binder<'_> {
             }
             limit = Some(fetch.quantity.as_ref().unwrap_or(&one));
         }
-        let limit = limit.map(|limit| self.bind_row_count(limit, "LIMIT", scope)).transpose()?;
         let offset = offset.map(|offset| self.bind_row_count(offset, "OFFSET", scope)).transpose()?;
+        let limit = limit.map(|limit| self.bind_row_count(limit, "LIMIT", scope)).transpose()?;
         if limit.is_some() || offset.is_some() {
             let order = bound.order.clone().unwrap_or_default();
             bound.block = Item::TopK(TopK { input: bound.block, order, limit, offset }).into();

@@ -31,6 +31,16 @@ pub(super) fn check_refused_syntax(tokens: &[TokenWithSpan]) -> Result<()> {
             _ if is_any(0, "row preceding following") && is_any(1, "exclude") => {
                 (1, "EXCLUDE is not supported in a frame; subtract the excluded rows from the aggregate")
             }
+            Token::Number(..)
+                if matches!(get_token(1), Token::Word(word) if word.quote_style.is_none())
+                    && tokens[start].span.end == tokens[start + 1].span.start =>
+            {
+                (0, "a name directly follows this number; write the number in decimal, and a space before an alias")
+            }
+            previous if is_any(1, "current_role current_schema") && *previous != Token::Period && !is_any(0, "as") => (
+                1,
+                "this keyword reads the session, which is not supported; for a column of that name, add double quotes",
+            ),
             _ => continue,
         };
         bail!(tokens[start + offset].span.start, "{message}");

@@ -1,6 +1,6 @@
 //! Name resolution.
 
-use livejoin_data::Schema;
+use livejoin_data::{Schema, truncate_name};
 use sqlparser::ast::{Cte, Ident};
 
 use super::whole_row::RowSource;
@@ -10,7 +10,7 @@ use crate::plan::Variable;
 use crate::tokens::fold_identifier;
 
 pub(super) fn get_name(identifier: &Ident) -> String {
-    fold_identifier(&identifier.value, identifier.quote_style)
+    truncate_name(&fold_identifier(&identifier.value, identifier.quote_style)).to_owned()
 }
 
 #[derive(Clone)]

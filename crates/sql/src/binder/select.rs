@@ -12,9 +12,12 @@ use super::collation::find_uncollated_column;
 use super::expression::ExpressionBinder;
 use super::from::BoundFrom;
 use super::order::inherit_order;
+use super::parameter_types::ClauseOrder;
 use super::query::BoundQuery;
 use super::scope::{NamedColumn, Scope, get_name};
-use super::syntax::{derive_column_name, fold_number, list_name_parts, locate_expression, strip_parentheses};
+use super::syntax::{
+    derive_column_name, derive_result_name, fold_number, list_name_parts, locate_expression, strip_parentheses,
+};
 use super::window::WindowCalls;
 use crate::error::{Result, bail};
 use crate::plan::{Scalar, SortKey, Variable};
@@ -46,7 +49,8 @@ impl Binder<'_> {
         let group_by = check_select_clauses(select, location)?;
         let BoundFrom { mut block, namespace, order: input_order } = self.bind_from(&select.from, scope)?;
         let scope = scope.nest_namespace(&namespace);
-        if let Some(condition) = &select.selection {
+        let mut selection = select.selection.as_ref();
+        if let Some(condition) = selection.take_if(|_| self.clause_order == ClauseOrder::Evaluation) {
             self.bind_condition(condition, "WHERE", scope, &mut block)?;
         }
 
@@ -56,12 +60,17 @@ impl Binder<'_> {
         binder.window_calls = Some(WindowCalls::from_definitions(&select.named_window, location)?);
         let mut targets = binder.bind_select_list(&select.projection)?;
         let selected_count = targets.len();
-        let mut bind_key = |expression, clause| binder.bind_key(expression, clause, &mut targets, selected_count);
-        let sort_indexes: Vec<usize> =
-            order_by.iter().map(|it| bind_key(&it.expr, "ORDER BY")).collect::<Result<_>>()?;
+        if let Some((condition, aggregation)) = selection.zip(binder.aggregation.as_mut()) {
+            binder.binder.bind_condition(condition, "WHERE", scope, &mut aggregation.input)?;
+        }
+        let having = select.having.as_ref().map(|condition| binder.bind_having(condition)).transpose()?;
+        let bind_sort_key = |it: &OrderByExpr| binder.bind_key(&it.expr, "ORDER BY", &mut targets, selected_count);
+        let sort_indexes: Vec<usize> = order_by.iter().map(bind_sort_key).collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(expressions)) = &select.distinct { &expressions[..] } else { &[] };
-        let distinct_indexes: Vec<usize> =
-            distinct_on.iter().map(|it| bind_key(it, "DISTINCT ON")).collect::<Result<_>>()?;
+        let untyped_parameters = binder.binder.list_untyped_parameters();
+        let bind_distinct_key = |it: &Expr| binder.bind_key(it, "DISTINCT ON", &mut targets, selected_count);
+        let distinct_indexes: Vec<usize> = distinct_on.iter().map(bind_distinct_key).collect::<Result<_>>()?;
+        binder.binder.postpone_parameter_types(untyped_parameters);
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         if let Some(target) = targets.get(selected_count).filter(|_| is_distinct) {
             bail!(target.location, "for SELECT DISTINCT, ORDER BY expressions must appear in the select list");
@@ -69,10 +78,7 @@ impl Binder<'_> {
         let mut window_calls = binder.finish_window_calls()?;
         let first_operand = targets.len();
         targets.append(&mut window_calls.operands);
-        if let Some(condition) = &select.having {
-            let value = binder.bind_boolean(condition, "HAVING")?;
-            targets.push(binder.finish_target(condition, String::new(), value));
-        }
+        targets.extend(having);
         let aggregation = binder.aggregation.take().expect("binding an aggregate restores the aggregation");
 
         let mut block = if group_by.is_empty() && aggregation.aggregates.is_empty() && select.having.is_none() {
@@ -208,12 +214,19 @@ impl ExpressionBinder<'_, '_> {
         Target { name, value, items, subquery_syntax, location }
     }
 
+    fn bind_having(&mut self, condition: &Expr) -> Result<Target> {
+        let window_calls = self.window_calls.take();
+        let value = self.bind_boolean(condition, "HAVING")?;
+        self.window_calls = window_calls;
+        Ok(self.finish_target(condition, String::new(), value))
+    }
+
     fn bind_select_list(&mut self, projection: &[SelectItem]) -> Result<Vec<Target>> {
         let mut targets = Vec::new();
         for item in projection {
-            let (expression, name) = match item {
-                SelectItem::UnnamedExpr(expression) => (expression, derive_column_name(expression)),
-                SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => (expr, get_name(alias)),
+            let (expression, alias) = match item {
+                SelectItem::UnnamedExpr(expression) => (expression, None),
+                SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => (expr, Some(alias)),
                 SelectItem::Wildcard(options) => {
                     targets.extend(self.expand_wildcard(&self.scope.namespace.columns, options)?);
                     continue;
@@ -229,6 +242,7 @@ impl ExpressionBinder<'_, '_> {
                 _ => bail!(self.binder.location, "the select list has an item that is not an expression with an alias"),
             };
             let value = self.bind_expression(expression)?;
+            let name = alias.map_or_else(|| derive_result_name(expression, &self.binder.subquery_names), get_name);
             targets.push(self.finish_target(expression, name, value));
         }
         Ok(targets)

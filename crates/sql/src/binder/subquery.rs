@@ -7,7 +7,7 @@ use super::expression::ExpressionBinder;
 use super::operator::compare_rows;
 use super::query::BoundQuery;
 use super::scope::Scope;
-use super::syntax::{flatten_chain, strip_parentheses};
+use super::syntax::{flatten_chain, locate_query, strip_parentheses};
 use super::{Binder, attach_location};
 use crate::error::{Result, bail};
 use crate::plan::{Aggregate, Scalar, Variable};
@@ -67,7 +67,7 @@ impl ExpressionBinder<'_, '_> {
             _ => return Ok(false),
         };
         self.binder.location = self.get_location(conjunct);
-        let operands = operand.map(|operand| self.bind_row(operand)).transpose()?;
+        let operands = operand.map(|operand| self.bind_left_operand(operand)).transpose()?;
         let block = match operands {
             Some(operands) => {
                 let mut query = self.binder.bind_query(query, self.scope)?;
@@ -103,8 +103,10 @@ impl ExpressionBinder<'_, '_> {
     }
 
     pub(super) fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Scalar> {
+        let location = locate_query(query);
         let query = self.binder.bind_query(query, self.scope)?;
         let column = self.get_only_column(&query)?;
+        self.binder.subquery_names.extend(location.map(|location| (location, query.columns[0].name.clone())));
         self.add_subquery(Item::MaxOneRow(query.block).into());
         Ok(self.binder.variables.build_reference(column))
     }
@@ -141,7 +143,7 @@ impl ExpressionBinder<'_, '_> {
         if is_all && operator == "<>" {
             return self.bind_quantified_subquery(operand, "=", false, query).map(Scalar::new_not);
         }
-        let operands = self.bind_row(operand)?;
+        let operands = self.bind_left_operand(operand)?;
         // Unlike `value` below, it keeps a widening cast, which may be a grouped expression.
         let is_operand_null = Scalar::new_or(operands.iter().cloned().map(Scalar::new_is_null).collect());
         let mut bound = self.binder.bind_query(query, self.scope)?;
@@ -169,6 +171,14 @@ impl ExpressionBinder<'_, '_> {
         let [has_row, has_null] = self.test_rows(bound.block, [None, Some(Scalar::new_is_null(column))]);
         let has_unknown = Scalar::new_or(vec![has_null, Scalar::new_and(vec![has_row, is_operand_null])]);
         Ok(combine_outcomes(has_match, has_unknown))
+    }
+
+    /// Binds the row before `IN`, `ANY` or `ALL` of a subquery.
+    fn bind_left_operand(&mut self, operand: &Expr) -> Result<Vec<Scalar>> {
+        let untyped_parameters = self.binder.list_untyped_parameters();
+        let fields = self.bind_row(operand)?;
+        self.binder.postpone_parameter_types(untyped_parameters);
+        Ok(fields)
     }
 
     fn compare_with_columns(&mut self, operator: &str, operands: Vec<Scalar>, query: &BoundQuery) -> Result<Scalar> {

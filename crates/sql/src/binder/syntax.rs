@@ -2,12 +2,16 @@
 //!
 //! The parser builds a chain such as `a + b + c` as a tree of unlimited depth, so these functions do not recurse on it.
 
+use std::collections::BTreeMap;
+
+use livejoin_data::DataType;
 use sqlparser::ast::{self, BinaryOperator, Expr, Ident, ObjectName, SetExpr, TrimWhereField};
 use sqlparser::tokenizer::Location;
 
 use super::scope::get_name;
 use crate::error::{Result, bail};
 use crate::tokens::join_name;
+use crate::type_name::{UserTypes, parse_type_name};
 
 pub(super) fn list_name_parts(name: &ObjectName) -> impl Iterator<Item = &Ident> {
     name.0.iter().filter_map(|part| part.as_ident())
@@ -151,8 +155,14 @@ fn get_first_branch(mut body: &SetExpr) -> &SetExpr {
     }
 }
 
-/// Returns the name that PostgreSQL gives to a selected expression without an alias.
-pub(super) fn derive_column_name(mut expression: &Expr) -> String {
+/// Returns the name of an intermediate column, for display.
+pub(super) fn derive_column_name(expression: &Expr) -> String {
+    derive_result_name(expression, &BTreeMap::new())
+}
+
+/// Returns the name that PostgreSQL gives to a selected expression without an alias. `subquery_names` has the column name
+/// of each scalar subquery by its location.
+pub(super) fn derive_result_name(mut expression: &Expr, subquery_names: &BTreeMap<Location, String>) -> String {
     // A cast or a CASE supplies the name only if its operand has none.
     let mut fallback = None;
     loop {
@@ -184,14 +194,9 @@ pub(super) fn derive_column_name(mut expression: &Expr) -> String {
                 expression = operand;
                 continue;
             }
-            Expr::Subquery(query) => match get_first_branch(&query.body) {
-                SetExpr::Select(select) => match select.projection.first() {
-                    Some(ast::SelectItem::ExprWithAlias { alias, .. }) => return get_name(alias),
-                    Some(ast::SelectItem::UnnamedExpr(expression)) => return derive_column_name(expression),
-                    _ => "?column?",
-                },
-                _ => "column1",
-            },
+            Expr::Subquery(query) => {
+                locate_query(query).and_then(|it| subquery_names.get(&it)).map_or("subquery", |it| it)
+            }
             Expr::Exists { negated: false, .. } => "exists",
             Expr::Array(_) => "array",
             Expr::Extract { .. } => "extract",
@@ -228,21 +233,29 @@ pub(super) fn get_trim_function(side: Option<&TrimWhereField>) -> &'static str {
     }
 }
 
-fn get_internal_type_name(data_type: &ast::DataType) -> String {
-    let text = data_type.to_string().to_ascii_lowercase();
-    let name = text.split(['(', '[']).next().unwrap_or_default();
-    match name.rsplit('.').next().unwrap_or_default().trim_matches('"') {
-        _ if text.contains("with time zone") => "timestamptz",
-        "boolean" => "bool",
-        "smallint" => "int2",
-        "int" | "integer" => "int4",
-        "bigint" => "int8",
-        "real" => "float4",
-        "float" | "double precision" => "float8",
-        "decimal" => "numeric",
-        "character varying" => "varchar",
-        "timestamp without time zone" => "timestamp",
-        name => name,
+/// Returns the name in `pg_type` of a type, or of its element type.
+fn get_internal_type_name(mut data_type: &ast::DataType) -> String {
+    while let ast::DataType::Array(
+        ast::ArrayElemTypeDef::SquareBracket(element_type, _) | ast::ArrayElemTypeDef::Qualified(element_type, _),
+    ) = data_type
+    {
+        data_type = element_type;
+    }
+    let built_in_type = parse_type_name(&data_type.to_string(), &UserTypes::new());
+    match (built_in_type, data_type) {
+        (_, ast::DataType::Custom(name, _)) => return list_name_parts(name).last().map(get_name).unwrap_or_default(),
+        (Ok(DataType::Boolean), _) => "bool",
+        (Ok(DataType::SmallInt), _) => "int2",
+        (Ok(DataType::Integer), _) => "int4",
+        (Ok(DataType::BigInt), _) => "int8",
+        (Ok(DataType::Real), _) => "float4",
+        (Ok(DataType::Double), _) => "float8",
+        (Ok(DataType::Varchar(_)), _) => "varchar",
+        (Ok(DataType::Timestamp(_)), _) => "timestamp",
+        (Ok(DataType::TimestampTz(_)), _) => "timestamptz",
+        (Ok(other), _) => return other.strip_modifiers().to_string(),
+        // An enum whose name is a type of another SQL dialect.
+        (Err(_), _) => return data_type.to_string().to_ascii_lowercase(),
     }
     .to_owned()
 }

@@ -77,6 +77,16 @@ impl WindowCalls {
         self.windows.iter().flat_map(Window::list_outputs).collect()
     }
 
+    /// Returns the outputs of the calls whose arguments read one of `variables`.
+    pub fn list_dependent_outputs(&self, variables: &VariableSet) -> VariableSet {
+        let operands = self.placeholders.iter().zip(&self.operands);
+        let dependent_operands = operands.filter(|(_, operand)| !operand.value.list_variables().is_disjoint(variables));
+        let placeholders: VariableSet = dependent_operands.map(|(placeholder, _)| *placeholder).collect();
+        let is_dependent =
+            |call: &&WindowCall| call.function.list_operands().iter().any(|it| placeholders.contains(it));
+        self.windows.iter().flat_map(|window| &window.calls).filter(is_dependent).map(|call| call.output).collect()
+    }
+
     fn find_definition(&self, identifier: &Ident) -> Result<&WindowSpec> {
         let name = get_name(identifier);
         match self.definitions.iter().find(|(other, _)| *other == name) {
@@ -196,6 +206,7 @@ impl OperandBinder<'_, '_, '_> {
     /// Returns a window without calls.
     fn bind_keys(&mut self, specification: &WindowSpec) -> Result<Window> {
         let mut window = Window { partition: Vec::new(), order: Vec::new(), calls: Vec::new(), limit: None };
+        let untyped_parameters = self.binder.binder.list_untyped_parameters();
         for expression in &specification.partition_by {
             let column = self.bind_operand(expression)?;
             self.binder.binder.check_comparable(column, "PARTITION BY", self.binder.get_location(expression))?;
@@ -206,6 +217,7 @@ impl OperandBinder<'_, '_, '_> {
             let location = self.binder.get_location(&element.expr);
             window.order.push(self.binder.binder.build_sort_key(element, column, location)?);
         }
+        self.binder.binder.postpone_parameter_types(untyped_parameters);
         Ok(window)
     }
 
