@@ -1,6 +1,6 @@
 # L3: a rename in a deploy loses the stored values
 
-**Found by** a model that reviewed the documents' exceptions, and reproduced by an independent model.
+**Found by** a model that reproduced the admitted and suspected bugs.
 
 **Symptom.** After a deploy that renamed a column or a table, its values were gone, and `check --previous-app` had printed no warning.
 

@@ -1,6 +1,6 @@
 # L7: a reused idempotency key drops a write
 
-**Found by** a model that reviewed the documents' exceptions, and reproduced by an independent model.
+**Found by** a model that reproduced the admitted and suspected bugs.
 
 **Symptom.** A transaction with the key of another one got 200 and that one's version, and wrote nothing.
 

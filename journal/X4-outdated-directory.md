@@ -1,6 +1,6 @@
 # X4: a writer with older queries removes a deployed guard
 
-**Found by** a model that reviewed the code, and reproduced by an independent model.
+**Found by** a model that reproduced the admitted and suspected bugs.
 
 **Symptom.** A primary restarted with its unchanged copy of an older release, or a PostgreSQL source with older queries took over.
 It deployed those queries, and a user whom the guard had refused could read the rows.

@@ -99,6 +99,10 @@ impl BackupReader {
         Ok((reader, header))
     }
 
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
     /// Returns `None` at the end of a complete backup.
     pub fn read_chunk(&mut self) -> anyhow::Result<Option<Chunk>> {
         match self.read_frame()? {

@@ -1,14 +1,16 @@
 //! `livejoin restore`: writes a backup into an empty log, as its first writer.
 //!
-//! The records are the backup's forks, a fork from its version to a new timeline, the rows, and last the application.
+//! The records are an empty commit, the backup's forks, a fork from its version to a new timeline, the rows, and last the
+//! application.
 //!
+//! - The empty commit precedes the verification of the file. Primaries refuse a log that ends there, and a restore accepts it.
 //! - Nothing is served without an application, so no client sees a partial restore.
 //! - The application's record expires all earlier versions, so no rewind reaches a partial restore.
 //! - The new timeline is above those of the lost log, so versions keep increasing.
 //! - The forks tell which versions of the lost log survive, so a client that waits for a lost commit is told so.
 //! - The log has a new identity, so every resume token is answered by a reset.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
@@ -17,19 +19,22 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, ChangeReader};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
-use livejoin_protocol::record::RecordPoint;
+use livejoin_protocol::record::{LogId, LogState};
 use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, WriterConfig, WriterEvent};
 
 use crate::client::{Job, StateJob, Step, create_reader, run_job};
-use crate::file::{BackupReader, Header};
+use crate::file::BackupReader;
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 const UNCOMMITTED_BYTES_MAX: usize = 16 << 20;
 
 /// Bounds the time between two polls of the writer, which sends the heartbeats of its lease.
 const POLL_BYTES_MAX: usize = 2 << 20;
+
+/// The version of the empty commit that marks the log.
+const MARKER_VERSION: Version = Version::new(1, 1);
 
 #[derive(Debug, clap::Args)]
 pub struct RestoreOptions {
@@ -50,8 +55,9 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
     let (file, header) = BackupReader::open_file(&options.input).with_context(describe_file)?;
     let backup_version = header.version;
     let timeline = choose_timeline(options.timeline, backup_version)?;
-    verify_file(&options.input).with_context(describe_file)?;
-    require_empty_log(run_job(&options.client, StateJob(create_reader(&options.client))).await?.head)?;
+    let (unverified_file, _) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+    let state = run_job(&options.client, StateJob(create_reader(&options.client))).await?;
+    require_empty_log(&state)?;
 
     let mut writer = LogWriter::new(WriterConfig {
         name: format!("restore-{:016x}", rand::random::<u64>()),
@@ -61,14 +67,21 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
     });
     writer.set_candidate(true);
     let forks = [header.timelines.get_forks(), &[Version::new(timeline, backup_version.position)]].concat();
-    let version =
-        run_job(&options.client, RestoreJob { writer, file, forks, application: Some(header.application) }).await?;
+    let job = RestoreJob {
+        writer,
+        log_id: state.log_id,
+        unverified_file: Some(unverified_file),
+        file,
+        forks,
+        application: Some(header.application),
+    };
+    let version = run_job(&options.client, job).await?;
     println!("Restored version {backup_version} as {version} in {:.1?}.", started_at.elapsed());
     Ok(())
 }
 
-/// The Unix time exceeds every earlier timeline, also after an earlier restore, unless a log averaged more than one
-/// rewind per second.
+/// With a correct clock, the Unix time exceeds every earlier timeline, also after an earlier restore. A gateway that has
+/// served a higher one has the log forked again.
 fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::Result<u32> {
     let timeline = match requested {
         Some(timeline) => timeline,
@@ -81,17 +94,10 @@ fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::R
     Ok(timeline)
 }
 
-/// Reads the whole file, so that a corrupt one leaves the log empty.
-fn verify_file(path: &Path) -> anyhow::Result<()> {
-    let (mut file, Header { application, .. }) = BackupReader::open_file(path)?;
-    Application::decode(&application).context("this release cannot decode its application")?;
-    while file.read_chunk()?.is_some() {}
-    Ok(())
-}
-
-fn require_empty_log(head: RecordPoint) -> anyhow::Result<()> {
+fn require_empty_log(LogState { head, application, .. }: &LogState) -> anyhow::Result<()> {
+    let has_only_marker = head.index == 1 && head.version == MARKER_VERSION && application.is_none();
     ensure!(
-        head.index == 0,
+        head.index == 0 || has_only_marker,
         "the log is not empty: it is at version {}. Stop all primaries, and start the log servers with empty directories",
         head.version
     );
@@ -100,6 +106,9 @@ fn require_empty_log(head: RecordPoint) -> anyhow::Result<()> {
 
 struct RestoreJob {
     writer: LogWriter,
+    log_id: LogId,
+    /// A second reader of the file, until it has reached the end.
+    unverified_file: Option<BackupReader>,
     file: BackupReader,
     forks: Vec<Version>,
     /// `None` once it has been added, as the last record.
@@ -107,6 +116,24 @@ struct RestoreJob {
 }
 
 impl RestoreJob {
+    /// Marks the log, and then verifies the next part of the file. Returns whether more can be done at once.
+    fn continue_verification(&mut self) -> anyhow::Result<bool> {
+        if self.writer.get_version() < MARKER_VERSION {
+            self.writer.add_commit(MARKER_VERSION.position);
+        }
+        let Some(file) = self.unverified_file.as_mut().filter(|_| self.writer.is_flushed()) else { return Ok(false) };
+        let end_offset = file.get_offset() + POLL_BYTES_MAX as u64;
+        while file.get_offset() < end_offset {
+            if file.read_chunk()?.is_none() {
+                let application = self.application.as_ref().expect("the application is added last");
+                Application::decode(application).context("this release cannot decode its application")?;
+                self.unverified_file = None;
+                break;
+            }
+        }
+        Ok(true)
+    }
+
     fn add_forks(&mut self, environment: &dyn Environment) {
         for fork in std::mem::take(&mut self.forks) {
             if fork.position > self.writer.get_version().position {
@@ -154,9 +181,10 @@ impl Job for RestoreJob {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> anyhow::Result<Step<Version>> {
+        self.writer.set_log_id(environment, self.log_id);
         while let Some(event) = self.writer.poll_event() {
             match event {
-                WriterEvent::EpochGranted(state) => require_empty_log(state.head)?,
+                WriterEvent::EpochGranted(state) => require_empty_log(&state)?,
                 WriterEvent::Fenced(_) => {
                     bail!("another writer took over. Stop all primaries, empty the log, and repeat")
                 }
@@ -169,15 +197,19 @@ impl Job for RestoreJob {
         if self.writer.get_epoch().is_none() {
             return Ok(Step::Pending { progress: 0, deadline: self.writer.poll(environment) });
         }
-        self.add_forks(environment);
-        let has_more_work = self.add_rows(environment)?;
+        let has_more_work = if self.unverified_file.is_some() {
+            self.continue_verification().context("cannot use the backup of --input")?
+        } else {
+            self.add_forks(environment);
+            self.add_rows(environment)?
+        };
         let head = self.writer.get_committed_state().head;
         if self.application.is_none() && self.writer.is_flushed() {
             return Ok(Step::Finished(head.version));
         }
         let deadline = self.writer.poll(environment);
         Ok(Step::Pending {
-            progress: head.index,
+            progress: self.unverified_file.as_ref().map_or(head.index, BackupReader::get_offset),
             deadline: if has_more_work { environment.get_time() } else { deadline },
         })
     }

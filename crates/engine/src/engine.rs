@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node, Placement};
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
+use livejoin_progress::Version;
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
@@ -138,6 +139,15 @@ impl Engine {
                 let has_memory = self.memory.pressure == MemoryPressure::Normal;
                 if let Some(replica) = self.replica.as_mut().filter(|replica| has_memory && replica.can_load()) {
                     replica.lease_partition(&mut self.reader, partition, environment.get_time());
+                }
+            }
+            ViewRequest::AnnounceTimeline { log_tag, timeline } => {
+                // A log on its first timeline is a new database, whose versions start over.
+                let head_timeline = self.reader.get_log_state().map_or(0, |state| state.head.version.timeline);
+                if self.replica.as_ref().is_some_and(|replica| replica.log_tag != log_tag)
+                    && (Version::INITIAL.timeline + 1..=timeline).contains(&head_timeline)
+                {
+                    self.reader.request_fork(environment, timeline);
                 }
             }
             ViewRequest::VerifyVersion { log_tag, version } => {
@@ -330,6 +340,8 @@ impl Engine {
             version: state.head.version,
             timelines: state.timelines.clone(),
             application: state.application.clone().expect("a replica has an application"),
+            is_following_log: reader.get_current_feed().is_some(),
+            has_writer: reader.get_attestation(now).is_some(),
         };
         let contact = LogContact {
             is_following_log: reader.get_current_feed().is_some(),

@@ -145,7 +145,14 @@ fn start_driver(metrics: &GatewayMetrics) -> Driver {
     let member = Member { name: "e".into(), machine: "m".into(), address: "a".into(), state: MemberState::Ready };
     driver.gateway.handle_members(&mut driver.network, &[member]);
     driver.gateway.poll(&mut driver.network);
-    let context = LogContext { log_tag: 0, version: driver.version, timelines: Default::default(), application };
+    let context = LogContext {
+        log_tag: 0,
+        version: driver.version,
+        timelines: Default::default(),
+        application,
+        is_following_log: true,
+        has_writer: true,
+    };
     driver.send_response(ViewResponse::Context(context));
     driver
 }

@@ -17,6 +17,7 @@ use crate::catalog::Catalog;
 use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, Services};
 use crate::freshness::{Freshness, LAG_THRESHOLD};
 use crate::isolation::Isolation;
+use crate::log_succession::LogSuccession;
 use crate::merge::MergeCache;
 use crate::staleness_report::StalenessReport;
 use crate::subjects::CHARGED_BYTES_MIN;
@@ -55,6 +56,7 @@ pub struct Gateway<Transport> {
     transport: Transport,
     services: Services,
     context: Option<LogContext>,
+    log_succession: LogSuccession,
     connections: SlotMap<ConnectionId, Connection>,
     /// The WebSockets that await `hello`, the oldest first. Those that no longer do are removed only from the front.
     anonymous_connections: VecDeque<ConnectionId>,
@@ -105,6 +107,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             transport,
             services,
             context: None,
+            log_succession: LogSuccession::default(),
             connections: SlotMap::default(),
             anonymous_connections: VecDeque::new(),
             queued_connections: VecDeque::new(),
@@ -283,9 +286,14 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     fn handle_context(&mut self, environment: &mut dyn Environment, link: LinkId, context: LogContext) {
         self.read_clocks(environment);
-        if self.context.as_ref().is_some_and(|current| current.log_tag != context.log_tag) {
-            if self.services.upstream.is_log_followed(self.services.now) {
-                tracing::warn!("an engine follows another log than the engines in use");
+        if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
+            let outcome = if self.services.upstream.is_log_followed(self.services.now) {
+                Err("other engines still follow the log in use")
+            } else {
+                self.log_succession.switch_log(current, &context)
+            };
+            if let Err(cause) = outcome {
+                tracing::warn!("an engine follows another log, and is not used: {cause}");
                 return self.services.upstream.abandon_link(environment, link);
             }
             // Versions increase on a connection, so only a new one can start over in another log.

@@ -11,6 +11,7 @@ mod connection;
 mod freshness;
 mod gateway;
 mod isolation;
+mod log_succession;
 mod merge;
 mod metrics;
 mod output;

@@ -113,6 +113,7 @@ impl LogServer {
                 feeds.follow_streams(key, streams);
                 feeds.acknowledge_follow(environment, key, request_id);
             }
+            ReaderRequest::HoldRetention { index } => self.retention.hold_record(index, environment.get_time()),
             ReaderRequest::AwaitVersion { version } => feeds.await_version(key, version),
             ReaderRequest::Unfollow { streams } => feeds.remove_streams(key, streams),
             ReaderRequest::PushParts { streams, after_index } => feeds.push_streams(key, streams, after_index),

@@ -73,6 +73,11 @@ impl Executor {
         self.suspended.is_some()
     }
 
+    /// Must be called at the start of each poll.
+    pub fn observe_commits(&mut self, committed_version: Version, now: Instant) {
+        self.buckets.observe_commits(committed_version, now);
+    }
+
     pub fn execute_transaction(
         &mut self,
         context: &mut Context<'_>,
@@ -138,7 +143,7 @@ impl Executor {
 
     fn update_idempotency_keys(&mut self, context: &mut Context<'_>, idempotency_key: Option<IdempotentRequest>) {
         if let Some(request) = idempotency_key {
-            let stream = self.buckets.choose_stream(context.store, context.now);
+            let stream = self.buckets.choose_stream(context.store, context.writer.get_version(), context.now);
             self.version_row.clear();
             request.append_row(&mut self.version_row, context.writer.get_version());
             let change = NetChange { stream, key: &request.key.0, row: Some(&self.version_row), compressed_row: None };

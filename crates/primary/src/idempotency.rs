@@ -4,9 +4,10 @@
 //! one stream (a bucket), and each commit deletes a few keys of one expired bucket, so a commit record names about two
 //! streams more.
 //!
-//! Age is measured on the monotonic clock, from the last write to a bucket or from this primary's activation. A clock
-//! jump or a failover can therefore only extend the life of a key.
+//! Age is measured on the monotonic clock, from the commit of the last write to a bucket or from this primary's activation.
+//! A clock jump, an outage of the log or a failover can therefore only extend the life of a key.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use livejoin_data::{Datum, PartitionId, Row, StreamId, append_datum};
@@ -19,7 +20,7 @@ use crate::error::check_limit;
 
 const KEY_BYTES_MAX: usize = 256;
 
-/// The promised 5 minutes, and a margin for the time between a commit's execution and its response.
+/// The promised 5 minutes, and a margin for the time between a commit and its response.
 const RETENTION: Duration = Duration::from_secs(330);
 
 const BUCKET_DURATION: Duration = Duration::from_secs(2);
@@ -76,6 +77,8 @@ impl IdempotentRequest {
 pub(crate) struct Buckets {
     /// Indexed by partition.
     last_write_times: Vec<Instant>,
+    /// By bucket: the version of its last write, until that is committed.
+    uncommitted_versions: BTreeMap<usize, Version>,
     current_bucket: usize,
     next_rotation_at: Instant,
     /// Keys that were in an expired bucket when it was scanned.
@@ -87,6 +90,7 @@ impl Buckets {
     pub fn new(now: Instant) -> Self {
         Self {
             last_write_times: vec![now; SYSTEM_PARTITION_COUNT as usize],
+            uncommitted_versions: BTreeMap::new(),
             current_bucket: 0,
             next_rotation_at: now,
             expired_keys: Vec::new(),
@@ -94,15 +98,25 @@ impl Buckets {
         }
     }
 
-    /// Returns the stream for a new key. Rotates only to an empty bucket, since a write postpones a bucket's expiry.
-    pub fn choose_stream(&mut self, store: &RowStore, now: Instant) -> StreamId {
+    /// Returns the stream for the key of the commit at `version`.
+    /// Rotates only to an empty bucket, since a write postpones a bucket's expiry.
+    pub fn choose_stream(&mut self, store: &RowStore, version: Version, now: Instant) -> StreamId {
         if now >= self.next_rotation_at {
             self.next_rotation_at = now + BUCKET_DURATION;
             let is_empty = |&bucket: &usize| store.iterate_keys(get_stream(bucket)).next().is_none();
             self.current_bucket = (0..self.last_write_times.len()).find(is_empty).unwrap_or(self.current_bucket);
         }
         self.last_write_times[self.current_bucket] = now;
+        self.uncommitted_versions.insert(self.current_bucket, version);
         get_stream(self.current_bucket)
+    }
+
+    /// Restarts the age of each bucket that had an uncommitted write. Must precede `take_expired_key` at each `now`.
+    pub fn observe_commits(&mut self, committed_version: Version, now: Instant) {
+        self.uncommitted_versions.retain(|bucket, version| {
+            self.last_write_times[*bucket] = now;
+            *version > committed_version
+        });
     }
 
     /// Returns a stored key that may be deleted, with its stream.

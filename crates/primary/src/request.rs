@@ -1,5 +1,7 @@
 //! The requests and responses of the primary's state machine.
 
+use std::num::NonZeroU64;
+
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
 
@@ -18,6 +20,8 @@ pub enum Request {
     Rewind { timeline: u32, position: u64 },
     /// Discards the newest `lag` positions, and then steps down so that a standby takes over.
     Failover { lag: u64 },
+    /// As `Failover`, but discards nothing if a request with `idempotency_key` has already done so.
+    IdempotentFailover { lag: NonZeroU64, idempotency_key: Vec<u8> },
 }
 
 /// Restricts when the transactions of a pipelined connection may be applied.

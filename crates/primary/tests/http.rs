@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use futures_util::{SinkExt, StreamExt};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
@@ -121,4 +123,57 @@ async fn answer_pipelined_transactions_in_order_until_a_rewind() {
     socket.send(Message::text(create_insert(1).to_string())).await.unwrap();
     assert_eq!(receive_json(&mut socket).await["results"][0]["error"]["code"], "timeline_not_current");
     assert!(socket.next().await.unwrap().unwrap().is_close());
+}
+
+/// Repeats the request while the primary is unavailable.
+async fn request_failover(primary: &TestPrimary, key: &str, lag: u64) -> (u16, Value) {
+    loop {
+        let request = primary.create_post("admin/failover").bearer_auth(SECRET).header("Idempotency-Key", key);
+        match send_request(request.json(&json!({"lag": lag}))).await {
+            (503, _) => tokio::time::sleep(Duration::from_millis(20)).await,
+            answer => return answer,
+        }
+    }
+}
+
+#[tokio::test]
+async fn discard_commits_once_for_a_repeated_failover() {
+    let primary = TestPrimary::start(1, "").await;
+    for id in 0..5 {
+        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
+    }
+    assert_eq!(request_failover(&primary, "a", 2).await, (200, json!([2, 3])));
+    assert_eq!(request_failover(&primary, "a", 2).await, (200, json!([2, 3])));
+    assert_eq!(request_failover(&primary, "a", 1).await, (409, json!("idempotency_key_reused")));
+    assert_eq!(request_failover(&primary, "b", 1).await, (200, json!([3, 2])));
+    assert_eq!(request_failover(&primary, "a", 2).await, (200, json!([2, 3])));
+}
+
+/// Returns once the primary reads the body, which never ends.
+async fn start_upload(primary: &TestPrimary, length_header: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
+    let head = format!(
+        "POST /v1/load HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\n{length_header}\r\nExpect: 100-continue\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut response = [0; 25];
+    stream.read_exact(&mut response).await.unwrap();
+    assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream
+}
+
+#[tokio::test]
+async fn commit_beside_stalled_uploads_and_end_them() {
+    let primary = TestPrimary::start(1, "").await;
+    let check_uploads = async {
+        let mut streams = Vec::new();
+        for length_header in ["Transfer-Encoding: chunked", "Content-Length: 16000000"].repeat(40) {
+            streams.push(start_upload(&primary, length_header).await);
+        }
+        assert_eq!(post_json(&primary, "transactions", create_insert(1)).await.0, 200);
+        let mut status_line = [0; 12];
+        streams[0].read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 503");
+    };
+    tokio::time::timeout(Duration::from_secs(40), check_uploads).await.unwrap();
 }

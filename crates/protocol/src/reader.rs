@@ -12,10 +12,12 @@ use livejoin_progress::{EpochHistory, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
-use crate::record::{LogId, LogState, Part, PartId, RecordBody, RecordPoint};
+use crate::record::{LogId, LogIdentity, LogState, Part, PartId, RecordBody, RecordPoint};
 
 /// A server sends a `ReaderResponse::Batch` at least this often on every link on which it has received a request.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+pub const RETENTION_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReaderRequest {
@@ -57,6 +59,9 @@ pub enum ReaderRequest {
     CancelLoad { request_id: u64 },
     /// Asks for the feed's progress without pacing, until it has reached `version`.
     AwaitVersion { version: Version },
+    /// Keeps the version of the record at `index` from expiring for `RETENTION_HOLD_DURATION`. Only the leader expires
+    /// versions, so it is sent to every server. Not answered.
+    HoldRetention { index: u64 },
 }
 
 /// The version at which a reader holds a stream.
@@ -111,6 +116,8 @@ pub enum ReaderResponse {
     /// The server has so many readers that it delays this feed's progress, unless a record names a followed stream or
     /// `AwaitVersion` asks for it. Sent once per feed.
     ProgressPaced,
+    /// Sent once per link, as soon as the server has a log.
+    Identity(LogIdentity),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

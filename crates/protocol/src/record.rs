@@ -18,6 +18,20 @@ pub const REPLICA_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogId(pub [u8; 16]);
 
+/// Which log a server holds. It precedes the server's other answers about that log on a link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogIdentity {
+    pub log_id: LogId,
+    /// The addresses that the server was started with.
+    pub servers: Vec<Address>,
+}
+
+/// Returns whether enough of a node's `server_count` log servers report one log for the node to switch to it. A single
+/// server does not suffice, since it may have been started with a wrong list of servers.
+pub fn is_log_corroborated(report_count: usize, server_count: usize) -> bool {
+    report_count > server_count.min(REPLICA_COUNT) / 2
+}
+
 /// The end of a commit record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordPoint {

@@ -58,6 +58,8 @@ pub enum ViewRequest {
     /// Names a version that another engine has reported, and which the log may have lost since. If the log does not
     /// reach it, the engine asks for a fork. Answered by `Context` once the engine is at or above `version`.
     VerifyVersion { log_tag: u32, version: Version },
+    /// Names the timeline of a log that the gateway has served. An engine of a restored log asks for a fork above it.
+    AnnounceTimeline { log_tag: u32, timeline: u32 },
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -116,6 +118,10 @@ pub struct LogContext {
     pub version: Version,
     pub timelines: TimelineHistory,
     pub application: Bytes,
+    /// Whether the engine was in contact with the log's quorum when it sent this.
+    pub is_following_log: bool,
+    /// Whether it also had a recent attestation of the log's writer.
+    pub has_writer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

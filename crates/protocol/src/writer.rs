@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attestation::Attestation;
 use crate::part_batch::PartBatch;
-use crate::record::{LogState, Record, RecordPoint};
+use crate::record::{LogId, LogIdentity, LogState, Record, RecordPoint};
 
 /// The active writer sends `Heartbeat` to every log server this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,7 +59,10 @@ pub enum WriterRequest {
     /// Requires `LogTopology::is_fully_replicated`.
     AppendWithParts { record: Record, parts: PartBatch },
     /// Renews the lease of `epoch` while its writer is busy with one long step. It has a link of its own, and no answer.
-    RenewLease { epoch: u64 },
+    RenewLease { log_id: LogId, epoch: u64 },
+    /// Names the log of this link's later requests, because epoch numbers recur in other logs. A server of another log
+    /// ignores those requests. Answered by `Identity`, once per link.
+    ExpectLog(LogId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +117,7 @@ pub enum WriterResponse {
     LeaderChanged {
         leader_index: usize,
     },
+    Identity(LogIdentity),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,5 +125,5 @@ pub enum RefusalCause {
     /// `Record::previous` is not the end of the leader's log, and the record is not a repeat of one in it.
     ChainMismatch,
     /// The position of a `Fork` is below the retention window.
-    PositionNotRetained,
+    PositionNotRetained { position: u64 },
 }

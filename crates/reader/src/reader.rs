@@ -293,6 +293,13 @@ impl LogReader {
         self.send_to_feed(environment, ReaderRequest::RequestFork { timeline });
     }
 
+    /// Sends [`ReaderRequest::HoldRetention`] for the record at `index`. The request may be lost, and must be renewed.
+    pub fn hold_retention(&self, environment: &mut dyn Environment, index: u64) {
+        for server_index in 0..self.servers.get_count() {
+            self.servers.send_request(environment, server_index, ReaderRequest::HoldRetention { index });
+        }
+    }
+
     /// Injects a fault: the parts and rows of `streams` are treated as lost, as if their shard were unreachable.
     pub fn set_withheld_streams(&mut self, streams: impl IntoIterator<Item = StreamId>) {
         self.withheld_streams = streams.into_iter().collect();
@@ -309,11 +316,16 @@ impl LogReader {
         self.servers.record_message(server_index, link, batch, now);
         match response {
             ReaderResponse::FeedOpened(start) => self.handle_feed_opened(environment, start),
+            ReaderResponse::Identity(identity) => {
+                if !self.servers.record_identity(server_index, identity) {
+                    self.abandon_server(environment, server_index);
+                }
+            }
             ReaderResponse::ProgressPaced => self.feed.is_paced = true,
             ReaderResponse::ForkAwaited => self.feed.is_awaiting_fork = true,
             ReaderResponse::Followed { request_id } => self.handle_followed(request_id),
             ReaderResponse::Batch(batch) => {
-                if let Some(attestation) = batch.attestation {
+                if let Some(attestation) = batch.attestation.filter(|_| self.servers.has_chosen_log(server_index)) {
                     self.attestations.record_attestation(attestation, now);
                 }
                 batch.parts.into_iter().for_each(|part| self.handle_pushed_part(part));
@@ -357,6 +369,11 @@ impl LogReader {
     pub fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
         self.check_servers(environment);
         self.open_feed(environment);
+        // The healthy servers hold a new log, whose rows must not reach the inputs of the previous one.
+        if self.state.as_ref().is_some_and(|state| Some(state.log_id) != self.servers.get_log_id()) {
+            return environment.get_time() + HEALTH_CHECK_INTERVAL;
+        }
+        self.follow_moved_server(environment);
         self.assign_shard_sources(environment);
         self.update_filter(environment);
         self.request_awaited_version(environment);
@@ -390,6 +407,16 @@ impl LogReader {
         }
     }
 
+    fn follow_moved_server(&mut self, environment: &mut dyn Environment) {
+        if let Some(state) = &mut self.state
+            && let Some((server_index, address)) = self.servers.find_moved_server()
+        {
+            state.topology.servers[server_index].clone_from(&address);
+            self.abandon_server(environment, server_index);
+            self.servers.set_address(server_index, address);
+        }
+    }
+
     fn uses_server(&self, index: usize) -> bool {
         self.feed.server_index == Some(index) || self.parts.uses_server(index) || self.loads.uses_server(index)
     }
@@ -413,6 +440,10 @@ impl LogReader {
     }
 
     pub(crate) fn reset_state(&mut self, state: LogState) {
+        self.servers.set_log_id(state.log_id);
+        if self.state.as_ref().is_some_and(|previous| previous.log_id != state.log_id) {
+            self.attestations = AttestationRelay::default();
+        }
         self.inputs = Inputs::new(state.head.version);
         self.parts = Parts::new(&state.topology);
         self.loads = Loads::default();

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
+use livejoin_protocol::record::{LogId, LogIdentity, is_log_corroborated};
 
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
@@ -44,6 +45,8 @@ struct Server {
     load_started_at: Option<Instant>,
     /// Added to `SILENCE_TIMEOUT`.
     silence_extension: Duration,
+    /// What the server has reported on its current links.
+    identity: Option<LogIdentity>,
     /// The newest report on `live_link`.
     report: Option<Report>,
     /// A record index that another server has applied and this one has not, and when that was noticed.
@@ -56,6 +59,8 @@ struct Server {
 
 pub(crate) struct Servers {
     servers: Vec<Server>,
+    /// The log that the reader follows, or is about to. A server of another log is never healthy.
+    log_id: Option<LogId>,
     /// Spreads readers over the servers.
     rotation: usize,
     are_loads_paused: bool,
@@ -70,6 +75,7 @@ impl Servers {
         let servers = addresses.iter().map(|address| Server { address: address.clone(), ..Server::default() });
         Self {
             servers: servers.collect(),
+            log_id: None,
             rotation,
             are_loads_paused: false,
             first_healthy_at: None,
@@ -105,11 +111,62 @@ impl Servers {
         }
     }
 
+    pub fn get_log_id(&self) -> Option<LogId> {
+        self.log_id
+    }
+
+    pub fn set_log_id(&mut self, log_id: LogId) {
+        self.log_id = Some(log_id);
+    }
+
+    pub fn has_chosen_log(&self, index: usize) -> bool {
+        self.servers[index].has_log(self.log_id)
+    }
+
+    /// Returns false if the server's two links have reached different logs.
+    pub fn record_identity(&mut self, index: usize, identity: LogIdentity) -> bool {
+        let (server, log_id) = (&mut self.servers[index], identity.log_id);
+        if self.log_id.is_some_and(|chosen_id| chosen_id != log_id) {
+            tracing::warn!(server = server.address, its_log_servers = ?identity.servers, "a server holds another log");
+        }
+        server.identity.replace(identity).is_none_or(|previous| previous.log_id == log_id)
+    }
+
+    /// Switches to a corroborated log that has a quorum, unless the current one has a quorum and as many servers.
+    fn choose_log(&mut self) {
+        let count_servers = |log_id: Option<LogId>| {
+            let servers = self.servers.iter().filter(|server| server.has_log(log_id));
+            let has_quorum = servers.clone().any(|server| server.report.is_some_and(|report| report.is_in_contact));
+            if has_quorum { servers.count() } else { 0 }
+        };
+        let is_successor = |log_id: &LogId| {
+            let count = count_servers(Some(*log_id));
+            is_log_corroborated(count, self.servers.len()) && count > count_servers(self.log_id)
+        };
+        let log_ids = self.servers.iter().filter_map(|server| Some(server.identity.as_ref()?.log_id));
+        self.log_id = log_ids.filter(|log_id| Some(*log_id) != self.log_id).find(is_successor).or(self.log_id);
+    }
+
+    /// Returns the index of a server for which the leader has another address, and that address.
+    pub fn find_moved_server(&self) -> Option<(usize, Address)> {
+        let is_leader = |server: &&Server| server.is_healthy && server.report.is_some_and(|report| report.is_leader);
+        let addresses = &self.servers.iter().find(is_leader)?.identity.as_ref()?.servers;
+        let index = self.servers.iter().zip(addresses).position(|(server, address)| server.address != *address)?;
+        Some((index, addresses[index].clone()))
+    }
+
+    /// Must follow `disconnect`.
+    pub fn set_address(&mut self, index: usize, address: Address) {
+        self.servers[index].address = address;
+    }
+
     /// Reconnects where due, and reevaluates which servers are in contact with the leader and not behind.
     pub fn update_health(&mut self, environment: &mut dyn Environment, prefers_throughput: bool) {
         let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { LAG_TIMEOUT };
         let now = environment.get_time();
-        let reports = self.servers.iter().filter_map(|server| server.report.filter(|report| report.is_in_contact));
+        self.choose_log();
+        let log_servers = self.servers.iter().filter(|server| server.has_log(self.log_id));
+        let reports = log_servers.filter_map(|server| server.report.filter(|report| report.is_in_contact));
         let newest_index = reports.map(|report| report.applied_index).max().unwrap_or(0);
         for server in &mut self.servers {
             if server.live_link.is_none() && server.reconnect_at.is_none_or(|time| time <= now) {
@@ -129,7 +186,7 @@ impl Servers {
                 server.lag = (report.applied_index < newest_index).then_some((newest_index, now));
             }
             let is_behind = server.lag.is_some_and(|(_, since)| since + lag_timeout <= now);
-            server.is_healthy = report.is_in_contact && !is_behind;
+            server.is_healthy = report.is_in_contact && !is_behind && server.has_log(self.log_id);
             if is_behind && report.is_in_contact {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
             }
@@ -224,6 +281,10 @@ impl Servers {
 }
 
 impl Server {
+    fn has_log(&self, log_id: Option<LogId>) -> bool {
+        self.identity.as_ref().is_some_and(|identity| Some(identity.log_id) == log_id)
+    }
+
     fn is_untried(&self) -> bool {
         self.report.is_none() && self.reconnect_at.is_none()
     }

@@ -59,6 +59,7 @@ struct Script {
     leader_link: Option<LinkId>,
 }
 
+const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
 const FEED: LinkId = LinkId(1);
 
 fn create_part(record_index: u64, stream: StreamId, position: u64) -> Part {
@@ -69,7 +70,7 @@ fn create_part(record_index: u64, stream: StreamId, position: u64) -> Part {
 
 impl Script {
     fn start(pending_bytes_max: usize) -> Self {
-        let servers: Vec<_> = ["a:1", "b:1", "c:1"].map(String::from).into();
+        let servers: Vec<_> = ADDRESSES.map(String::from).into();
         let metrics = ReaderMetrics::default();
         let config = ReaderConfig { log_servers: servers.clone(), seed: 0, pending_bytes_max };
         let network = Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
@@ -125,6 +126,8 @@ impl Script {
     }
 
     fn send_batch(&mut self, link: LinkId, records: Option<RecordRange>, parts: Vec<Part>) {
+        let identity = LogIdentity { log_id: LogId([0; 16]), servers: ADDRESSES.map(String::from).into() };
+        self.reader.handle_response(&mut self.network, link, ReaderResponse::Identity(identity));
         let batch = Batch {
             records,
             parts,
@@ -561,6 +564,8 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
         reader.poll(&mut network);
         network.requests.clear();
         let mut report_health = |network: &mut Network, link: LinkId, is_in_contact: bool| {
+            let identity = LogIdentity { log_id: LogId([0; 16]), servers: Vec::new() };
+            reader.handle_response(network, link, ReaderResponse::Identity(identity));
             let is_leader = link == FEED;
             let batch = Batch {
                 records: None,

@@ -40,7 +40,7 @@ mod type_name;
 mod upstream_text;
 mod window;
 
-pub use application::{Application, DecodeError, RefusedQuery, UnknownQuery, WriterState};
+pub use application::{Application, DecodeError, FailoverIntent, RefusedQuery, UnknownQuery, WriterState};
 pub use deploy_history::{ApplicationDirectory, DeployHistory};
 pub use error::CompileError;
 pub use join_keys::{JoinKey, KeyedJoin};

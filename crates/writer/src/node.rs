@@ -153,10 +153,17 @@ impl WriterNode {
             self.writer.release_epoch(environment, "a commit exceeds the budget of a routing");
             self.handle_writer_events();
         }
+        if self.writer.poll_blockage(environment.get_time()) {
+            self.step_down(environment, "this writer does not reach enough log servers to commit");
+        }
         if self.is_active {
             return None;
         }
         let replica_deadline = self.replica.poll(environment);
+        if let Some(log_id) = self.replica.get_followed_log_id() {
+            self.writer.set_log_id(environment, log_id);
+            self.handle_writer_events();
+        }
         let now = environment.get_time();
         self.handover_deadline.take_if(|deadline| now >= *deadline || !self.writer.is_awaiting_successor());
         let is_candidate = self.replica.is_eligible_for_epoch()

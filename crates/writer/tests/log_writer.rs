@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
-use livejoin_progress::TimelineHistory;
+use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::record::{LogId, LogState, LogTopology, RecordPoint};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest, WriterResponse};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest, WriterResponse};
 use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
@@ -244,4 +244,18 @@ fn discard_a_copy_when_its_link_times_out() {
     assert_eq!(driver.network.last_append, None);
     driver.acknowledge_parts(&[2]);
     assert!(driver.network.last_append.is_some());
+}
+
+#[test]
+fn ignore_a_repeated_refusal_of_an_earlier_fork() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    driver.add_record();
+    let head = driver.network.last_append.unwrap();
+    driver.send_response(0, WriterResponse::Committed { head });
+    let refusal = WriterResponse::Refused { record_index: 2, cause: RefusalCause::PositionNotRetained { position: 0 } };
+    for (position, expected_version) in [(0, Version::new(1, 1)), (1, Version::new(2, 1))] {
+        driver.writer.add_fork(&driver.network, Version::new(2, position));
+        driver.send_response(0, refusal.clone());
+        assert_eq!(driver.writer.get_version(), expected_version);
+    }
 }

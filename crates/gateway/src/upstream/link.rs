@@ -75,9 +75,12 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn open(environment: &mut dyn Environment, address: &Address) -> Self {
+    pub fn open(environment: &mut dyn Environment, address: &Address, highest_version: Option<(u32, Version)>) -> Self {
         let (id, now) = (environment.open_link(address), environment.get_time());
         environment.send_message(id, ViewRequest::Hello.into());
+        if let Some((log_tag, Version { timeline, .. })) = highest_version {
+            environment.send_message(id, ViewRequest::AnnounceTimeline { log_tag, timeline }.into());
+        }
         Self {
             id,
             address: address.clone(),

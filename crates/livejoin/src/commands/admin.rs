@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use livejoin_sql::ApplicationSource;
 use serde_json::json;
 
@@ -29,7 +29,7 @@ pub struct RewindOptions {
     #[arg(long)]
     position: u64,
 
-    /// Refuse the rewind unless this timeline is current [default: the current one]
+    /// Refuse the rewind unless this timeline is current [default: the current one, unless it starts at --position]
     #[arg(long)]
     timeline: Option<u32>,
 
@@ -42,6 +42,10 @@ pub struct FailoverOptions {
     /// Number of positions by which the promoted replica is stale; their commits are discarded
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     lag: u64,
+
+    /// Key of an earlier attempt whose outcome is unknown, so that no further commits are discarded [default: a new one]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
 
     #[command(flatten)]
     connection: ConnectionOptions,
@@ -61,21 +65,33 @@ pub async fn run_deploy(options: DeployOptions) -> anyhow::Result<()> {
         "configuration": source.config_toml,
         "drop": options.allowed_drops,
     });
-    println!("Deployed at version {}.", primary.post_request("admin/deploy", body).await?);
+    println!("Deployed at version {} on {}.", primary.post_request("admin/deploy", body).await?, primary.url);
     Ok(())
 }
 
 pub async fn run_rewind(options: RewindOptions) -> anyhow::Result<()> {
     let primary = connect_primary(options.connection).await?;
     let version = primary.version;
+    let is_repeated = primary.forks.last().is_some_and(|fork| fork.position == options.position);
+    ensure!(
+        options.timeline.is_some() || !is_repeated,
+        "the log was already rewound to position {}, and is now at version {version}; to rewind it again, add --timeline {}",
+        options.position,
+        version.timeline
+    );
     let body = json!({"timeline": options.timeline.unwrap_or(version.timeline), "position": options.position});
-    println!("Rewound from version {version} to {}.", primary.post_request("admin/rewind", body).await?);
+    println!(
+        "Rewound from version {version} to {} on {}.",
+        primary.post_request("admin/rewind", body).await?,
+        primary.url
+    );
     Ok(())
 }
 
 pub async fn run_failover(options: FailoverOptions) -> anyhow::Result<()> {
     let primary = connect_primary(options.connection).await?;
-    let version = primary.post_request("admin/failover", json!({"lag": options.lag})).await?;
+    let key = options.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+    let version = primary.post_idempotent_request("admin/failover", json!({"lag": options.lag}), &key).await?;
     println!("{} stepped down at version {version}.", primary.url);
     Ok(())
 }

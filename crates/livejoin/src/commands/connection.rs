@@ -7,10 +7,15 @@ use reqwest::{Certificate, Client};
 
 use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
 
+const ADMIN_URL_VARIABLE: &str = "LIVEJOIN_ADMIN_URL";
+const DATA_DIRECTORY_VARIABLE: &str = "LIVEJOIN_DATA_DIR";
+
+// Both `--url` and `--data-dir` select a cluster, and either overrides both variables. So clap must not merge those in.
 #[derive(Debug, clap::Args)]
 pub struct ConnectionOptions {
-    /// A node's --http-listen, as an http or https URL; repeatable [default: those of the local cluster]
-    #[arg(long = "url", env = "LIVEJOIN_ADMIN_URL", value_name = "URL", value_delimiter = ',')]
+    /// A node's --http-listen, as an http or https URL; repeatable [default: those of --data-dir if it is given, or else
+    /// LIVEJOIN_ADMIN_URL, or else those of the local cluster]
+    #[arg(long = "url", value_name = "URL", value_delimiter = ',')]
     urls: Vec<String>,
 
     /// PEM file with the certificate authorities to trust [default: those of the system]
@@ -18,8 +23,9 @@ pub struct ConnectionOptions {
     ca_certificate: Option<PathBuf>,
 
     /// Data directory of `livejoin up`, which holds the admin token unless LIVEJOIN_ADMIN_TOKEN is set
-    #[arg(long = "data-dir", env = "LIVEJOIN_DATA_DIR", value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
-    data_directory: PathBuf,
+    /// [default: LIVEJOIN_DATA_DIR, or else state]
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
 }
 
 pub struct Connection {
@@ -32,8 +38,15 @@ pub struct Connection {
 impl ConnectionOptions {
     /// `list_local_urls` selects the nodes of a local cluster, and applies without `--url`.
     pub fn resolve_connection(self, list_local_urls: fn(Manifest) -> Vec<String>) -> anyhow::Result<Connection> {
-        let urls =
-            if self.urls.is_empty() { list_local_urls(Manifest::read(&self.data_directory)?) } else { self.urls };
+        let environment_urls = std::env::var(ADMIN_URL_VARIABLE).ok().filter(|_| self.data_directory.is_none());
+        let data_directory =
+            self.data_directory.or_else(|| std::env::var_os(DATA_DIRECTORY_VARIABLE).map(PathBuf::from));
+        let data_directory = data_directory.unwrap_or_else(|| DEFAULT_DATA_DIRECTORY.into());
+        let urls = match environment_urls {
+            _ if !self.urls.is_empty() => self.urls,
+            Some(urls) if !urls.is_empty() => urls.split(',').map(str::to_owned).collect(),
+            _ => list_local_urls(Manifest::read(&data_directory)?),
+        };
         let urls: Vec<_> = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
         let mut builder = Client::builder();
         if let Some(path) = self.ca_certificate {
@@ -46,7 +59,7 @@ impl ConnectionOptions {
             // Loading the system's certificates fails on a machine that has none.
             builder = builder.tls_certs_only([]);
         }
-        let admin_token = read_secret(&self.data_directory, ADMIN_TOKEN_VARIABLE)?;
+        let admin_token = read_secret(&data_directory, ADMIN_TOKEN_VARIABLE)?;
         Ok(Connection { client: builder.build()?, urls, admin_token })
     }
 }

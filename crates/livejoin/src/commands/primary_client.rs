@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use livejoin_progress::Version;
-use reqwest::{Client, StatusCode};
+use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -19,6 +19,8 @@ pub struct ActivePrimary {
     pub url: String,
     /// The newest committed version when the primary was found.
     pub version: Version,
+    /// The first version of each timeline after the first.
+    pub forks: Vec<Version>,
     /// Whether it is a PostgreSQL source instead of the simulated primary.
     pub follows_postgres: bool,
     client: Client,
@@ -36,10 +38,11 @@ pub async fn find_active_primary(
             let request = client.get(format!("{url}/v1/status")).bearer_auth(admin_token).timeout(STATUS_TIMEOUT);
             match request.send().await {
                 Ok(response) if response.status() != StatusCode::SERVICE_UNAVAILABLE => {
-                    let Answer { version, lsn_offset } = read_answer(response).await?;
+                    let Answer { version, forks, lsn_offset } = read_answer(response).await?;
                     return Ok(ActivePrimary {
                         url: url.to_owned(),
                         version,
+                        forks,
                         follows_postgres: lsn_offset.is_some(),
                         client: client.clone(),
                         admin_token: admin_token.clone(),
@@ -58,22 +61,34 @@ pub async fn find_active_primary(
 }
 
 impl ActivePrimary {
-    /// Posts to `/v1/{path}` once, since repeating a failover would discard further commits.
+    /// Posts to `/v1/{path}` once.
     pub async fn post_request(&self, path: &str, body: Value) -> anyhow::Result<Version> {
-        let mut request = self.client.post(format!("{}/v1/{path}", self.url)).bearer_auth(&self.admin_token);
-        // A deploy may have to copy tables or build routings of any size.
-        if path != "admin/deploy" {
-            request = request.timeout(REQUEST_TIMEOUT);
-        }
-        let response = request.json(&body).send().await;
-        let response = response.with_context(|| format!("the outcome of POST /v1/{path} is unknown"))?;
-        Ok(read_answer(response).await?.version)
+        send_post(self.create_post(path, &body), path).await
     }
+
+    /// As `post_request`. An error names `key` for a retry.
+    pub async fn post_idempotent_request(&self, path: &str, body: Value, key: &str) -> anyhow::Result<Version> {
+        let outcome = send_post(self.create_post(path, &body).header("Idempotency-Key", key), path).await;
+        outcome.map_err(|error| anyhow!("{error:#}\nTo repeat this request safely, add --idempotency-key {key}"))
+    }
+
+    fn create_post(&self, path: &str, body: &Value) -> RequestBuilder {
+        let request = self.client.post(format!("{}/v1/{path}", self.url)).bearer_auth(&self.admin_token).json(body);
+        // A deploy may have to copy tables or build routings of any size.
+        if path == "admin/deploy" { request } else { request.timeout(REQUEST_TIMEOUT) }
+    }
+}
+
+async fn send_post(request: RequestBuilder, path: &str) -> anyhow::Result<Version> {
+    let response = request.send().await.with_context(|| format!("the outcome of POST /v1/{path} is unknown"))?;
+    Ok(read_answer(response).await?.version)
 }
 
 #[derive(Deserialize)]
 struct Answer {
     version: Version,
+    #[serde(default)]
+    forks: Vec<Version>,
     /// Only in the status of a PostgreSQL source.
     lsn_offset: Option<u64>,
 }

@@ -1,5 +1,6 @@
 //! Backup and restore.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
@@ -16,8 +17,14 @@ use crate::cluster::{Cluster, QUERIES, SECRET, wait_until};
 use crate::run_test;
 use crate::traffic::{OWNER_COUNT, Traffic};
 
-async fn get_version(cluster: &Cluster) -> Version {
-    serde_json::from_value(cluster.get_json("primary-0", "/v1/status").await["version"].take()).unwrap()
+pub async fn get_version(cluster: &Cluster) -> Version {
+    let version = Cell::new(None);
+    let fetch_version = async || {
+        version.set(serde_json::from_value(cluster.get_json("primary-0", "/v1/status").await["version"].take()).ok());
+        version.get().is_some()
+    };
+    wait_until("the primary is active", fetch_version).await;
+    version.get().unwrap()
 }
 
 /// Starts a new timeline without discarding a commit.
@@ -71,7 +78,8 @@ fn reset_connected_clients_at_a_higher_version_after_a_restore() {
 
         // The positions below the end of the restore hold no rows, or only some of them.
         let position = before_backup.version.unwrap().position;
-        for command_line in [&format!("rewind --position={position}"), "failover --lag=1000000"] {
+        let timeline = get_version(&cluster).await.timeline;
+        for command_line in [&format!("rewind --position={position} --timeline={timeline}"), "failover --lag=1000000"] {
             let outcome = cluster.run_command(command_line).await;
             assert!(outcome.unwrap_err().contains("is not retained"), "{command_line}");
         }
@@ -148,14 +156,90 @@ fn refuse_to_deploy_over_an_interrupted_restore() {
         writer.set_candidate(true);
         run_client(&options, InterruptedRestore(writer), Node::is_ready).await;
 
-        cluster.spawn_node("primary-0");
-        let has_refused = async || {
-            let response = cluster.create_request(Method::GET, "primary-0", "/v1/node").send().await;
-            let Ok(response) = response else { return false };
-            response.text().await.unwrap().contains("the log holds an incomplete restore")
-        };
-        wait_until("the primary reports the incomplete restore", has_refused).await;
+        check_primary_refuses_log(&mut cluster).await;
         assert!(cluster.run_command("backup --output=backup").await.unwrap_err().contains("has no application"));
         assert!(!cluster.get_path("backup").exists());
+    });
+}
+
+async fn check_primary_refuses_log(cluster: &mut Cluster) {
+    cluster.spawn_node("primary-0");
+    let has_refused = async || {
+        let response = cluster.create_request(Method::GET, "primary-0", "/v1/node").send().await;
+        let Ok(response) = response else { return false };
+        let report = response.text().await.unwrap();
+        assert!(!report.contains("\"notes\""), "the primary has deployed its directory: {report}");
+        report.contains("the log holds an incomplete restore")
+    };
+    wait_until("the primary reports the incomplete restore", has_refused).await;
+}
+
+pub async fn commit_note(cluster: &Cluster, id: u64) -> Version {
+    let body = json!({"operations": [{"op": "insert", "table": "notes", "row": {"id": id, "owner_id": 1}}]});
+    let response = cluster.create_request(Method::POST, "primary-0", "/v1/transactions").json(&body).send().await;
+    serde_json::from_value(response.unwrap().json::<Value>().await.unwrap()["version"].take()).unwrap()
+}
+
+#[test]
+fn refuse_a_log_whose_restore_ended_during_the_verification() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.replace_log().await;
+        let backup = std::fs::read(cluster.get_path("backup")).unwrap();
+        std::fs::write(cluster.get_path("truncated"), &backup[..backup.len() - 1]).unwrap();
+        cluster.run_command("restore --input=truncated").await.unwrap_err();
+        check_primary_refuses_log(&mut cluster).await;
+
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+    });
+}
+
+/// Returns the gateway's timeline once it has adopted the log of the primary.
+async fn wait_for_gateway_timeline(cluster: &Cluster) -> u32 {
+    let has_adopted_log = async || {
+        cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"] == get_version(cluster).await.timeline
+    };
+    wait_until("the gateway has the timeline of the primary", has_adopted_log).await;
+    get_version(cluster).await.timeline
+}
+
+#[test]
+fn fork_a_restored_log_above_the_timeline_that_a_gateway_has_served() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        for (timeline, expected_timeline) in [(900, 900), (500, 901)] {
+            cluster.stop_node("primary-0", Signal::KILL).await;
+            cluster.replace_log().await;
+            cluster.run_command(&format!("restore --input=backup --timeline={timeline}")).await.unwrap();
+            cluster.start_nodes(&["primary-0"]).await;
+            assert_eq!(wait_for_gateway_timeline(&cluster).await, expected_timeline);
+        }
+    });
+}
+
+#[test]
+fn keep_a_gateway_from_returning_to_a_lost_log() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.move_log().await;
+        cluster.run_command("restore --input=backup --timeline=900").await.unwrap();
+        cluster.start_nodes(&["primary-0", "engine-1"]).await;
+        wait_for_gateway_timeline(&cluster).await;
+
+        cluster.stop_node("engine-1", Signal::KILL).await;
+        let count_refusals = || cluster.read_logs().matches("an engine follows another log").count();
+        let initial_count = count_refusals();
+        let has_refused_twice = async || {
+            assert_eq!(cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"], 900);
+            count_refusals() >= initial_count + 2
+        };
+        wait_until("the gateway refuses the engine of the lost log", has_refused_twice).await;
     });
 }

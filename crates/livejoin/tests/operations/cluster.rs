@@ -149,6 +149,16 @@ impl Cluster {
         self.start_nodes(&LOG_NAMES).await;
     }
 
+    /// As `replace_log`, at addresses that only the nodes which start from now on know.
+    pub async fn move_log(&mut self) {
+        for name in LOG_NAMES {
+            let old_ports = self.ports.remove(name).unwrap();
+            self.ports.insert(format!("former-{name}"), old_ports);
+            self.reserve_ports(name);
+        }
+        self.replace_log().await;
+    }
+
     pub fn create_request(&self, method: Method, name: &str, path: &str) -> RequestBuilder {
         self.client.request(method, self.get_http_url(name) + path).bearer_auth(SECRET)
     }

@@ -3,6 +3,7 @@
 mod backup;
 mod clock;
 mod cluster;
+mod commands;
 mod compatibility;
 mod monitoring;
 mod procedures;

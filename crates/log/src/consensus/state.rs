@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use livejoin_progress::{EpochHistory, EpochStart, TimelineHistory, Version};
-use livejoin_protocol::record::{LogId, LogState, LogTopology, Record, RecordBody, RecordPoint};
+use livejoin_protocol::record::{LogId, LogIdentity, LogState, LogTopology, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::RefusalCause;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ impl ReplicatedState {
         if record.previous != self.head || !is_version_valid {
             Err(RefusalCause::ChainMismatch)
         } else if record.body == RecordBody::Fork && !retained_positions.contains(&version.position) {
-            Err(RefusalCause::PositionNotRetained)
+            Err(RefusalCause::PositionNotRetained { position: version.position })
         } else {
             Ok(())
         }
@@ -99,6 +99,11 @@ impl ReplicatedState {
             Command::AdvanceHorizon(horizon) => self.horizon = *horizon,
         }
         Ok(())
+    }
+
+    /// Returns `None` until the log has been created.
+    pub fn build_log_identity(&self, topology: &LogTopology) -> Option<LogIdentity> {
+        Some(LogIdentity { log_id: self.log_id?, servers: topology.servers.clone() })
     }
 
     /// Returns `None` until the log has been created.

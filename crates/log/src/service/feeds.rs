@@ -70,6 +70,7 @@ struct Reader {
     awaited_version: Option<Version>,
     /// Whether the feed has been sent `ReaderResponse::ProgressPaced`.
     is_pacing_announced: bool,
+    is_identity_sent: bool,
 }
 
 enum BatchNeed {
@@ -123,6 +124,7 @@ impl Feeds {
                 sent_epoch_id: None,
                 awaited_version: None,
                 is_pacing_announced: false,
+                is_identity_sent: false,
             })
         })
     }
@@ -241,6 +243,7 @@ impl Feeds {
         let mut record_budget = CATCH_UP_RECORD_COUNT_MAX;
         let mut paced_keys = Vec::new();
         for (key, reader) in &mut self.readers {
+            reader.announce_identity(environment, replica);
             let lost_timeline = reader.try_open_feed(environment, replica).filter(|_| is_tick);
             if lost_timeline.is_some() {
                 self.lost_timeline = self.lost_timeline.max(lost_timeline);
@@ -309,6 +312,15 @@ impl Reader {
             BatchNeed::Paced
         } else {
             BatchNeed::Absent
+        }
+    }
+
+    fn announce_identity(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        if !self.is_identity_sent
+            && let Some(identity) = replica.get_state().build_log_identity(&replica.config.topology)
+        {
+            self.is_identity_sent = true;
+            environment.send_message(self.link, ReaderResponse::Identity(identity).into());
         }
     }
 

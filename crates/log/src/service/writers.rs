@@ -25,6 +25,9 @@ const RECONNECT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 #[derive(Default)]
 struct WriterLink {
+    /// From `WriterRequest::ExpectLog`.
+    expected_log_id: Option<LogId>,
+    is_identity_sent: bool,
     /// The epoch of its latest request, until that epoch is fenced.
     epoch: Option<u64>,
     /// Whether it has sent records to this leader.
@@ -98,8 +101,14 @@ impl Writers {
     ) {
         self.update_leadership(environment, replica);
         let (now, current_epoch) = (environment.get_time(), replica.get_state().writer_epoch);
+        let log_id = self.leader.as_ref().map_or(replica.get_state(), |leader| &leader.tail).log_id;
+        let expected_log_id = self.links.get(&link).and_then(|writer| writer.expected_log_id);
         let epoch = match &request {
-            WriterRequest::RenewLease { epoch } => return self.renew_lease(*epoch == current_epoch, now),
+            WriterRequest::ExpectLog(log_id) => return self.bind_link(environment, replica, link, *log_id),
+            _ if log_id.zip(expected_log_id).is_some_and(|(own_id, expected_id)| own_id != expected_id) => return,
+            WriterRequest::RenewLease { log_id: writer_log_id, epoch } => {
+                return self.renew_lease(log_id == Some(*writer_log_id) && *epoch == current_epoch, now);
+            }
             WriterRequest::AcquireEpoch { .. } => None,
             WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
             WriterRequest::Append { record, .. }
@@ -145,7 +154,7 @@ impl Writers {
                 return self.store_parts(replica, link, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
-            WriterRequest::RenewLease { .. } => None,
+            WriterRequest::RenewLease { .. } | WriterRequest::ExpectLog(_) => None,
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -168,6 +177,18 @@ impl Writers {
             }
         };
         response.into_iter().for_each(|response| environment.send_message(link, response.into()));
+    }
+
+    fn bind_link(&mut self, environment: &mut dyn Environment, replica: &Replica, link: LinkId, log_id: LogId) {
+        let writer = self.links.entry(link).or_default();
+        writer.expected_log_id = Some(log_id);
+        if !writer.is_identity_sent
+            && let Some(identity) = replica.get_state().build_log_identity(&replica.config.topology)
+        {
+            writer.is_identity_sent = true;
+            writer.epoch.take_if(|_| identity.log_id != log_id);
+            environment.send_message(link, WriterResponse::Identity(identity).into());
+        }
     }
 
     /// Does not register the link, whose closing must not shorten the lease.

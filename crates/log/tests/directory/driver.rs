@@ -96,7 +96,7 @@ impl Driver {
     fn receive_response(&mut self) -> Message {
         loop {
             match self.outbox.0.pop_front() {
-                Some(Message::ReaderResponse(ReaderResponse::Batch(_))) => {}
+                Some(Message::ReaderResponse(ReaderResponse::Batch(_) | ReaderResponse::Identity(_))) => {}
                 Some(message) => return message,
                 None => self.poll_server(),
             }

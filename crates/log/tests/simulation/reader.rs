@@ -228,7 +228,7 @@ impl Reader {
                     }
                 }
             }
-            ReaderResponse::ForkAwaited | ReaderResponse::ProgressPaced => {}
+            ReaderResponse::ForkAwaited | ReaderResponse::ProgressPaced | ReaderResponse::Identity(_) => {}
             ReaderResponse::Followed { request_id }
             | ReaderResponse::LoadEnded { request_id, .. }
             | ReaderResponse::HeadConfirmed { request_id, .. } => {

@@ -146,7 +146,7 @@ impl Writer {
                     self.waiting_step_count = 0;
                 }
             }
-            WriterResponse::Refused { cause: RefusalCause::PositionNotRetained, .. } => self.give_up_epoch(),
+            WriterResponse::Refused { cause: RefusalCause::PositionNotRetained { .. }, .. } => self.give_up_epoch(),
             WriterResponse::Fenced { epoch } if self.active.is_some_and(|(own, _)| own != epoch) => {
                 self.give_up_epoch()
             }

@@ -120,7 +120,7 @@ impl Deployment {
     /// Returns what the next deployed application has to store.
     pub fn build_writer_state(&self) -> WriterState {
         let DeployedFiles { history, source } = self.deployed.clone();
-        WriterState { deploy_history: history, source: Some(source) }
+        WriterState { deploy_history: history, source: Some(source), ..WriterState::default() }
     }
 
     /// Ends the promoted deploy, if there is one, with the commit at `version`. Its application must precede that.

@@ -101,6 +101,12 @@ impl<Caller> Primary<Caller> {
                 }
                 Ok(self.start_fork(environment, Version::new(version.timeline + 1, position), true))
             }
+            Request::IdempotentFailover { lag, idempotency_key } => {
+                match self.continue_failover(environment, lag.get(), idempotency_key) {
+                    Some(outcome) => outcome,
+                    None => return self.queue.requests.push_front(queued),
+                }
+            }
             Request::Commit { .. } | Request::GetStatus => unreachable!("the oldest request is a control request"),
         };
         let has_read = self.node.writer.is_flushed();
@@ -135,7 +141,7 @@ impl<Caller> Primary<Caller> {
         Ok(self.start_fork(environment, Version::new(timeline + 1, position), false))
     }
 
-    fn start_fork(&mut self, environment: &dyn Environment, fork: Version, is_failover: bool) -> Version {
+    pub(super) fn start_fork(&mut self, environment: &dyn Environment, fork: Version, is_failover: bool) -> Version {
         let previous_state = self.node.writer.get_committed_state().clone();
         tracing::info!(from = %previous_state.head.version, to = %fork, "forking the log");
         self.node.writer.add_fork(environment, fork);

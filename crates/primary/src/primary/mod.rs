@@ -3,6 +3,7 @@
 //! [`WriterNode`] decides when the primary is active. An active primary executes its queued requests in order.
 
 mod control;
+mod failover;
 mod requests;
 mod routings;
 mod ticks;

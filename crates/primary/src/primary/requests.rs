@@ -32,6 +32,8 @@ impl<Caller> Primary<Caller> {
             started_at: environment.get_time(),
             commit_time: self.get_commit_time(environment),
         };
+        let committed_version = self.node.writer.get_committed_state().head.version;
+        self.get_active_mut().executor.observe_commits(committed_version, budget.started_at);
         if self.get_active_mut().executor.is_suspended() {
             self.execute_transactions(&mut budget);
             return true;

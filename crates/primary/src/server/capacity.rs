@@ -12,12 +12,21 @@ use super::REQUEST_BYTES_MAX;
 pub(super) const SMALL_REQUEST_BYTES_MAX: usize = 16 << 20;
 
 const SMALL_PENDING_BYTES_MAX: usize = 256 << 20;
+/// The part of `SMALL_PENDING_BYTES_MAX` that incomplete bodies may hold.
+const SMALL_UPLOAD_BYTES_MAX: usize = 192 << 20;
 const LARGE_PENDING_BYTES_MAX: usize = REQUEST_BYTES_MAX + REQUEST_OVERHEAD_BYTES;
 
 /// What a request is charged besides its JSON.
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 
+pub(super) struct UploadReservation {
+    /// As from `Capacity::reserve_bytes`.
+    pub permit: OwnedSemaphorePermit,
+    _upload_permit: OwnedSemaphorePermit,
+}
+
 pub(super) struct Capacity {
+    small_uploads: Arc<Semaphore>,
     small_requests: Arc<Semaphore>,
     large_requests: Arc<Semaphore>,
 }
@@ -25,6 +34,7 @@ pub(super) struct Capacity {
 impl Capacity {
     pub fn new() -> Self {
         Self {
+            small_uploads: Arc::new(Semaphore::new(SMALL_UPLOAD_BYTES_MAX)),
             small_requests: Arc::new(Semaphore::new(SMALL_PENDING_BYTES_MAX)),
             large_requests: Arc::new(Semaphore::new(LARGE_PENDING_BYTES_MAX)),
         }
@@ -36,6 +46,14 @@ impl Capacity {
         let permit_count = byte_count.min(REQUEST_BYTES_MAX) + REQUEST_OVERHEAD_BYTES;
         semaphore.clone().acquire_many_owned(permit_count as u32).await.expect("the semaphore is never closed")
     }
+
+    /// As `reserve_bytes`, for a body that has yet to arrive.
+    pub async fn reserve_upload(&self, byte_count: usize) -> UploadReservation {
+        let permit_count = if byte_count <= SMALL_REQUEST_BYTES_MAX { byte_count } else { 0 };
+        let upload_permit = self.small_uploads.clone().acquire_many_owned(permit_count as u32).await;
+        let _upload_permit = upload_permit.expect("the semaphore is never closed");
+        UploadReservation { permit: self.reserve_bytes(byte_count).await, _upload_permit }
+    }
 }
 
 #[cfg(test)]
@@ -43,6 +61,15 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn admit_a_complete_request_while_uploads_wait() {
+        let capacity = Capacity::new();
+        let _uploads: Vec<_> = std::iter::from_fn(|| capacity.reserve_upload(1 << 20).now_or_never()).collect();
+        let mut waiting = Box::pin(capacity.reserve_upload(1 << 20));
+        assert!(waiting.as_mut().now_or_never().is_none());
+        assert!(capacity.reserve_bytes(SMALL_REQUEST_BYTES_MAX).now_or_never().is_some());
+    }
 
     #[test]
     fn admit_a_small_request_while_a_large_one_waits() {

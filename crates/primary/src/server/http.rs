@@ -1,16 +1,15 @@
 //! The HTTP endpoints of the primary's API.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
+use axum::body::Body;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures_util::StreamExt;
 use livejoin_runtime::build_error_response;
 use livejoin_sql::ApplicationSource;
 use serde::Deserialize;
@@ -18,9 +17,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::capacity::SMALL_REQUEST_BYTES_MAX;
-use super::{REQUEST_BYTES_MAX, Service};
-use crate::error::check_limit;
+use super::Service;
+use super::body::read_body;
+use crate::idempotency::IdempotencyKey;
 use crate::{ApiError, Format, Precondition, Reply, Request, Transaction};
 
 type HttpResult = Result<Json<Value>, ApiError>;
@@ -33,7 +32,7 @@ pub(super) fn build_router(service: Arc<Service>) -> Router {
         .route("/v1/status", get(serve_status))
         .route("/v1/admin/deploy", post(serve_control::<DeployJson>))
         .route("/v1/admin/rewind", post(serve_control::<RewindJson>))
-        .route("/v1/admin/failover", post(serve_control::<FailoverJson>))
+        .route("/v1/admin/failover", post(serve_failover))
         .route_layer(from_fn_with_state(service.clone(), authorize_request))
         .with_state(service)
 }
@@ -53,41 +52,6 @@ async fn authorize_request(State(service): State<Arc<Service>>, request: HttpReq
     }
 }
 
-/// Reserves capacity for the declared length, and then reads the body. A body without one counts as the largest small
-/// request until it exceeds that, and then as the largest request.
-async fn read_body(service: &Service, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-    let check_size = |byte_count| check_limit("the size of the request in bytes", byte_count, REQUEST_BYTES_MAX);
-    let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
-    let mut chunks = body.into_data_stream();
-    if let Err(error) = check_size(declared_bytes.unwrap_or(0)) {
-        return Err(discard_body(chunks, error).await);
-    }
-    let mut reserved_bytes = declared_bytes.unwrap_or(SMALL_REQUEST_BYTES_MAX);
-    let mut capacity = service.capacity.reserve_bytes(reserved_bytes).await;
-    let mut bytes = Vec::with_capacity(declared_bytes.unwrap_or(0));
-    while let Some(chunk) = chunks.next().await {
-        let chunk = chunk.map_err(|error| ApiError::MalformedRequest(format!("cannot read the body: {error}")))?;
-        if let Err(error) = check_size(bytes.len() + chunk.len()) {
-            return Err(discard_body(chunks, error).await);
-        }
-        if bytes.len() + chunk.len() > reserved_bytes {
-            reserved_bytes = REQUEST_BYTES_MAX;
-            capacity = service.capacity.reserve_bytes(reserved_bytes).await;
-        }
-        bytes.extend_from_slice(&chunk);
-    }
-    drop(capacity.split(reserved_bytes - bytes.len()));
-    Ok((bytes.into(), capacity))
-}
-
-/// Returns `error` once the body has ended, or after a timeout. A client that is still writing when the connection
-/// closes gets a broken pipe instead of the answer.
-async fn discard_body(mut chunks: BodyDataStream, error: ApiError) -> ApiError {
-    const TIMEOUT: Duration = Duration::from_secs(2);
-    _ = tokio::time::timeout(TIMEOUT, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
-    error
-}
-
 async fn execute_request(service: &Service, request: Request, capacity: OwnedSemaphorePermit) -> HttpResult {
     Ok(Json(match service.submit_request(request, capacity).await.await? {
         Reply::Transactions(mut outcomes) => json!({"version": outcomes.swap_remove(0)?}),
@@ -102,7 +66,7 @@ async fn serve_commit(
     body: Body,
     format: Format,
 ) -> HttpResult {
-    let (json, capacity) = read_body(&service, body).await?;
+    let (json, capacity) = read_body(&service.capacity, body).await?;
     let json_bytes = json.len();
     let transaction = Transaction::new(format, json, headers.get("idempotency-key").map(|key| key.as_bytes()))?;
     let transactions = service.prepare_transactions(vec![transaction], json_bytes).await;
@@ -117,8 +81,21 @@ async fn serve_control<Json: DeserializeOwned + Into<Request>>(
     State(service): State<Arc<Service>>,
     body: Body,
 ) -> HttpResult {
-    let (json, capacity) = read_body(&service, body).await?;
+    let (json, capacity) = read_body(&service.capacity, body).await?;
     let request = serde_json::from_slice::<Json>(&json)?.into();
+    execute_request(&service, request, capacity).await
+}
+
+async fn serve_failover(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> HttpResult {
+    let (json, capacity) = read_body(&service.capacity, body).await?;
+    let FailoverJson { lag } = serde_json::from_slice(&json)?;
+    let request = match (NonZeroU64::new(lag), headers.get("idempotency-key")) {
+        (Some(lag), Some(key)) => {
+            IdempotencyKey::new(key.as_bytes())?;
+            Request::IdempotentFailover { lag, idempotency_key: key.as_bytes().to_vec() }
+        }
+        _ => Request::Failover { lag },
+    };
     execute_request(&service, request, capacity).await
 }
 
@@ -158,10 +135,4 @@ impl From<RewindJson> for Request {
 struct FailoverJson {
     #[serde(default)]
     lag: u64,
-}
-
-impl From<FailoverJson> for Request {
-    fn from(FailoverJson { lag }: FailoverJson) -> Self {
-        Self::Failover { lag }
-    }
 }

@@ -1,6 +1,7 @@
 //! The primary's I/O shell. The state machine has one thread to itself; HTTP, JSON and the compression of
 //! parts run on other threads.
 
+mod body;
 mod capacity;
 mod http;
 mod stream;

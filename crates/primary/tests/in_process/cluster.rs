@@ -22,6 +22,8 @@ use livejoin_test_network::{Conditions, Network, get_address};
 
 pub const SERVER_COUNT: usize = 3;
 pub const PRIMARY_COUNT: usize = 2;
+/// The node to which `Cluster::move_server` moves a log server.
+const SPARE_NODE_INDEX: usize = SERVER_COUNT + PRIMARY_COUNT;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub const SCHEMA_SQL: &str = "
@@ -67,6 +69,7 @@ pub struct Cluster {
     pub config: PrimaryConfig,
     pub disks: Vec<MemoryDisk>,
     servers: Vec<LogServer>,
+    server_node_indexes: [usize; SERVER_COUNT],
     pub primaries: Vec<Primary>,
     pub metrics: Vec<PrimaryMetrics>,
     pub is_server_paused: [bool; SERVER_COUNT],
@@ -104,13 +107,14 @@ impl Cluster {
         let mut cluster = Self {
             network: Network::new(
                 0,
-                SERVER_COUNT + PRIMARY_COUNT,
+                SPARE_NODE_INDEX + 1,
                 Conditions { delay_max: Duration::ZERO, ..Conditions::default() },
             ),
             random: StdRng::seed_from_u64(seed),
             config,
             disks: (0..SERVER_COUNT).map(|_| MemoryDisk::default()).collect(),
             servers: Vec::new(),
+            server_node_indexes: std::array::from_fn(|index| index),
             primaries: Vec::new(),
             metrics: (0..PRIMARY_COUNT).map(|_| PrimaryMetrics::default()).collect(),
             is_server_paused: [false; SERVER_COUNT],
@@ -143,9 +147,26 @@ impl Cluster {
     }
 
     pub fn restart_server(&mut self, index: usize) {
-        self.close_links(index);
+        self.close_links(self.server_node_indexes[index]);
         self.disks[index].crash(&mut self.random);
         self.servers[index] = self.create_server(index);
+    }
+
+    pub fn replace_server(&mut self, index: usize) {
+        self.disks[index] = MemoryDisk::default();
+        self.restart_server(index);
+    }
+
+    /// Replaces a server by one at a new address, which only the nodes that start from now on know.
+    pub fn move_server(&mut self, index: usize) {
+        self.network.disconnect_node(self.server_node_indexes[index], false);
+        self.server_node_indexes[index] = SPARE_NODE_INDEX;
+        self.config.log_servers[index] = get_address(SPARE_NODE_INDEX);
+        self.replace_server(index);
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        self.servers.iter().position(LogServer::is_leader)
     }
 
     pub fn close_primary_links(&mut self, index: usize) {
@@ -177,7 +198,7 @@ impl Cluster {
                     while self.disks[node_index].get_queued_job_count() > 0 {
                         self.disks[node_index].run_job(0);
                     }
-                    run_node(&mut self.network, node_index, &mut self.servers[node_index]);
+                    run_node(&mut self.network, self.server_node_indexes[node_index], &mut self.servers[node_index]);
                 }
                 Some(index) if !self.is_primary_paused[index] => {
                     if self.are_loads_withheld {

@@ -4,5 +4,7 @@ mod cluster;
 mod deploys;
 mod failovers;
 mod faults;
+mod log_identity;
 mod rewinds;
+mod stalls;
 mod transactions;

@@ -6,6 +6,7 @@
 //! Every epoch uses links of its own, so a response never reaches a later epoch than that of its request.
 
 mod attestor;
+mod blockage;
 mod group;
 mod leader_monitor;
 mod metrics;
@@ -21,11 +22,12 @@ use livejoin_cluster::{Environment, Keepalive, LinkId};
 use livejoin_data::{Change, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
-use livejoin_protocol::record::{LogState, REPLICA_COUNT, RecordBody};
+use livejoin_protocol::record::{LogId, LogIdentity, LogState, REPLICA_COUNT, RecordBody, is_log_corroborated};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse};
 
 use self::attestor::Attestor;
 pub use self::attestor::UpstreamProgress;
+use self::blockage::BlockageDetector;
 use self::leader_monitor::LeaderMonitor;
 pub use self::metrics::WriterMetrics;
 use self::servers::{Server, choose_leader};
@@ -63,6 +65,9 @@ pub enum WriterEvent {
 pub struct LogWriter {
     config: WriterConfig,
     servers: Vec<Server>,
+    /// The log that requests are meant for. Without one, the first log that grants an epoch is accepted.
+    log_id: Option<LogId>,
+    blockage: BlockageDetector,
     leader_monitor: LeaderMonitor,
     is_candidate: bool,
     is_compression_enabled: bool,
@@ -83,6 +88,8 @@ impl LogWriter {
         Self {
             config,
             servers,
+            log_id: None,
+            blockage: BlockageDetector::default(),
             leader_monitor: LeaderMonitor::default(),
             is_candidate: false,
             is_compression_enabled: false,
@@ -110,6 +117,22 @@ impl LogWriter {
     pub fn set_candidate(&mut self, is_candidate: bool) {
         self.is_candidate = is_candidate;
         self.catch_up_deadline.take_if(|_| !is_candidate);
+    }
+
+    /// Restricts the writer to the log that a reader has chosen, and ends its epoch in any other.
+    pub fn set_log_id(&mut self, environment: &mut dyn Environment, log_id: LogId) {
+        if self.log_id.replace(log_id) != Some(log_id) {
+            self.end_session(environment, "the log has been replaced");
+            self.close_links(environment);
+        }
+    }
+
+    /// Returns whether the owner should release the epoch, because this writer cannot commit and another one may.
+    pub fn poll_blockage(&mut self, now: Instant) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let has_records = session.pipeline.get_record_count() > 0;
+            self.blockage.poll_timeout(has_records, &self.servers, session.get_leader_index(), now)
+        })
     }
 
     pub fn get_epoch(&self) -> Option<u64> {
@@ -140,6 +163,9 @@ impl LogWriter {
 
     pub fn handle_response(&mut self, environment: &mut dyn Environment, link: LinkId, response: WriterResponse) {
         let Some(server_index) = self.find_server(link) else { return };
+        if let WriterResponse::Identity(identity) = response {
+            return self.handle_identity(environment, server_index, identity);
+        }
         let server = &mut self.servers[server_index];
         server.record_response(environment.get_time());
         let Some(session) = &mut self.session else {
@@ -154,6 +180,17 @@ impl LogWriter {
             }
             return;
         };
+        let oldest_index = session.pipeline.get_committed_state().head.index + 1;
+        let is_progress = match &response {
+            WriterResponse::Committed { head } => head.index >= oldest_index,
+            WriterResponse::PartsStored { batch_id, .. } => {
+                server.unacknowledged_batches.iter().any(|it| it.id == *batch_id && it.record_index <= oldest_index)
+            }
+            _ => false,
+        };
+        if is_progress {
+            self.blockage.record_progress();
+        }
         match response {
             WriterResponse::Status { leader_index, disk_delay, leadership_id } => {
                 server.record_leadership(leadership_id, environment.get_time());
@@ -187,15 +224,52 @@ impl LogWriter {
             WriterResponse::AdvanceRequested { .. }
             | WriterResponse::ForkRequested { .. }
             | WriterResponse::EpochGranted { .. }
+            | WriterResponse::Identity(_)
             | WriterResponse::EpochRefused => {}
         }
+    }
+
+    /// A server of another log answers nothing else, so it counts as unreachable.
+    fn handle_identity(&mut self, environment: &mut dyn Environment, server_index: usize, identity: LogIdentity) {
+        let log_id = identity.log_id;
+        self.servers[server_index].identity = Some(identity);
+        let identities = self.servers.iter().filter_map(|server| server.identity.as_ref());
+        let report_count = identities.filter(|identity| identity.log_id == log_id).count();
+        if self.log_id != Some(log_id) && is_log_corroborated(report_count, self.servers.len()) {
+            self.end_session(environment, "the log has been replaced");
+        }
+    }
+
+    /// Adopts the leader's addresses, which change when it restarts after the replacement of a server.
+    fn follow_moved_server(&mut self, environment: &mut dyn Environment) {
+        let leader = self.session.as_ref().map(|session| &self.servers[session.get_leader_index()]);
+        let identity = leader.and_then(|leader| leader.identity.as_ref());
+        if let Some(LogIdentity { servers: addresses, .. }) = identity.filter(|it| Some(it.log_id) == self.log_id)
+            && let Some(index) =
+                self.servers.iter().zip(addresses).position(|(it, address)| it.get_address() != address)
+        {
+            tracing::info!(index, address = addresses[index], "a log server has moved");
+            let server = Server::new(addresses[index].clone());
+            std::mem::replace(&mut self.servers[index], server).close_link(environment);
+            self.start_keepalive(environment);
+        }
+    }
+
+    fn start_keepalive(&self, environment: &mut dyn Environment) {
+        let addresses = self.servers.iter().take(REPLICA_COUNT).map(Server::get_address).cloned().collect();
+        let request =
+            WriterRequest::RenewLease { log_id: self.get_committed_state().log_id, epoch: self.get_session().epoch };
+        environment.set_keepalive(Some(Keepalive { addresses, message: request.into() }));
     }
 
     fn handle_refusal(&mut self, environment: &mut dyn Environment, record_index: u64, cause: RefusalCause) {
         let session = self.get_session_mut();
         let Some(record) = session.pipeline.get_record(record_index) else { return };
         match cause {
-            RefusalCause::PositionNotRetained if record.body == RecordBody::Fork => {
+            // The refusal of a retransmitted fork can arrive after another fork has taken its index.
+            RefusalCause::PositionNotRetained { position }
+                if record.body == RecordBody::Fork && record.version.position == position =>
+            {
                 session.discard_fork(record_index);
                 self.events.push_back(WriterEvent::ForkRefused);
             }
@@ -218,8 +292,9 @@ impl LogWriter {
         self.session = Some(session);
         self.attestor = Some(Attestor::new(environment, epoch));
         self.released_epoch = None;
-        let addresses = state.topology.servers.iter().take(REPLICA_COUNT).cloned().collect();
-        environment.set_keepalive(Some(Keepalive { addresses, message: WriterRequest::RenewLease { epoch }.into() }));
+        self.log_id = Some(state.log_id);
+        self.blockage = BlockageDetector::default();
+        self.start_keepalive(environment);
         self.leader_monitor = LeaderMonitor::default();
         self.events.push_back(WriterEvent::EpochGranted(state));
     }
@@ -278,14 +353,19 @@ impl LogWriter {
         if self.session.is_none() && !self.is_candidate {
             return idle_deadline;
         }
+        self.follow_moved_server(environment);
         for server in &mut self.servers {
-            if !server.poll_request_timer(environment) {
+            if !server.poll_request_timer(environment) || (self.session.is_none() && server.is_awaiting_response()) {
                 continue;
+            }
+            // It is repeated, because a server with an empty disk can answer it only later.
+            if let Some(log_id) = self.log_id {
+                server.send_request(environment, WriterRequest::ExpectLog(log_id));
             }
             if let (Some(_), Some(attestor)) = (&self.session, &self.attestor) {
                 let attestation = attestor.create_attestation(environment.get_time());
                 server.send_probe(environment, WriterRequest::Heartbeat(attestation));
-            } else if !server.is_awaiting_response() {
+            } else {
                 // Only the leader grants an epoch, so a candidate asks every server.
                 server.send_probe(environment, WriterRequest::AcquireEpoch { writer_name: self.config.name.clone() });
             }
@@ -352,7 +432,7 @@ impl LogWriter {
         self.get_buffered_bytes() < self.config.buffer_bytes_max
     }
 
-    /// Returns since when a record or a confirmation has been waiting without any of them completing.
+    /// Returns since when a record or a confirmation has been waiting without progress.
     pub fn get_waiting_since(&self) -> Option<Instant> {
         self.get_session().waiting_since
     }

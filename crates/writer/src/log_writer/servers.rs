@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
 use livejoin_protocol::part_batch::PartBatch;
-use livejoin_protocol::record::REPLICA_COUNT;
+use livejoin_protocol::record::{LogIdentity, REPLICA_COUNT};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
 
 use super::leader_monitor::VoterHealth;
@@ -20,6 +20,8 @@ const LEADER_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 pub(super) struct Server {
     address: Address,
     pub link: Option<LinkId>,
+    /// What the server has reported on this link.
+    pub identity: Option<LogIdentity>,
     /// When the next heartbeat, epoch request or reconnection is due.
     pub next_request_at: Option<Instant>,
     /// When the oldest request since the last response was sent.
@@ -64,6 +66,7 @@ impl Server {
         Self {
             address,
             link: None,
+            identity: None,
             next_request_at: None,
             unanswered_since: None,
             first_response_at: None,

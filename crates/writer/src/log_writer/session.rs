@@ -209,7 +209,9 @@ impl Session {
         if request_id > self.confirmations.confirmed {
             self.confirmations.confirmed = request_id;
             self.confirmation_awaited_since = None;
-            (self.confirmation_timer.deadline, self.waiting_since) = (None, None);
+            self.confirmation_timer.deadline = None;
+            // The voters confirm an epoch even if the replicas of a record's parts are unreachable.
+            self.waiting_since.take_if(|_| self.pipeline.get_record_count() == 0);
         }
     }
 

@@ -104,7 +104,14 @@ impl Link {
         let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
         if self.context_index.replace(record.context_index) != Some(record.context_index) {
             let (timelines, application) = (record.timelines.clone(), record.application.encode().into());
-            let context = LogContext { log_tag: log.tag, version: record.version, timelines, application };
+            let context = LogContext {
+                log_tag: log.tag,
+                version: record.version,
+                timelines,
+                application,
+                is_following_log: !engine.is_cut_off,
+                has_writer: attestation.is_some(),
+            };
             responses.push(ViewResponse::Context(context));
         }
         self.advance_views(engine, log);
@@ -135,7 +142,7 @@ impl Link {
     fn read_requests(&mut self, log: &mut Log) {
         for request in std::mem::take(&mut self.requests) {
             match request {
-                ViewRequest::Hello => {}
+                ViewRequest::Hello | ViewRequest::AnnounceTimeline { .. } => {}
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Close(views) => {
                     self.views.retain(|view, _| !views.contains(view));

@@ -1,15 +1,16 @@
 //! `livejoin backup`: reads every stream as of one version, while commits continue.
 //!
-//! The backup must finish before that version leaves the log's retention window.
+//! The log retains that version for as long as the backup renews its hold.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{InputId, StreamId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
+use livejoin_protocol::record::RecordPoint;
 use livejoin_reader::{InputSource, LogReader, ReaderEvent, SnapshotOutcome};
 use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
@@ -20,6 +21,9 @@ use crate::file::{BackupWriter, Chunk, Header};
 
 /// Streams are requested in groups of this size, two groups at a time. That bounds the wait of other readers' loads.
 const GROUP_STREAM_COUNT: usize = 64;
+
+/// Far below `RETENTION_HOLD_DURATION`, since a request is lost while its link is closed.
+const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct BackupOptions {
@@ -34,14 +38,7 @@ pub struct BackupOptions {
 pub async fn run_backup(options: BackupOptions) -> anyhow::Result<()> {
     let (path, started_at) = (options.output.display(), Instant::now());
     let file = BackupWriter::create_file(&options.output).with_context(|| format!("cannot create {path}"))?;
-    let job = BackupJob {
-        reader: create_reader(&options.client),
-        file: Some(file),
-        version: None,
-        unrequested_streams: Vec::new(),
-        requested_count: 0,
-        event_count: 0,
-    };
+    let job = BackupJob::new(create_reader(&options.client), file);
     let (version, file) = run_job(&options.client, job).await?;
     let file_bytes = file.finish_file().with_context(|| format!("cannot write {path}"))?;
     println!("Backed up version {version} to {path}: {file_bytes} bytes in {:.1?}.", started_at.elapsed());
@@ -52,8 +49,9 @@ struct BackupJob {
     reader: LogReader,
     /// `None` once the job has finished.
     file: Option<BackupWriter>,
-    /// The version of the backup, from the first contact with the log on.
-    version: Option<Version>,
+    /// The last record of the backup, from the first contact with the log on.
+    head: Option<RecordPoint>,
+    next_hold_at: Option<Instant>,
     unrequested_streams: Vec<StreamId>,
     /// The requested streams that have not ended.
     requested_count: usize,
@@ -61,6 +59,18 @@ struct BackupJob {
 }
 
 impl BackupJob {
+    fn new(reader: LogReader, file: BackupWriter) -> Self {
+        Self {
+            reader,
+            file: Some(file),
+            head: None,
+            next_hold_at: None,
+            unrequested_streams: Vec::new(),
+            requested_count: 0,
+            event_count: 0,
+        }
+    }
+
     fn get_file(&mut self) -> &mut BackupWriter {
         self.file.as_mut().expect("a finished job is not polled")
     }
@@ -71,12 +81,12 @@ impl BackupJob {
         let decoded = Application::decode(&application).context("cannot decode the log's application")?;
         self.unrequested_streams = list_streams(Some(&decoded)).into_iter().collect();
         self.unrequested_streams.extend(decoded.get_schema().list_routing_streams());
-        self.version = Some(state.head.version);
+        self.head = Some(state.head);
         self.get_file().write_header(&Header { version: state.head.version, timelines: state.timelines, application })
     }
 
     fn apply_event(&mut self, event: ReaderEvent) -> anyhow::Result<()> {
-        let Some(version) = self.version else { return self.start_backup() };
+        let Some(RecordPoint { version, .. }) = self.head else { return self.start_backup() };
         match event {
             ReaderEvent::Restarted(cause) => bail!("the log changed during the backup ({cause:?})"),
             ReaderEvent::Forked { version: fork, .. } => {
@@ -91,7 +101,7 @@ impl BackupJob {
             }
             ReaderEvent::SnapshotEnded { outcome, .. } => {
                 let is_expired = outcome == SnapshotOutcome::Expired;
-                ensure!(!is_expired, "version {version} expired during the backup; raise the log's --retention");
+                ensure!(!is_expired, "version {version} expired while the backup could not reach the log's leader");
                 self.event_count += 1;
                 self.requested_count -= 1;
             }
@@ -130,7 +140,11 @@ impl Job for BackupJob {
         while let Some(event) = self.reader.poll_event() {
             self.apply_event(event)?;
         }
-        if let Some(version) = self.version {
+        if let Some(RecordPoint { index, version, .. }) = self.head {
+            if self.next_hold_at.is_none_or(|time| environment.get_time() >= time) {
+                self.next_hold_at = Some(environment.get_time() + HOLD_RENEWAL_INTERVAL);
+                self.reader.hold_retention(environment, index);
+            }
             self.request_streams(version);
             if self.requested_count == 0 {
                 return Ok(Step::Finished((version, self.file.take().expect("a finished job is not polled"))));
@@ -139,3 +153,6 @@ impl Job for BackupJob {
         Ok(Step::Pending { progress: self.event_count, deadline: self.reader.poll(environment) })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,55 @@
+//! Makes a failover with a lag idempotent.
+//!
+//! Its fork would discard a stored row, but keeps the application. So a deploy first stores the key and the intended fork
+//! there. The fork is the commit point: a retry finds the intent, and the log has that fork or not.
+
+use livejoin_cluster::Environment;
+use livejoin_progress::Version;
+use livejoin_sql::{Application, FailoverIntent};
+use livejoin_writer::withdraw_routings;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Primary;
+use crate::{ApiError, Outcome};
+
+const INTENT_COUNT_MAX: usize = 100;
+
+impl<Caller> Primary<Caller> {
+    /// Returns `None` if it has started to store the intent, after which the request must be executed again.
+    pub(super) fn continue_failover(&mut self, environment: &dyn Environment, lag: u64, key: &[u8]) -> Option<Outcome> {
+        let current = self.node.replica.get_application().expect("an application is deployed").clone();
+        let (head, key_hash) = (self.node.writer.get_version(), xxh3_64(key));
+        if let Some(intent) = current.writer_state.failovers.iter().find(|intent| intent.key_hash == key_hash) {
+            let fork = Version::new(intent.fork_timeline, intent.fork_position);
+            if self.node.writer.get_committed_state().timelines.get_forks().contains(&fork) {
+                return Some(if intent.lag == lag {
+                    Ok(fork)
+                } else {
+                    Err(ApiError::IdempotencyKeyReused { version: fork })
+                });
+            }
+            // After further commits, the stored fork would discard more than `lag` of them.
+            if intent.lag == lag && head == Version::new(fork.timeline - 1, intent.record_position) {
+                return Some(Ok(self.start_fork(environment, fork, true)));
+            }
+        }
+        let fork_position = head.position.saturating_sub(lag);
+        let mut application = match withdraw_routings(current.get_schema(), fork_position) {
+            Some(schema) => current.replace_schema(schema),
+            None => Application::clone(&current),
+        };
+        let intents = &mut application.writer_state.failovers;
+        intents.retain(|intent| intent.key_hash != key_hash);
+        let record_position = self.get_deploy_position();
+        intents.push(FailoverIntent {
+            key_hash,
+            lag,
+            fork_timeline: head.timeline + 1,
+            fork_position,
+            record_position,
+        });
+        intents.drain(..intents.len().saturating_sub(INTENT_COUNT_MAX));
+        self.start_deploy(environment, application);
+        None
+    }
+}

@@ -1,0 +1,74 @@
+//! Reads the bodies of HTTP requests within the primary's capacity.
+//!
+//! A sender may stop at any point. So a short body reserves nothing until it is complete, unfinished ones hold only a part
+//! of the capacity, and a body that makes no progress is abandoned.
+
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
+use futures_util::StreamExt;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::REQUEST_BYTES_MAX;
+use super::capacity::{Capacity, SMALL_REQUEST_BYTES_MAX};
+use crate::ApiError;
+use crate::error::check_limit;
+
+/// About the size of a connection's own buffers.
+const UNRESERVED_BYTES_MAX: usize = 256 << 10;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+const IDLE_ERROR: ApiError = ApiError::Unavailable("no byte of the request's body has arrived for 8 s");
+
+/// A body without a declared length counts as the largest small request until it exceeds that, and then as the largest
+/// request.
+pub(super) async fn read_body(capacity: &Capacity, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+    let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
+    let mut upload = Upload { chunks: body.into_data_stream(), bytes: Vec::new() };
+    upload.check_size(declared_bytes.unwrap_or(0)).await?;
+    if upload.read_up_to(UNRESERVED_BYTES_MAX).await? {
+        let permit = capacity.reserve_bytes(upload.bytes.len()).await;
+        return Ok((upload.bytes.into(), permit));
+    }
+    let mut reserved_bytes = declared_bytes.unwrap_or(SMALL_REQUEST_BYTES_MAX);
+    let mut reservation = capacity.reserve_upload(reserved_bytes).await;
+    upload.bytes.reserve_exact(declared_bytes.unwrap_or(0).saturating_sub(upload.bytes.len()));
+    while !upload.read_up_to(reserved_bytes).await? {
+        upload.check_size(upload.bytes.len()).await?;
+        reserved_bytes = REQUEST_BYTES_MAX;
+        reservation = capacity.reserve_upload(reserved_bytes).await;
+    }
+    drop(reservation.permit.split(reserved_bytes - upload.bytes.len()));
+    Ok((upload.bytes.into(), reservation.permit))
+}
+
+struct Upload {
+    chunks: BodyDataStream,
+    bytes: Vec<u8>,
+}
+
+impl Upload {
+    /// Returns true at the end of the body, and false once the body has exceeded `byte_count`.
+    async fn read_up_to(&mut self, byte_count: usize) -> Result<bool, ApiError> {
+        while self.bytes.len() <= byte_count {
+            match tokio::time::timeout(IDLE_TIMEOUT, self.chunks.next()).await.map_err(|_| IDLE_ERROR)? {
+                Some(Ok(chunk)) => self.bytes.extend_from_slice(&chunk),
+                Some(Err(error)) => return Err(ApiError::MalformedRequest(format!("cannot read the body: {error}"))),
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails once the body has ended, or after a timeout. A client that is still writing when the connection closes gets a
+    /// broken pipe instead of the answer.
+    async fn check_size(&mut self, byte_count: usize) -> Result<(), ApiError> {
+        const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+        let result = check_limit("the size of the request in bytes", byte_count, REQUEST_BYTES_MAX);
+        if result.is_err() {
+            let discard_body = async { while let Some(Ok(_)) = self.chunks.next().await {} };
+            _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
+        }
+        result
+    }
+}

@@ -1,0 +1,63 @@
+//! Log servers that hold another log than the primaries expect, or have moved.
+
+use std::time::Duration;
+
+use livejoin_primary::Request;
+use livejoin_progress::Version;
+use serde_json::json;
+
+use crate::cluster::{Cluster, PRIMARY_COUNT, SERVER_COUNT, create_insert, get_outcome};
+
+#[test]
+fn ignore_a_single_server_that_holds_another_log() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed);
+        cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+        let other_addresses = cluster.config.log_servers.split_off(1);
+        cluster.replace_server(0);
+        cluster.config.log_servers.extend(other_addresses);
+        cluster.is_server_paused = [false, true, true];
+        if seed % 2 == 0 {
+            (0..PRIMARY_COUNT).for_each(|index| cluster.restart_primary(index));
+        }
+        cluster.run_for(Duration::from_secs(3));
+        cluster.is_server_paused = [false; SERVER_COUNT];
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(cluster.commit_operations(&[create_insert(2, 1)]), Ok(Version::new(1, 2)), "seed {seed}");
+        assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 1, null, 2]]), "seed {seed}");
+    }
+}
+
+#[test]
+fn fence_a_primary_whose_epoch_number_recurs_in_a_new_log() {
+    let mut cluster = Cluster::start(1);
+    (1..=2).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
+    let frozen_index = cluster.wait_for_active();
+    cluster.is_primary_paused[frozen_index] = true;
+    (0..SERVER_COUNT).for_each(|index| cluster.replace_server(index));
+    cluster.restart_primary(1 - frozen_index);
+    assert_eq!(cluster.commit_operations(&[create_insert(3, 1)]), Ok(Version::new(1, 1)));
+
+    cluster.is_primary_paused[frozen_index] = false;
+    let request_id = cluster.submit_request(frozen_index, Request::GetStatus);
+    assert_eq!(get_outcome(cluster.wait_for_response(request_id)).map_err(|error| error.get_status()), Err(503));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.read_rows("issues"), json!([[3, 1, null, 2]]));
+}
+
+#[test]
+fn use_the_new_address_of_a_server_if_the_primaries_restart_before_the_log_servers() {
+    let mut cluster = Cluster::start(2);
+    cluster.move_server(2);
+    cluster.restart_primaries();
+    (0..2).for_each(|index| cluster.restart_server(index));
+    cluster.wait_until(|cluster| (0..SERVER_COUNT).all(|index| cluster.is_server_ready(index)));
+    cluster.wait_until(|cluster| {
+        (SERVER_COUNT..SERVER_COUNT + PRIMARY_COUNT).all(|node_index| {
+            let mut peers = cluster.network.list_links(node_index);
+            peers.any(|(_, peer)| livejoin_test_network::get_address(peer) == cluster.config.log_servers[2])
+        })
+    });
+    cluster.is_server_paused[0] = true;
+    cluster.commit_operations(&crate::stalls::create_large_operations()).unwrap();
+}

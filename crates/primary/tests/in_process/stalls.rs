@@ -1,0 +1,59 @@
+//! An active primary whose commits make no progress.
+
+use std::time::Duration;
+
+use livejoin_primary::{Precondition, Request};
+use livejoin_progress::Version;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update};
+
+/// Their parts are too large to travel through the leader, so the primary has to reach two log servers.
+pub fn create_large_operations() -> Vec<Value> {
+    let title = "x".repeat(1_000_000);
+    (0..6).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect()
+}
+
+/// Returns the index of the active primary, and the id of a request that it cannot commit.
+fn start_commit_without_followers(cluster: &mut Cluster) -> (usize, u64) {
+    let primary_index = cluster.wait_for_active();
+    let leader_index = cluster.find_leader().unwrap();
+    let followers = (0..SERVER_COUNT).filter(|index| *index != leader_index);
+    cluster.network.block_directions(followers.map(|index| (SERVER_COUNT + primary_index, index)));
+    let request = create_commit(&json!({"operations": create_large_operations()}), Precondition::default());
+    (primary_index, cluster.submit_request(primary_index, request))
+}
+
+#[test]
+fn hand_over_from_a_primary_that_reaches_only_the_leader() {
+    let mut cluster = Cluster::start(1);
+    let (primary_index, _) = start_commit_without_followers(&mut cluster);
+    let elapsed = cluster.wait_until(|cluster| cluster.find_active() == Some(1 - primary_index));
+    assert!(elapsed < Duration::from_secs(6), "{elapsed:?}");
+    assert_eq!(cluster.commit_operations(&create_large_operations()), Ok(Version::new(1, 1)));
+}
+
+#[test]
+fn time_out_a_commit_while_the_leader_confirms_status_requests() {
+    let mut cluster = Cluster::start_with(2, |config| config.quorum_timeout = Duration::from_secs(1));
+    let (primary_index, request_id) = start_commit_without_followers(&mut cluster);
+    for _ in 0..6 {
+        cluster.submit_request(primary_index, Request::GetStatus);
+        cluster.run_for(Duration::from_millis(200));
+    }
+    assert_eq!(cluster.responses.remove(&request_id).map(|response| response.unwrap_err().get_status()), Some(503));
+}
+
+#[test]
+fn keep_an_idempotency_key_whose_commit_waited_for_longer_than_its_retention() {
+    let mut cluster = Cluster::start(3);
+    let standby_index = 1 - cluster.wait_for_active();
+    cluster.is_primary_paused[standby_index] = true;
+    cluster.is_server_paused = [true; SERVER_COUNT];
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first").unwrap_err().get_status(), 503);
+    cluster.run_for(Duration::from_secs(340));
+    cluster.is_server_paused = [false; SERVER_COUNT];
+    cluster.wait_until(|cluster| cluster.primaries[1 - standby_index].get_generation().is_ok());
+    assert_eq!(cluster.commit_operations(&[]), Ok(Version::new(1, 2)));
+    assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first"), Ok(Version::new(1, 1)));
+}
