@@ -218,6 +218,7 @@ export class LiveClient {
   #applyMessage(message: ServerMessage): void {
     if (message.type === "subscribed" || message.type === "update") {
       this.#store.applyResults(message);
+      this.#waiters.handleVersion(message.version);
     } else if (message.type === "description") {
       this.#store.logTag = message.log_tag;
       this.#requestQueue.confirmLimits(message);
@@ -272,7 +273,7 @@ export class LiveClient {
     const requests = queue.takeDueRequests();
     // Requests that the rate delays stay in the store, which drops those that become unnecessary.
     if (queue.isEmpty) queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
-    if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.lowestVersion));
+    if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions()));
     for (const request of [...requests, ...queue.takeDueRequests()]) this.#connection.sendMessage(request);
   }
 }

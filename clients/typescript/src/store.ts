@@ -77,13 +77,9 @@ export class ResultStore {
     return this.listResumingIds().length > 0;
   }
 
-  /** The version that all results with rows have reached, suspended ones included. */
-  get lowestVersion(): Version | undefined {
-    let lowest = this.version;
-    for (const { hold } of this.#subscriptionsByKey.values()) {
-      if (lowest && hold?.version && compareVersions(hold.version, lowest) < 0) lowest = hold.version;
-    }
-    return lowest;
+  /** Returns the version of each result that is suspended or not yet resumed. */
+  listHeldVersions(): Version[] {
+    return [...this.#subscriptionsByKey.values()].flatMap(({ hold }) => (hold?.version ? [hold.version] : []));
   }
 
   listResumingIds(): number[] {

@@ -1,10 +1,13 @@
 /**
  * The pending calls of `waitForVersion`.
  *
- * Reaching a later timeline does not prove that a version's commit is visible, since the rewind may have discarded it.
- * The gateway answers the `sync` of a discarded version with `rewound`, and that of a kept one with nothing. So a second
- * `sync` follows as a barrier, for a version that is certainly discarded: one far beyond the end of the old timeline.
- * If its `rewound` arrives first, the commit was kept.
+ * Only the current connection confirms a commit, since a rewind may have followed the versions of an earlier one. Nor
+ * does reaching a later timeline prove that a commit is visible. The gateway answers the `sync` of a discarded version
+ * with `rewound`, and that of a kept one with nothing. So a *probe* adds a second `sync` as a barrier, for a version that
+ * is certainly discarded: one far beyond the end of the old timeline. If its `rewound` arrives first, the commit is in
+ * the history of the timeline that the connection had when the probe was sent.
+ *
+ * Any number of waiters share one `sync` and one probe at a time.
  */
 
 import { LiveError } from "./error.js";
@@ -14,12 +17,20 @@ import type { Version } from "./types.js";
 interface Waiter {
   readonly version: Version;
   readonly settle: (error?: Error) => void;
-  isRequested?: boolean;
-  barrier?: Version;
+}
+
+interface Probe {
+  readonly version: Version;
+  readonly barrier: Version;
 }
 
 export class VersionWaiters {
   readonly #waiters = new Set<Waiter>();
+  /** The version of the last `subscribed` or `update` of the current connection. */
+  #connectionVersion: Version | undefined;
+  /** The version of the last `sync` that asked for an update, until it is answered. */
+  #requestedVersion: Version | undefined;
+  #probe: Probe | undefined;
   /** Each barrier is unique, so that its answer cannot be taken for that of a later one. */
   #nextBarrierPosition = Number.MAX_SAFE_INTEGER;
 
@@ -41,42 +52,76 @@ export class VersionWaiters {
     });
   }
 
-  /** Resolves the waiters that `currentVersion` includes, and returns the requests for the others. */
-  advanceWaiters(currentVersion: Version | undefined): ClientMessage[] {
-    const [currentTimeline, currentPosition] = currentVersion ?? [0, 0];
-    const versions: Version[] = [];
-    for (const waiter of this.#waiters) {
-      const [timeline, position] = waiter.version;
-      if (currentTimeline === timeline && currentPosition >= position) {
-        waiter.settle();
-        continue;
-      }
-      if (!waiter.isRequested) versions.push(waiter.version);
-      waiter.isRequested = true;
-      if (currentTimeline > timeline && !waiter.barrier) {
-        waiter.barrier = [timeline, this.#nextBarrierPosition--];
-        versions.push(waiter.barrier);
-      }
+  handleVersion(version: Version): void {
+    // The rewind may have happened between the probe's two requests.
+    if (version[0] !== this.#connectionVersion?.[0]) this.#probe = undefined;
+    if (this.#requestedVersion && hasReached(version, this.#requestedVersion)) this.#requestedVersion = undefined;
+    this.#connectionVersion = version;
+  }
+
+  /**
+   * Resolves the waiters whose commits all results include, and returns the requests for the others. `heldVersions` are
+   * those of the results that updates do not move.
+   */
+  advanceWaiters(heldVersions: readonly Version[]): ClientMessage[] {
+    const [timeline] = this.#connectionVersion ?? [0];
+    const unreachedVersions: Version[] = [];
+    const unprovenVersions: Version[] = [];
+    for (const { version, settle } of this.#waiters) {
+      if (!hasReached(this.#connectionVersion, version)) unreachedVersions.push(version);
+      else if (heldVersions.some((held) => !hasReached(held, version) || held[0] > timeline)) continue;
+      else if (version[0] === timeline) settle();
+      else unprovenVersions.push(version);
     }
+    const versions = [...this.#requestUpdate(unreachedVersions), ...this.#startProbe(unprovenVersions)];
     return versions.map((version) => ({ type: "sync", version }));
   }
 
-  handleRewound(version: Version): void {
-    for (const waiter of this.#waiters) {
-      if (compareVersions(waiter.version, version) === 0) {
-        waiter.settle(new LiveError("rewound", `a rewind discarded version [${version.join(", ")}]`));
-      } else if (waiter.barrier && compareVersions(waiter.barrier, version) === 0) {
-        waiter.settle();
-      }
+  /** A rewind keeps a prefix of each timeline, so one answer decides the versions on one side of it. */
+  handleRewound(rewoundVersion: Version): void {
+    const isDiscarded = (version: Version) => precedesOnTimeline(rewoundVersion, version);
+    const probe = this.#probe;
+    const keptVersion = probe && compareVersions(probe.barrier, rewoundVersion) === 0 ? probe.version : undefined;
+    if (probe && (keptVersion || isDiscarded(probe.version))) this.#probe = undefined;
+    if (this.#requestedVersion && isDiscarded(this.#requestedVersion)) this.#requestedVersion = undefined;
+    for (const { version, settle } of this.#waiters) {
+      if (isDiscarded(version)) settle(new LiveError("rewound", `a rewind discarded version [${version.join(", ")}]`));
+      else if (keptVersion && precedesOnTimeline(version, keptVersion)) settle();
     }
   }
 
-  /** Makes `advanceWaiters` repeat all requests, for a new connection. */
+  /** Makes `advanceWaiters` start over, for a new connection. */
   forgetRequests(): void {
-    for (const waiter of this.#waiters) Object.assign(waiter, { isRequested: false, barrier: undefined });
+    this.#connectionVersion = this.#requestedVersion = this.#probe = undefined;
   }
 
   rejectWaiters(error: LiveError): void {
+    this.forgetRequests();
     for (const waiter of this.#waiters) waiter.settle(error);
   }
+
+  /** Asks for the lowest of `versions`. The update goes as far as the gateway can, so it usually covers the others. */
+  #requestUpdate(versions: Version[]): Version[] {
+    const [version] = versions.sort(compareVersions);
+    if (!version || (this.#requestedVersion && hasReached(version, this.#requestedVersion))) return [];
+    this.#requestedVersion = version;
+    return [version];
+  }
+
+  /** Probes the median of `versions`, as one step of a binary search. */
+  #startProbe(versions: Version[]): Version[] {
+    const version = this.#probe ? undefined : versions.sort(compareVersions)[Math.floor(versions.length / 2)];
+    if (!version) return [];
+    this.#probe = { version, barrier: [version[0], this.#nextBarrierPosition--] };
+    return [version, this.#probe.barrier];
+  }
+}
+
+function hasReached(currentVersion: Version | undefined, version: Version): boolean {
+  return currentVersion !== undefined && compareVersions(currentVersion, version) >= 0;
+}
+
+/** Returns whether `left` is on the timeline of `right`, and at or before it. */
+function precedesOnTimeline(left: Version, right: Version): boolean {
+  return left[0] === right[0] && left[1] <= right[1];
 }
