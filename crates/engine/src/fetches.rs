@@ -545,8 +545,9 @@ impl Resume {
             return Ok((FetchKind::Reset(ResetReason::QueryChanged), None));
         }
         let is_rewound = self.position < self.resume_version.position;
+        let is_before_copy = self.position < replica.application.get_complete_position(self.plan.fingerprint);
         // Incomplete tables can equal the discarded result by chance, which would not prove that it has survived.
-        if is_rewound && self.position < replica.application.get_complete_position(self.plan.fingerprint) {
+        if is_rewound && is_before_copy {
             return Ok((FetchKind::Reset(ResetReason::Rewind), None));
         }
         let past_version = Version::new(self.version.timeline, self.position);
@@ -557,7 +558,11 @@ impl Resume {
         }
         // Unless a fork has discarded the client's version, its rows are not this view's: it sent another view's handle
         // or other claims, or a table was copied since.
-        let reset = FetchKind::Reset(if is_rewound { ResetReason::Rewind } else { ResetReason::QueryChanged });
+        let reset = FetchKind::Reset(match (is_rewound, is_before_copy) {
+            (true, _) => ResetReason::Rewind,
+            (false, true) => ResetReason::QueryChanged,
+            (false, false) => ResetReason::Expired,
+        });
         if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
             return Ok((reset, None));
         }

@@ -4,6 +4,7 @@
 //! as an HMAC secret.
 
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
@@ -20,6 +21,9 @@ const TOKEN_BYTES_MAX: usize = 16 << 10;
 
 /// How far the issuer's clock may be ahead when `nbf` is checked. `exp` has no tolerance.
 const NOT_BEFORE_TOLERANCE_S: u64 = 60;
+
+/// How long a key set stays in use while it cannot be fetched, and so how long that can hide the removal of a key.
+const KEY_SET_FAILURE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
@@ -100,6 +104,8 @@ pub struct Authenticator {
     static_keys: Vec<Arc<Key>>,
     /// The keys of the JSON Web Key Set.
     key_set: Vec<Arc<Key>>,
+    /// When a fetch of the key set first failed, unless one has succeeded since.
+    key_set_failed_at: Option<Instant>,
     issuers: Vec<String>,
     audiences: Vec<String>,
     has_seen_unknown_key: bool,
@@ -145,7 +151,16 @@ impl Authenticator {
         // An unchanged key stays the same allocation, which keeps the references to it valid.
         let reuse_key = |key: Key| self.key_set.iter().find(|old| old.jwk == key.jwk).cloned().unwrap_or(Arc::new(key));
         self.key_set = keys.map(reuse_key).collect();
+        self.key_set_failed_at = None;
         Ok(self.key_set.len())
+    }
+
+    /// Drops the key set once every fetch has failed for `KEY_SET_FAILURE_TIMEOUT`.
+    pub fn record_key_set_failure(&mut self, now: Instant) {
+        if now >= *self.key_set_failed_at.get_or_insert(now) + KEY_SET_FAILURE_TIMEOUT && !self.key_set.is_empty() {
+            tracing::error!("dropped the key set, because it could not be fetched for {KEY_SET_FAILURE_TIMEOUT:?}");
+            self.key_set.clear();
+        }
     }
 
     pub fn has_keys(&self) -> bool {

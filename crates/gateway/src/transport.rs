@@ -14,9 +14,8 @@ slotmap::new_key_type! {
 pub trait ClientTransport {
     /// Sends `messages` in one write, and keeps whatever the socket does not take.
     ///
-    /// After `Writability::Blocked` the transport stops reading from the client until the remainder is written, and
-    /// then calls `Gateway::handle_client_writable`. Meanwhile the gateway sends no update, so the remainder is
-    /// bounded by one round of output.
+    /// After `Writability::Blocked` the transport calls `Gateway::handle_client_writable` once the remainder is written.
+    /// Meanwhile the gateway sends no update, only replies to requests. The transport bounds those by ceasing to read.
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability;
 
     /// A hint that `send_messages` will probably be called for `connection`.

@@ -1,5 +1,7 @@
 //! Token verification, with keys that the tests generate.
 
+use std::time::{Duration, Instant};
+
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use livejoin_gateway::{Authenticator, KeyError, TokenError};
@@ -172,4 +174,21 @@ fn keep_every_digit_of_a_numeric_claim() {
     let mut authenticator = Authenticator::default();
     authenticator.add_secret(SECRET).unwrap();
     assert_eq!(authenticator.verify_token(&token, NOW_S).unwrap().claims["sub"].get(), "108204268033311374519");
+}
+
+#[test]
+fn drop_a_key_set_that_cannot_be_fetched_for_an_hour() {
+    let (key, _) = generate_key(Algorithm::ES256);
+    let key_set = json!({"keys": [Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap()]}).to_string();
+    let token = sign_token(Algorithm::ES256, &key, None, json!({"exp": 2000}));
+    let (mut authenticator, start) = (Authenticator::default(), Instant::now());
+    for (failure_minutes, is_kept) in [([0, 59], true), ([70, 129], true), ([140, 200], false)] {
+        authenticator.replace_key_set(key_set.as_bytes()).unwrap();
+        let identity = authenticator.verify_token(&token, NOW_S).unwrap();
+        for minute in failure_minutes {
+            authenticator.record_key_set_failure(start + Duration::from_secs(60 * minute));
+        }
+        assert_eq!(authenticator.verify_token(&token, NOW_S).is_ok(), is_kept, "{failure_minutes:?}");
+        assert_eq!(identity.key.check_presence().is_ok(), is_kept);
+    }
 }

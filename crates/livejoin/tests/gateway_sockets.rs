@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -38,6 +38,18 @@ impl Cluster {
 
     async fn connect_gateway(&self) -> TcpStream {
         TcpStream::connect(self.get_gateway_address()).await.unwrap()
+    }
+
+    async fn wait_for_gateway_status(&self, is_expected: impl Fn(&Value) -> bool) {
+        let node = self.manifest["nodes"].as_array().unwrap().iter().find(|node| node["role"] == "gateway").unwrap();
+        let (client, url) = (create_http_client(), format!("{}/v1/node", node["http_url"].as_str().unwrap()));
+        let get_report = async || client.get(&url).bearer_auth(SECRET).send().await?.json::<Value>().await;
+        let poll_status = async {
+            while !is_expected(&get_report().await.unwrap()["status"]) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
     }
 
     /// Returns the commit's version.
@@ -77,6 +89,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Client<Stream> {
 
     async fn receive_json(&mut self) -> Value {
         serde_json::from_str(self.receive_message().await.to_text().unwrap()).unwrap()
+    }
+
+    /// Skips the messages of other types.
+    async fn receive_type(&mut self, message_type: &str) -> Value {
+        loop {
+            let message = self.receive_json().await;
+            if message["type"] == message_type {
+                return message;
+            }
+        }
     }
 
     async fn receive_close_code(&mut self) -> u16 {
@@ -239,4 +261,48 @@ async fn fetch_the_key_set_again_for_an_unknown_key_and_close_the_connections_of
     tokio::time::timeout(TIMEOUT, wait_until_accepted(&rotate_key("new"))).await.unwrap();
     assert!(!is_accepted(&old_token).await);
     assert_eq!(client.receive_json().await["message"], "the key that signed the token was removed from the key set");
+}
+
+#[tokio::test]
+async fn read_requests_while_a_write_is_blocked() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let stream = socket.connect(cluster.get_gateway_address().parse().unwrap()).await.unwrap();
+    let mut client = Client::subscribe_notes(stream, sign_with_secret()).await;
+    let rows = (0..15).map(|id| support::build_insert("notes", json!({"id": id, "body": "x".repeat(1_000_000)})));
+    cluster.commit_operations(rows).await;
+    cluster.wait_for_gateway_status(|status| status["unsent_bytes"] != 0 && status["buffered_bytes"] == 0).await;
+
+    for message in [json!({"type": "refresh", "token": sign_with_secret()}), json!({"type": "unsubscribe", "ids": [1]})]
+    {
+        client.0.send(Message::text(message.to_string())).await.unwrap();
+    }
+    cluster.wait_for_gateway_status(|status| status["subscription_count"] == 0).await;
+    client.receive_type("refreshed").await;
+}
+
+#[tokio::test]
+async fn reset_a_token_that_does_not_match_its_version_as_expired() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
+    let mut client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
+    cluster.insert_note(1).await;
+    let handle = client.receive_type("update").await["results"][0]["handle"].take();
+    let resume = json!({"handle": handle, "version": cluster.insert_note(2).await});
+    let subscribe = json!({"type": "subscribe", "subscriptions": [{"id": 2, "query": "notes", "resume": resume}]});
+    client.0.send(Message::text(subscribe.to_string())).await.unwrap();
+    assert_eq!(client.receive_type("subscribed").await["results"][0]["reset"], "expired");
+}
+
+#[tokio::test]
+async fn accept_an_issuer_and_an_audience_with_commas_only_as_a_whole() {
+    let name = "CN=login,O=example";
+    let arguments = [format!("--jwt-issuer={name}"), format!("--jwt-audience={name}")];
+    let cluster = start_cluster(TempDir::new().unwrap(), &arguments).await;
+    for (issuer, audience, expected_status) in [(name, name, 200), ("CN=login", name, 401), (name, "O=example", 401)] {
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+        let token = support::create_token(json!({"iss": issuer, "aud": audience}));
+        let response = request.bearer_auth(token).json(&json!({"query": "notes"})).send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "issuer {issuer}, audience {audience}");
+    }
 }

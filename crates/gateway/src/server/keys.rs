@@ -32,11 +32,11 @@ type HttpClient = Client<HttpsConnector<HttpConnector>, Empty<Bytes>>;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Authentication")]
 pub struct AuthenticationOptions {
-    /// Secret that verifies HS256 tokens; at least 32 bytes
+    /// Secret that verifies HS256, HS384 and HS512 tokens; at least 32 bytes
     #[arg(long, env = "LIVEJOIN_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
     pub jwt_secret: Option<Secret>,
 
-    /// PEM file with an RSA, ECDSA or Ed25519 public key that verifies tokens; repeatable
+    /// PEM file with RSA, ECDSA or Ed25519 public keys that verify tokens; repeatable
     #[arg(long, env = "LIVEJOIN_JWT_PUBLIC_KEY", value_name = "FILE", value_delimiter = ',')]
     pub jwt_public_key: Vec<PathBuf>,
 
@@ -44,12 +44,12 @@ pub struct AuthenticationOptions {
     #[arg(long, env = "LIVEJOIN_JWKS_URL", value_name = "URL", value_parser = parse_key_set_url)]
     pub jwks_url: Option<Uri>,
 
-    /// Accepted value of the `iss` claim; repeatable [default: any]
-    #[arg(long, env = "LIVEJOIN_JWT_ISSUER", value_name = "ISSUER", value_delimiter = ',')]
+    /// Accepted value of the `iss` claim; repeatable, or one per line [default: any]
+    #[arg(long, env = "LIVEJOIN_JWT_ISSUER", value_name = "ISSUER", value_delimiter = '\n')]
     pub jwt_issuer: Vec<String>,
 
-    /// Accepted value of the `aud` claim; repeatable [default: only tokens without `aud`]
-    #[arg(long, env = "LIVEJOIN_JWT_AUDIENCE", value_name = "AUDIENCE", value_delimiter = ',')]
+    /// Accepted value of the `aud` claim; repeatable, or one per line [default: only tokens without `aud`]
+    #[arg(long, env = "LIVEJOIN_JWT_AUDIENCE", value_name = "AUDIENCE", value_delimiter = '\n')]
     pub jwt_audience: Vec<String>,
 }
 
@@ -89,7 +89,6 @@ pub(super) fn create_http_client() -> anyhow::Result<HttpClient> {
     Ok(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector.build()))
 }
 
-/// Keeps the previous keys while the URL fails.
 pub(super) async fn refresh_key_set(server: Rc<Server>, client: HttpClient, url: Uri) {
     let mut next_refresh_at = Instant::now();
     loop {
@@ -102,7 +101,11 @@ pub(super) async fn refresh_key_set(server: Rc<Server>, client: HttpClient, url:
                     tracing::debug!(key_count, "loaded the key set");
                     next_refresh_at += REFRESH_INTERVAL;
                 }
-                Err(error) => tracing::warn!(%url, error = format!("{error:#}"), "cannot load the key set"),
+                Err(error) => {
+                    tracing::warn!(%url, error = format!("{error:#}"), "cannot load the key set");
+                    let now = Instant::now();
+                    server.gateway.call(|gateway, _| gateway.get_authenticator_mut().record_key_set_failure(now));
+                }
             }
         }
         tokio::time::sleep(REFRESH_INTERVAL_MIN).await;

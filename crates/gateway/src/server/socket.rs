@@ -33,6 +33,8 @@ pub(super) struct Socket {
     waker: Waker,
     /// Whole frames, or their remainder, that the stream has not taken.
     unwritten: VecDeque<Bytes>,
+    /// The memory that has ever been added to `unwritten`.
+    pub total_queued_bytes: u64,
     /// Whether `unwritten` or the TLS session holds data, or a write has failed.
     pub is_blocked: bool,
     pub termination: Option<Termination>,
@@ -40,7 +42,7 @@ pub(super) struct Socket {
 
 impl Socket {
     pub fn new(stream: ClientStream, waker: Waker) -> Self {
-        Self { stream, waker, unwritten: VecDeque::new(), is_blocked: false, termination: None }
+        Self { stream, waker, unwritten: VecDeque::new(), total_queued_bytes: 0, is_blocked: false, termination: None }
     }
 
     /// Writes what the stream takes at once, and leaves the remainder and any error to the socket's task.
@@ -54,6 +56,7 @@ impl Socket {
             }
             self.set_blocked();
         }
+        self.total_queued_bytes += (size_of::<Bytes>() + bytes.len()) as u64;
         self.unwritten.push_back(keep_remainder(bytes));
     }
 

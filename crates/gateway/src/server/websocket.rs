@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{ErrorKind, Read};
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -29,10 +30,15 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The frames that one connection may deliver before other tasks run.
 const POLL_FRAME_COUNT_MAX: usize = 16;
 
+/// A blocked connection is read until the replies to its requests and pings take this much memory.
+const BLOCKED_REPLY_BYTES_MAX: u64 = 16 << 10;
+
 struct Session {
     server: Rc<Server>,
     socket: Rc<RefCell<Socket>>,
     protocol: WebSocketContext,
+    /// The replies that have been queued since the socket was last writable.
+    blocked_reply_bytes: u64,
 }
 
 /// `early_input` is what the HTTP server has read beyond the handshake.
@@ -42,7 +48,8 @@ pub(super) async fn serve_websocket(server: Rc<Server>, stream: ClientStream, ea
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
     let config = config.max_message_size(size_limit).max_frame_size(size_limit);
     let protocol = WebSocketContext::from_partially_read(early_input, Role::Server, Some(config));
-    let mut session = Session { server, socket: Rc::new(RefCell::new(Socket::new(stream, waker))), protocol };
+    let socket = Rc::new(RefCell::new(Socket::new(stream, waker)));
+    let mut session = Session { server, socket, protocol, blocked_reply_bytes: 0 };
 
     let opened = session.server.gateway.call(|gateway, environment| {
         let id = gateway.open_connection(environment).ok()?;
@@ -77,33 +84,50 @@ impl Session {
                 return Poll::Ready(Some(termination));
             }
             if self.socket.borrow().is_blocked {
-                if ready!(self.socket.borrow_mut().poll_unblock(context)).is_err() {
-                    return Poll::Ready(None);
+                let outcome = self.socket.borrow_mut().poll_unblock(context);
+                match outcome {
+                    Poll::Ready(Ok(())) => {
+                        self.blocked_reply_bytes = 0;
+                        self.server.gateway.call(|gateway, _| gateway.handle_client_writable(id));
+                    }
+                    Poll::Ready(Err(_)) => return Poll::Ready(None),
+                    // A `refresh` or an `unsubscribe` has to take effect during a long write.
+                    Poll::Pending if self.blocked_reply_bytes < BLOCKED_REPLY_BYTES_MAX => {}
+                    Poll::Pending => return Poll::Pending,
                 }
-                self.server.gateway.call(|gateway, _| gateway.handle_client_writable(id));
             }
-            let frame = self.protocol.read(&mut *self.socket.borrow_mut());
-            let error = match frame {
-                Ok(Message::Text(text)) => {
-                    self.server
-                        .gateway
-                        .call(|gateway, environment| gateway.handle_client_message(environment, id, &text));
-                    continue;
-                }
-                Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => continue,
-                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
-                Ok(Message::Close(_))
-                | Err(Error::Io(_) | Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => {
-                    return Poll::Ready(None);
-                }
-                Ok(Message::Binary(_)) => ClientError::new(error_code::INVALID_MESSAGE, "expected a text message"),
-                Err(Error::Capacity(_)) => ClientError::for_oversized_message(self.server.config.max_message_bytes),
-                Err(error) => ClientError::new(error_code::INVALID_MESSAGE, error),
-            };
-            self.server.gateway.call(|gateway, _| gateway.handle_client_error(id, error));
+            let previous_bytes = self.socket.borrow().total_queued_bytes;
+            if ready!(self.poll_frame(id)).is_break() {
+                return Poll::Ready(None);
+            }
+            self.blocked_reply_bytes += self.socket.borrow().total_queued_bytes - previous_bytes;
         }
         wake_after_io(context);
         Poll::Pending
+    }
+
+    /// Handles one frame. Breaks if the client has closed or failed.
+    fn poll_frame(&mut self, id: ConnectionId) -> Poll<ControlFlow<()>> {
+        let frame = self.protocol.read(&mut *self.socket.borrow_mut());
+        let error = match frame {
+            Ok(Message::Text(text)) => {
+                self.server.gateway.call(|gateway, environment| gateway.handle_client_message(environment, id, &text));
+                None
+            }
+            Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => None,
+            Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+            Ok(Message::Close(_))
+            | Err(Error::Io(_) | Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => {
+                return Poll::Ready(ControlFlow::Break(()));
+            }
+            Ok(Message::Binary(_)) => Some(ClientError::new(error_code::INVALID_MESSAGE, "expected a text message")),
+            Err(Error::Capacity(_)) => Some(ClientError::for_oversized_message(self.server.config.max_message_bytes)),
+            Err(error) => Some(ClientError::new(error_code::INVALID_MESSAGE, error)),
+        };
+        if let Some(error) = error {
+            self.server.gateway.call(|gateway, _| gateway.handle_client_error(id, error));
+        }
+        Poll::Ready(ControlFlow::Continue(()))
     }
 
     async fn close_socket(&mut self, termination: Option<Termination>) -> std::io::Result<()> {
