@@ -99,7 +99,21 @@ struct Directory {
     reads_ahead: bool,
     /// The file of the latest `write_range`, kept open for the next one.
     written_file: Mutex<Option<(String, File)>>,
-    _lock: File,
+    owner_name: &'static str,
+    lock: Mutex<File>,
+}
+
+fn create_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+fn lock_directory(path: &Path, owner_name: &str) -> io::Result<File> {
+    let lock = File::create(path.join(LOCK_FILE_NAME))?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => io::Error::other(format!("another {owner_name} uses this directory")),
+        TryLockError::Error(error) => error,
+    })?;
+    Ok(lock)
 }
 
 impl Directory {
@@ -109,24 +123,21 @@ impl Directory {
     ) -> io::Result<Self> {
         let path = &std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        create_directory(path)?;
         let path = path.canonicalize()?;
         // The entry of each created directory is in its parent.
         for ancestor in path.ancestors().skip(1).take(missing_count.max(1)) {
             File::open(ancestor)?.sync_all()?;
         }
-        let lock = File::create(path.join(LOCK_FILE_NAME))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other(format!("another {owner_name} uses this directory")),
-            TryLockError::Error(error) => error,
-        })?;
+        let lock = lock_directory(&path, owner_name)?;
         let directory = Self {
             handle: File::open(&path)?,
             path,
             is_durable,
             reads_ahead,
             written_file: Mutex::default(),
-            _lock: lock,
+            owner_name,
+            lock: Mutex::new(lock),
         };
         for name in directory.list_files()? {
             if name.ends_with(TEMPORARY_SUFFIX) {
@@ -150,7 +161,21 @@ impl Directory {
     }
 
     fn open_for_writing(&self, name: &str) -> io::Result<File> {
+        self.restore_cache_directory()?;
         File::options().create(true).truncate(false).write(true).open(self.path.join(name))
+    }
+
+    /// Creates a removed directory again, unless it is durable. The owner of a cache detects the lost files by itself.
+    fn restore_cache_directory(&self) -> io::Result<()> {
+        if self.is_durable {
+            return Ok(());
+        }
+        let mut lock = self.lock.lock().expect("no holder panics");
+        if !self.path.try_exists()? {
+            create_directory(&self.path)?;
+            *lock = lock_directory(&self.path, self.owner_name)?;
+        }
+        Ok(())
     }
 }
 
@@ -195,6 +220,7 @@ impl FileSystem for Directory {
     }
 
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
+        self.restore_cache_directory()?;
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
         let (mut file, mut chunk) = (File::create(&temporary_path)?, Vec::with_capacity(WRITE_CHUNK_BYTES));
         for mut slice in slices.iter().copied() {
