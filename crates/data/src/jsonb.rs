@@ -2,11 +2,8 @@
 //! member of a value is a slice of it. An operation parses only the levels that it descends through.
 
 use std::borrow::Cow;
-use std::fmt;
 
-use serde::Deserialize;
-use serde::de::{Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 
 use crate::datum::decode_utf8;
 use crate::error::Result;
@@ -33,25 +30,31 @@ pub(crate) enum JsonNode<'a> {
     Object(Vec<Member<'a>>),
 }
 
-#[derive(Deserialize)]
-struct BorrowedString<'a>(#[serde(borrow)] Cow<'a, str>);
-
-struct MembersVisitor;
-
-impl<'a> Visitor<'a> for MembersVisitor {
-    type Value = Vec<Member<'a>>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("an object")
+/// Returns the elements of a syntactically valid array, or the keys and values of an object in alternation.
+///
+/// `RawValue` is unsuitable, because it refuses an object whose first key is `$serde_json::private::RawValue`.
+fn split_children(container: &str) -> serde_json::Result<Vec<&str>> {
+    let mut children = Vec::new();
+    let mut rest = container[1..container.len() - 1].trim_ascii_start();
+    while !rest.is_empty() {
+        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+        values.next().transpose()?;
+        let (child, suffix) = rest.split_at(values.byte_offset());
+        children.push(child);
+        rest = suffix.trim_ascii_start().trim_start_matches([',', ':']).trim_ascii_start();
     }
+    Ok(children)
+}
 
-    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut members = Vec::new();
-        while let Some((BorrowedString(key), value)) = map.next_entry::<_, &RawValue>()? {
-            members.push((key, value.get()));
-        }
-        Ok(members)
+fn parse_string(text: &str) -> serde_json::Result<Cow<'_, str>> {
+    if !text.contains('\\') {
+        return Ok(text[1..text.len() - 1].into());
     }
+    serde_json::from_str::<String>(text).map(Cow::Owned)
+}
+
+fn parse_members(object: &str) -> serde_json::Result<Vec<Member<'_>>> {
+    split_children(object)?.chunks_exact(2).map(|member| Ok((parse_string(member[0])?, member[1]))).collect()
 }
 
 fn convert_syntax_error(error: serde_json::Error) -> EvaluationError {
@@ -65,11 +68,9 @@ impl<'a> JsonNode<'a> {
         let node = match text.as_bytes().first() {
             Some(b'n') => Ok(Self::Null),
             Some(&first @ (b't' | b'f')) => Ok(Self::Boolean(first == b't')),
-            Some(b'"') if !text.contains('\\') => Ok(Self::String(text[1..text.len() - 1].into())),
-            Some(b'"') => serde_json::from_str(text).map(|BorrowedString(string)| Self::String(string)),
-            Some(b'[') => serde_json::from_str(text)
-                .map(|elements: Vec<&RawValue>| Self::Array(elements.into_iter().map(RawValue::get).collect())),
-            Some(b'{') => serde_json::Deserializer::from_str(text).deserialize_map(MembersVisitor).map(Self::Object),
+            Some(b'"') => parse_string(text).map(Self::String),
+            Some(b'[') => split_children(text).map(Self::Array),
+            Some(b'{') => parse_members(text).map(Self::Object),
             _ => Ok(Self::Number(text)),
         };
         node.map_err(convert_syntax_error)
@@ -107,9 +108,9 @@ pub(crate) fn canonicalize_jsonb(text: &str) -> Result<Vec<u8>> {
 }
 
 fn canonicalize_within_depth(text: &str, depth_max: usize) -> Result<Vec<u8>> {
-    let value: &RawValue = serde_json::from_str(text).map_err(convert_syntax_error)?;
+    serde_json::from_str::<IgnoredAny>(text).map_err(convert_syntax_error)?;
     let mut writer = CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: false, depth_max };
-    writer.append_value(value.get(), 0)?;
+    writer.append_value(text.trim_ascii(), 0)?;
     Ok(writer.output)
 }
 

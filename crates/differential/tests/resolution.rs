@@ -135,3 +135,13 @@ fn fail_on_a_trailing_escape_after_wildcards() {
         r"id::text LIKE '_%\'",
     ]);
 }
+
+#[test]
+fn treat_the_private_key_of_the_json_library_as_any_other() {
+    let key = "$serde_json::private::RawValue";
+    check_expressions(&[
+        &format!(r#"'{{"x": {{"{key}_longer": 1, "{key}": "[2]"}}}}'::jsonb -> 'x'"#),
+        &format!(r#"' [ 1 , {{ "{key}" : "," }} ] '::json -> 1 ->> '{key}'"#),
+        &format!("json_build_array(json_build_object('{key}', id)) ->> 0"),
+    ]);
+}

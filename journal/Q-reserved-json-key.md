@@ -1,0 +1,17 @@
+# A JSON key that the library reserves crashed engines
+
+**Found by** an independent model that tested the SQL layer, as a lead.
+
+**Symptom.** A `json` parameter's keys were reordered, and the key `$serde_json::private::RawValue` was interpreted. With the
+current `serde_json`, reading a member of a stored or computed value in which that key comes first panicked. The sorting of
+jsonb keys could put it there after validation.
+
+**Cause.** Parameters passed through `serde_json::Value`, and the JSON types were split into members with `RawValue`. Both
+treat that key specially.
+
+**Fix.** `953ba5e` keeps parameters as text. The JSON types now use only `IgnoredAny` and byte offsets. A request with that key in first position is refused as malformed.
+
+**Tests.** `treat_the_private_key_of_the_json_library_as_any_other` in `differential`, and
+`read_parameters_claims_and_stored_values_as_postgres_reads_their_text`.
+
+**Cost.** One more allocation per parsed object.
