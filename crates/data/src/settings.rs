@@ -82,6 +82,9 @@ pub struct SessionSettings {
     pub unsupported_values: BTreeMap<Setting, String>,
     /// Whether the zones were read from the database. If not, the compiler adds those of the library.
     pub is_from_database: bool,
+    /// Whether the server is PostgreSQL 18 or later, where a negative interval has a negative quarter, and a cast of the
+    /// jsonb `null` to a scalar is NULL.
+    pub has_version_18_rules: bool,
 }
 
 pub(crate) static DEFAULT_SETTINGS: SessionSettings = SessionSettings {
@@ -89,6 +92,7 @@ pub(crate) static DEFAULT_SETTINGS: SessionSettings = SessionSettings {
     named_zones: NamedZones::EMPTY,
     unsupported_values: BTreeMap::new(),
     is_from_database: false,
+    has_version_18_rules: false,
 };
 
 impl Default for SessionSettings {
@@ -100,6 +104,12 @@ impl Default for SessionSettings {
 /// Returns `text[]` for an array type, and `text` for any other.
 pub(crate) fn get_text_type(data_type: &DataType) -> DataType {
     if data_type.get_element_type().is_some() { DataType::Text.into_array() } else { DataType::Text }
+}
+
+/// Returns whether a cast of jsonb to `target` extracts a number or a boolean.
+pub(crate) fn is_jsonb_scalar_type(target: &DataType) -> bool {
+    target.is_integer()
+        || matches!(target, DataType::Boolean | DataType::Numeric(_) | DataType::Real | DataType::Double)
 }
 
 /// Omits the tables of transitions.
@@ -164,6 +174,7 @@ impl SessionSettings {
                 Datum::TimestampTz(parse_instant(decode_utf8(text), zone)?)
             }
             (Datum::Text(text), DataType::Interval) => self.check_interval_sign(decode_utf8(text)).map(|()| datum)?,
+            (Datum::Jsonb(b"null"), _) if self.has_version_18_rules && is_jsonb_scalar_type(target) => Datum::Null,
             (Datum::Date(days), DataType::TimestampTz(_)) => {
                 Datum::TimestampTz(zone.convert_to_utc(convert_date_to_timestamp(days)))
             }

@@ -133,3 +133,21 @@ fn sum_floats_exactly_and_recover_from_overflow() {
     assert_eq!(apply_update(0.1, -10), "5e-324");
     assert_eq!(apply_update(5e-324, -1), "NULL");
 }
+
+/// The expected values are those of PostgreSQL 15 and 18.
+#[test]
+fn follow_the_version_of_the_database() {
+    let cast_text = |text, data_type| resolve_cast(Scalar::new_string(text), &data_type).unwrap();
+    let quarter =
+        resolve_function("extract", vec![Expr::new_string("quarter"), cast_text("-4 mons", DataType::Interval)]);
+    let null_cast = resolve_cast(cast_text("null", DataType::Jsonb), &DataType::Integer);
+    for (expression, expected) in [(quarter, [Some("0"), Some("-2")]), (null_cast, [None, Some("NULL")])] {
+        let results = [false, true].map(|has_version_18_rules| {
+            let (mut expression, arena) = (expression.clone().unwrap(), Bump::new());
+            let settings = SessionSettings { has_version_18_rules, ..SessionSettings::default() };
+            SettingsBinder::new(settings.into()).bind_expression(&mut expression).unwrap();
+            expression.evaluate(&|_| Datum::Null, &arena).ok().map(|datum| datum.to_string())
+        });
+        assert_eq!(results.each_ref().map(Option::as_deref), expected);
+    }
+}

@@ -132,7 +132,8 @@ pub(crate) async fn watch_zone_rules(url: &PostgresUrl, upstream: &UpstreamSetti
 
 async fn measure_settings(connection: &mut Connection, inputs: MeasurementInputs) -> Result<Arc<SessionSettings>> {
     let mut defaults = inputs.defaults.clone();
-    let mut settings = SessionSettings { is_from_database: true, ..SessionSettings::default() };
+    let has_version_18_rules = connection.query_json::<i32>("SHOW server_version_num").await? >= 180_000;
+    let mut settings = SessionSettings { is_from_database: true, has_version_18_rules, ..SessionSettings::default() };
     for setting in Setting::ALL {
         let value = defaults.remove(setting.get_name()).filter(|value| !setting.is_supported(value));
         settings.unsupported_values.extend(value.map(|value| (setting, value)));

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Expr, ExprKind, Function};
 use crate::error::Result;
 use crate::functions::{Builtin, Call};
-use crate::settings::get_text_type;
+use crate::settings::{get_text_type, is_jsonb_scalar_type};
 use crate::{AggregateFunction, DataType, Datum, Interval, SessionSettings, Setting, TypeError};
 
 /// A strict function together with the settings that it reads.
@@ -82,6 +82,8 @@ enum Dependency {
     /// A cast of text to a type whose input can depend on a setting, or whose input forms are a subset of PostgreSQL's.
     TextInput,
     TextCast,
+    /// A cast of jsonb to a number or a boolean.
+    JsonbCast,
     /// A function of the text forms of its arguments.
     TextOutput,
     JsonOutput,
@@ -129,6 +131,9 @@ impl<C> Expr<C> {
                         Some(Dependency::TextInput)
                     }
                     DataType::Json | DataType::Jsonb if source_type.is_string() => Some(Dependency::TextInput),
+                    target if *source_type == DataType::Jsonb && is_jsonb_scalar_type(target) => {
+                        Some(Dependency::JsonbCast)
+                    }
                     target => (has_time_zone(source_type) != has_time_zone(target)).then_some(Dependency::TimeZoneCast),
                 }
             }
@@ -154,13 +159,14 @@ impl<C> Expr<C> {
 pub struct SettingsBinder {
     settings: Arc<SessionSettings>,
     reads_time_zone: bool,
+    reads_version: bool,
     /// `None` stands for every named zone.
     zone_names: BTreeSet<Option<String>>,
 }
 
 impl SettingsBinder {
     pub fn new(settings: Arc<SessionSettings>) -> Self {
-        Self { settings, reads_time_zone: false, zone_names: BTreeSet::new() }
+        Self { settings, reads_time_zone: false, reads_version: false, zone_names: BTreeSet::new() }
     }
 
     /// Returns a hash of the rules that the bound expressions read, or `None` if they would be the same in any schema.
@@ -169,8 +175,9 @@ impl SettingsBinder {
         let time_zone = self.reads_time_zone.then_some(time_zone);
         let all_zones = self.zone_names.contains(&None).then_some(named_zones);
         let zones = Vec::from_iter(self.zone_names.iter().flatten().map(|name| named_zones.find_zone(name).ok()));
-        let text = serde_json::to_vec(&(time_zone, all_zones, zones)).expect("every map key is a string");
-        (self.reads_time_zone || !self.zone_names.is_empty()).then(|| xxh3_64(&text))
+        let text =
+            serde_json::to_vec(&(time_zone, all_zones, zones, self.reads_version)).expect("every map key is a string");
+        (self.reads_time_zone || self.reads_version || !self.zone_names.is_empty()).then(|| xxh3_64(&text))
     }
 
     /// Records that a parameter of `data_type` is parsed under the settings.
@@ -230,6 +237,10 @@ impl SettingsBinder {
         let is_affected_cast = match dependency {
             Dependency::TimeZoneCast => !self.settings.time_zone.is_utc(),
             Dependency::TextInput => self.settings.affects_input(result_type),
+            Dependency::JsonbCast => {
+                self.reads_version |= self.settings.has_version_18_rules;
+                return Ok(self.settings.has_version_18_rules.then_some(Operation::Cast));
+            }
             Dependency::TextCast => {
                 self.check_text_form(&arguments[0].data_type)?;
                 self.is_local(&arguments[0].data_type)
@@ -313,7 +324,11 @@ impl SettingsBinder {
                 let is_local =
                     builtin.get_name() != "date_bin" && arguments.iter().any(|it| self.is_local(&it.data_type));
                 self.reads_time_zone |= is_local;
-                is_local
+                let reads_version = self.settings.has_version_18_rules
+                    && matches!(builtin.get_name(), "extract" | "date_part")
+                    && arguments[1].data_type == DataType::Interval;
+                self.reads_version |= reads_version;
+                is_local || reads_version
             }
         };
         Ok(reads_settings.then_some(Operation::Builtin(builtin)))

@@ -85,6 +85,11 @@ fn extract_field<'a>(call: &Call<'a, '_>) -> Result<Datum<'a>> {
     let is_double = *call.result_type == DataType::Double;
     let is_pure_date = matches!(call.arguments[1], Datum::Date(_)) && !is_double;
     let value = match call.arguments[1] {
+        Datum::Interval(Interval { months: months @ ..0, .. })
+            if unit == Some(TimeUnit::Quarter) && call.settings.has_version_18_rules =>
+        {
+            Some(((months % 12 / 3 - 1).into(), 0))
+        }
         Datum::Interval(interval) => extract_interval_field(interval, &name, unit),
         _ if is_pure_date && unit.is_some_and(|unit| unit < TimeUnit::Day) => None,
         Datum::TimestampTz(instant) if let Some(get_field) = find_offset_field(&name) => {

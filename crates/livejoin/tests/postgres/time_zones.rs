@@ -93,3 +93,12 @@ fn refuse_only_the_queries_that_depend_on_an_unsupported_setting() {
         );
     }
 }
+
+/// PostgreSQL 18 changed this result.
+#[test]
+fn extract_the_quarter_of_a_negative_interval_as_the_database_does() {
+    let query_sql = "SELECT extract(quarter FROM id * interval '-4 mons') AS quarter FROM items ORDER BY id";
+    let database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
+}
