@@ -16,8 +16,10 @@ such an expression, now follow the items that restrict them. Partial aggregation
 
 Where the planner still cannot put an expression after all conditions, it marks the plan, and errors of that plan omit quoted
 text and numbers. The remaining shapes are a subquery with grouping, `UNION`, a window or `LIMIT` whose tenant condition is
-outside and cannot enter it, and a tenant that is reached only through a failing join key. PostgreSQL evaluates those in the
-same order.
+outside and cannot enter it, and a tenant that is reached only through a failing join key. PostgreSQL fails on most of those too.
+
+An unreadable value of a PostgreSQL source still fails every view whose scan reaches its row. If a later condition on a parameter
+or claim may exclude that row, the error no longer names its key or cause (`name_no_row_that_a_later_tenant_condition_may_exclude`).
 
 **Rejected.** Only moving the predicate to the end would make every `ILIKE` search join all rows first, and would not order
 `team_id::text = :team` before `value::int > 3`. Only redacting the message would still end the subscription, which reveals

@@ -48,6 +48,8 @@ pub struct Plan {
     pub order: Option<Vec<SortKey>>,
     /// True if an expression can fail on a row that a later condition excludes. No error may then quote a value.
     pub may_fail_on_excluded_rows: bool,
+    /// True if a scan reads rows that a later condition on a parameter or claim excludes. No error may then name a row.
+    pub may_read_foreign_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

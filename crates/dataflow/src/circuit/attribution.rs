@@ -9,7 +9,7 @@ use crate::ViewError;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
 use crate::operator::delta_join::LookupReader;
-use crate::operator::unreadable::create_error;
+use crate::operator::unreadable::{create_error, create_redacted_error};
 use crate::program::StepKind;
 use crate::stored_row::StoredRow;
 
@@ -105,7 +105,11 @@ impl Circuit {
                 }
                 // It replaces any other error, which the value's NULL may have caused.
                 for (binding, (row, column)) in first_reads {
-                    errors.insert((scope, binding), create_error(&definition.table, &row, column));
+                    let error = match self.program.may_read_foreign_rows {
+                        true => create_redacted_error(&definition.table, column),
+                        false => create_error(&definition.table, &row, column),
+                    };
+                    errors.insert((scope, binding), error);
                 }
             }
         }

@@ -28,6 +28,15 @@ pub(crate) fn is_rejected(filter: Option<&Scalar>, environment: Environment<'_>)
     })
 }
 
+pub(crate) fn create_redacted_error(table: &Table, column: u32) -> ViewError {
+    let message = format!(
+        "column \"{}\" of table \"{}\" cannot be read in a row, which is not named because the query's conditions may \
+         exclude it",
+        table.columns[column as usize].name, table.name
+    );
+    ViewError::UnreadableValue(message.into())
+}
+
 pub(crate) fn create_error(table: &Table, row: &StoredRow, column: u32) -> ViewError {
     let format_value = |value: EncodedValue<'_>| {
         if value.is_unreadable() {

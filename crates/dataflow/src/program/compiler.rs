@@ -46,6 +46,7 @@ pub(crate) fn compile_program(
         clock: None,
         has_parameters: !plan.parameters.is_empty(),
         may_fail_on_excluded_rows: plan.may_fail_on_excluded_rows,
+        may_read_foreign_rows: plan.may_read_foreign_rows,
         processed_row_count: Default::default(),
         output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
     };

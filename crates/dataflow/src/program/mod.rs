@@ -97,8 +97,9 @@ pub(crate) struct Program {
     pub clock: Option<ProgramClock>,
     /// Views with parameters spread over partitions, also if no input is confined.
     pub has_parameters: bool,
-    /// Copied from the plan.
+    /// These two are copied from the plan.
     pub may_fail_on_excluded_rows: bool,
+    pub may_read_foreign_rows: bool,
     /// The fuel that all instances have used.
     pub processed_row_count: std::cell::Cell<u64>,
 }

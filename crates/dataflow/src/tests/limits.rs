@@ -203,3 +203,16 @@ fn quote_no_value_of_a_row_that_a_later_condition_may_exclude() {
     let message = fixture.failures[0].2.to_string();
     assert!(message.contains("invalid input") && !message.contains("secret"), "{message}");
 }
+
+/// The two keys have the same hash under the fixture's secret. Finding them took about 2^32 hashes.
+#[test]
+#[should_panic(expected = "K18: two rows with the same 64-bit id are merged")]
+fn keep_two_rows_whose_ids_collide() {
+    let outcome = std::panic::catch_unwind(|| {
+        let mut fixture = Fixture::from_query("SELECT name FROM users ORDER BY name");
+        let view = fixture.subscribe("main", "");
+        fixture.commit("put users 6393530091555669257 1 ann 1; put users 5016971454383618214 1 bob 1");
+        fixture.format_result(view)
+    });
+    assert!(outcome.is_ok_and(|result| result == "ann; bob"), "K18: two rows with the same 64-bit id are merged");
+}

@@ -94,6 +94,33 @@ fn fail_a_live_view_when_the_value_arrives() {
     assert!(response.to_string().contains("key (id)=(1)"), "{response}");
 }
 
+/// Requests the unreadable row by its id, with a join that excludes it for the token's subject.
+fn query_excluded_row() -> Result<Rows, String> {
+    let database = Database::start(SCHEMA_SQL);
+    let query_sql = "SELECT i.body FROM items i JOIN links l ON l.item_id = i.id AND l.team_id::text <> :jwt_sub
+        WHERE i.id = 1";
+    let directory = create_application("SELECT 1 AS one FROM items LIMIT 1");
+    let queries_path = directory.path().join("queries.sql");
+    fs::write(&queries_path, fs::read_to_string(&queries_path).unwrap() + "-- name: body\n" + query_sql).unwrap();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
+    cluster.wait_for_manifest();
+    let mut client = database.server.connect();
+    wait_for_result_position(&cluster, query_flush_lsn(&mut client));
+    run_query(&cluster, &mut client, "body")
+}
+
+#[test]
+#[should_panic(expected = "X1: an unreadable value fails a view whose join excludes its row")]
+fn ignore_a_row_that_a_later_tenant_condition_excludes() {
+    assert!(query_excluded_row().is_ok(), "X1: an unreadable value fails a view whose join excludes its row");
+}
+
+#[test]
+fn name_no_row_that_a_later_tenant_condition_may_exclude() {
+    let message = query_excluded_row().unwrap_err();
+    assert!(message.contains("column \"body\" of table \"items\"") && !message.contains("(id)=(1)"), "{message}");
+}
+
 #[test]
 fn fail_only_the_views_that_read_the_value() {
     check_cases(SMALL_CLUSTER, |_| {});

@@ -6,6 +6,7 @@
 //! A lookup key, and an expression below a grouping, union or window, have no such form. Their item instead follows the
 //! items that restrict its rows.
 
+use super::conditions::Conditions;
 use super::cost::are_all_keyed;
 use super::lower::{Lowering, is_key};
 use crate::plan::{Node, Scalar};
@@ -74,7 +75,23 @@ impl Lowering<'_> {
                 || self.estimate_item(item, predicates) <= 1.0)
     }
 
-    pub(super) fn has_claim(&self, variables: &VariableSet) -> bool {
+    pub(super) fn tests_claim(&self, item: &Item, predicates: &[Scalar]) -> bool {
+        self.has_claim(&item.list_free_variables()) || predicates.iter().any(|it| self.has_claim(&it.list_variables()))
+    }
+
+    /// Returns whether the remaining `items` and `conditions` of a block exclude rows by a parameter or claim.
+    pub(super) fn has_pending_parameter(&self, items: &[Item], conditions: &Conditions) -> bool {
+        let predicates = conditions.clone().take_ready(&VariableSet::new(), &self.known_values, self.variables);
+        let mut variables: VariableSet = predicates.iter().flat_map(Scalar::list_variables).collect();
+        for item in items.iter().rev() {
+            if !item.is_never_empty() || !item.list_outputs().is_disjoint(&variables) {
+                variables.extend(item.list_free_variables());
+            }
+        }
+        variables.iter().any(|variable| variable.get_index() < self.variables.parameter_count)
+    }
+
+    fn has_claim(&self, variables: &VariableSet) -> bool {
         variables.iter().any(|variable| self.variables.is_claim(*variable))
     }
 

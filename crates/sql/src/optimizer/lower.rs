@@ -19,8 +19,9 @@ pub(super) struct Lowering<'a> {
     pub schema: &'a Schema,
     pub variables: &'a mut Variables,
     pub known_values: KnownValues,
-    /// Becomes the plan's field of that name.
+    /// These two become the plan's fields of the same names.
     pub may_fail_on_excluded_rows: bool,
+    pub may_read_foreign_rows: bool,
     /// The first sort key of each window so far.
     ordering_columns: VariableSet,
 }
@@ -51,6 +52,7 @@ impl<'a> Lowering<'a> {
             variables,
             known_values: KnownValues::new(),
             may_fail_on_excluded_rows: false,
+            may_read_foreign_rows: false,
             ordering_columns: VariableSet::new(),
         }
     }
@@ -70,6 +72,7 @@ impl<'a> Lowering<'a> {
         let gate = conditions.take_ready(&unbound, &self.known_values, self.variables);
         let mut deferred = Vec::new();
         let mut node = build_filter(source, self.defer_errors(gate, None, &mut deferred));
+        let mut has_tested_claim = false;
         while !items.is_empty() {
             if !can_exclude_rows(&items, &conditions) {
                 node = build_filter(node, std::mem::take(&mut deferred));
@@ -77,6 +80,8 @@ impl<'a> Lowering<'a> {
             let item = items.remove(self.select_next_item(&node, &items, &conditions, &outputs, &unbound));
             unbound = &unbound - &item.list_outputs();
             let predicates = conditions.take_ready(&unbound, &self.known_values, self.variables);
+            has_tested_claim |= self.tests_claim(&item, &predicates);
+            self.may_read_foreign_rows |= !has_tested_claim && self.has_pending_parameter(&items, &conditions);
             let is_last = !can_exclude_rows(&items, &conditions);
             let predicates = self.prepare_predicates(predicates, &item, is_last, &mut deferred);
             node = self.join_item(node, item, predicates);
@@ -117,9 +122,11 @@ impl<'a> Lowering<'a> {
             let stage = if !is_required {
                 Stage::Extending
             } else if is_subordinate && item.can_fail() {
-                let mut variables = free_variables;
-                variables.extend(list_predicates(item).iter().flat_map(Scalar::list_variables));
-                if self.has_claim(&variables) { Stage::RequiredFallibleWithClaim } else { Stage::RequiredFallible }
+                if self.tests_claim(item, &list_predicates(item)) {
+                    Stage::RequiredFallibleWithClaim
+                } else {
+                    Stage::RequiredFallible
+                }
             } else if item.is_never_empty() && !is_single_row {
                 Stage::Required
             } else {

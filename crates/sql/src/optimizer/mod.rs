@@ -56,12 +56,14 @@ pub(crate) fn build_plan(
     let block = rewriter.rewrite_block(block);
     let mut lowering = lower::Lowering::new(schema, &mut variables);
     let root = lowering.lower_block(block);
-    let may_fail_on_excluded_rows = lowering.may_fail_on_excluded_rows;
+    let lower::Lowering { may_fail_on_excluded_rows, may_read_foreign_rows, .. } = lowering;
     let required = output.iter().copied().chain(order.iter().flatten().map(|key| key.column)).collect();
     let mut root = prune::prune_node(root, &required);
     limits::LimitPushdown { schema, variables: &mut variables }.rewrite_node(&mut root);
     let partition_value = partition::confine_scans(&mut root, schema, &variables);
     let root = time_windows::add_time_operators(root, clock, &required, &mut variables);
     let parameters = (0..variables.parameter_count as u32).map(Variable).collect();
-    (Plan { root, variables: variables.infos, parameters, output, order, may_fail_on_excluded_rows }, partition_value)
+    let variables = variables.infos;
+    let plan = Plan { root, variables, parameters, output, order, may_fail_on_excluded_rows, may_read_foreign_rows };
+    (plan, partition_value)
 }
