@@ -12,4 +12,5 @@ servers reachable, another writer would do no better, and a release would only d
 
 **Test.** `stalls::hand_over_from_a_primary_that_reaches_only_the_leader` in `crates/primary`.
 
-**Cost.** While a shard has no quorum for any writer, each commit to it causes a takeover after 5 s.
+**Cost.** While a shard has no quorum for any writer, each commit to it causes a takeover after 5 s. The timeout quadruples
+with each takeover after which nothing commits, because every attempt leaves its parts in the servers' memory.

@@ -17,5 +17,4 @@ would change the log's format.
 **Test.** `discard_commits_once_for_a_repeated_failover` in `crates/primary`, and
 `commands::discard_nothing_more_when_a_command_is_repeated` among the operations tests.
 
-**Cost.** One more record per failover with a key. If the log then refuses the fork, that record has advanced the version by one, and
-changed nothing else.
+**Cost.** One more record per failover with a key.

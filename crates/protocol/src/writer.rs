@@ -81,6 +81,8 @@ pub enum WriterResponse {
         /// The duration of the server's last journal write, or that of the write in flight once it is longer, or the
         /// time since parts started to wait for a flush.
         disk_delay: Duration,
+        /// No fork can reach a lower position any more.
+        oldest_position: u64,
         /// Present if the server leads. Identifies its process and its term.
         leadership_id: Option<u64>,
     },
@@ -104,7 +106,7 @@ pub enum WriterResponse {
     Fenced {
         epoch: u64,
     },
-    /// Relays `ReaderRequest::AdvanceLog`.
+    /// Relays `ReaderRequest::AdvanceLog`, or asks for a record that frees the parts of abandoned ones.
     AdvanceRequested {
         version: Version,
     },

@@ -159,6 +159,7 @@ fn generate_fan_out_limits(random: &mut impl Rng) -> FanOutLimits {
         referrers_per_row_max: 100,
         work_per_lookup: choose_value(random, &[2, 6]),
         burst_work_max: choose_value(random, &[3, 20]),
+        ..FanOutLimits::UNLIMITED
     };
     choose_value(random, &[FanOutLimits::UNLIMITED, low_limits])
 }

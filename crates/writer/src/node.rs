@@ -153,6 +153,7 @@ impl WriterNode {
             self.writer.release_epoch(environment, "a commit exceeds the budget of a routing");
             self.handle_writer_events();
         }
+        self.replica.poll_route_suspension(environment.get_time());
         if self.writer.poll_blockage(environment.get_time()) {
             self.step_down(environment, "this writer does not reach enough log servers to commit");
         }

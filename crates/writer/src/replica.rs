@@ -122,6 +122,11 @@ impl Replica {
         self.router.set_fan_out_limits(limits);
     }
 
+    /// See [`Router::poll_suspension`].
+    pub(crate) fn poll_route_suspension(&mut self, now: Instant) {
+        self.router.poll_suspension(now);
+    }
+
     pub fn get_router(&self) -> &Router {
         &self.router
     }

@@ -10,8 +10,12 @@ use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WriterRequest,
 use livejoin_protocol::{Address, Message};
 use livejoin_writer::{LogWriter, WriterConfig};
 
-const STATUS: WriterResponse =
-    WriterResponse::Status { leader_index: Some(0), disk_delay: Duration::ZERO, leadership_id: None };
+const STATUS: WriterResponse = WriterResponse::Status {
+    leader_index: Some(0),
+    disk_delay: Duration::ZERO,
+    oldest_position: 0,
+    leadership_id: None,
+};
 const NOT_LEADER: WriterResponse = WriterResponse::NotLeader { leader_index: None };
 
 #[derive(Default)]

@@ -35,8 +35,13 @@ const QUERIES: &[&str] = &[
 ];
 
 /// Small enough for routings to be built late, to be rejected and to overflow.
-const LOW_LIMITS: FanOutLimits =
-    FanOutLimits { row_count_min: 3, referrers_per_row_max: 4, work_per_lookup: 3, burst_work_max: 4 };
+const LOW_LIMITS: FanOutLimits = FanOutLimits {
+    row_count_min: 3,
+    referrers_per_row_max: 4,
+    work_per_lookup: 3,
+    burst_work_max: 4,
+    ..FanOutLimits::UNLIMITED
+};
 
 const VALUE_COUNT: i64 = 5;
 

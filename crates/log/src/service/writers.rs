@@ -18,6 +18,7 @@ use crate::storage::{Event, Sequence};
 
 /// Further requests to a new leader that is not yet established are answered by `NotLeader`.
 const DEFERRED_REQUEST_COUNT_MAX: usize = 256;
+const IDLE_PENDING_BYTES_MAX: usize = 16 << 20;
 const UNSENT_ACKNOWLEDGEMENT_COUNT_MAX: usize = 65_536;
 
 /// What remains of the lease once the active writer's link has closed. A live writer reconnects at its next heartbeat.
@@ -53,6 +54,15 @@ pub struct Writers {
     announced_leader_index: Option<usize>,
     /// Renewed when the active writer is heard, and when this server starts.
     lease_expires_at: Option<Instant>,
+}
+
+/// The parts of a record that its writer has abandoned stay in memory until another record takes its index. Several
+/// attempts could so fill the buffer that a further one needs. A writer with records in flight ignores the request.
+fn request_orphan_removal(environment: &mut dyn Environment, replica: &Replica, link: LinkId) {
+    if replica.storage.parts.get_pending_bytes() > IDLE_PENDING_BYTES_MAX {
+        let version = replica.get_state().head.version;
+        environment.send_message(link, WriterResponse::AdvanceRequested { version }.into());
+    }
 }
 
 fn is_well_formed(part: &Part) -> bool {
@@ -131,10 +141,17 @@ impl Writers {
             WriterRequest::Heartbeat(attestation) => {
                 if attestation.epoch == current_epoch {
                     replica.attestations.record_attestation(attestation, now);
+                    request_orphan_removal(environment, replica, link);
                 }
                 self.check_unknown_epoch(replica, link, attestation.epoch);
                 let disk_delay = replica.storage.get_disk_delay(now);
-                Some(WriterResponse::Status { leader_index, disk_delay, leadership_id: replica.get_leadership_id() })
+                let oldest_position = replica.get_state().horizon.version.position;
+                Some(WriterResponse::Status {
+                    leader_index,
+                    disk_delay,
+                    oldest_position,
+                    leadership_id: replica.get_leadership_id(),
+                })
             }
             WriterRequest::ReplaceLeader { epoch, leader_index: slow_leader_index } => {
                 let is_authorized = epoch.is_some() || self.lease_expires_at.is_some_and(|time| time <= now);

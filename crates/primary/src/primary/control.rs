@@ -82,6 +82,9 @@ impl<Caller> Primary<Caller> {
                 };
                 application.map(|application| self.start_deploy(environment, application))
             }
+            Request::Rewind { timeline, position } if *timeline == version.timeline && self.is_expired(*position) => {
+                Err(ApiError::PositionNotRetained { position: *position, version })
+            }
             Request::Rewind { timeline, position } => {
                 if *timeline == version.timeline && self.start_withdrawal(environment, *position) {
                     return self.queue.requests.push_front(queued);
@@ -94,12 +97,15 @@ impl<Caller> Primary<Caller> {
             }
             Request::Failover { lag } => {
                 let position = version.position.saturating_sub(*lag);
-                if self.start_withdrawal(environment, position) {
+                if self.is_expired(position) {
+                    Err(ApiError::PositionNotRetained { position, version })
+                } else if self.start_withdrawal(environment, position) {
                     // The fork keeps its position, although the deploy has taken one more.
                     *lag = lag.saturating_add(1);
                     return self.queue.requests.push_front(queued);
+                } else {
+                    Ok(self.start_fork(environment, Version::new(version.timeline + 1, position), true))
                 }
-                Ok(self.start_fork(environment, Version::new(version.timeline + 1, position), true))
             }
             Request::IdempotentFailover { lag, idempotency_key } => {
                 match self.continue_failover(environment, lag.get(), idempotency_key) {
@@ -111,6 +117,11 @@ impl<Caller> Primary<Caller> {
         };
         let has_read = self.node.writer.is_flushed();
         self.queue.hold_response(&mut self.node.writer, queued.caller, outcome.map(Reply::Version), has_read);
+    }
+
+    /// A deploy may have to precede a fork, so the log's own refusal of `position` would come too late.
+    pub(super) fn is_expired(&self, position: u64) -> bool {
+        position < self.node.writer.get_oldest_position()
     }
 
     pub(super) fn get_deploy_position(&self) -> u64 {

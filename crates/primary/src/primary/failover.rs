@@ -34,6 +34,9 @@ impl<Caller> Primary<Caller> {
             }
         }
         let fork_position = head.position.saturating_sub(lag);
+        if self.is_expired(fork_position) {
+            return Some(Err(ApiError::PositionNotRetained { position: fork_position, version: head }));
+        }
         let mut application = match withdraw_routings(current.get_schema(), fork_position) {
             Some(schema) => current.replace_schema(schema),
             None => Application::clone(&current),

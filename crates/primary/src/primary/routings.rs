@@ -17,6 +17,11 @@ const BACKFILL_BUFFER_BYTES_MAX: usize = 4 << 20;
 /// The size of one commit of a backfill: a few hundred microseconds of work.
 const BACKFILL_COMMIT_BYTES_TARGET: usize = 64 << 10;
 
+/// Compiles the queries of `target` again only if `schema` has changed, since no transaction runs meanwhile.
+fn add_routings(target: &Application, schema: Schema) -> Application {
+    if schema == **target.get_schema() { target.clone() } else { target.replace_schema(schema) }
+}
+
 impl<Caller> Primary<Caller> {
     pub fn set_fan_out_limits(&mut self, limits: FanOutLimits) {
         self.node.replica.set_fan_out_limits(limits);
@@ -45,7 +50,7 @@ impl<Caller> Primary<Caller> {
         let required = target.list_required_routings();
         let schema = self.plan_schema(target, &required);
         let Some(current) = self.node.replica.get_application().cloned() else {
-            return Some(target.replace_schema(schema));
+            return Some(add_routings(target, schema));
         };
         let can_build = |route: &Route| {
             schema.partition_count == current.get_schema().partition_count
@@ -64,7 +69,7 @@ impl<Caller> Primary<Caller> {
                 && interim_schema.find_routing(&routing.route).is_some_and(is_unbuilt)
         };
         if !schema.routings.iter().any(is_awaited) {
-            return Some(target.replace_schema(schema));
+            return Some(add_routings(target, schema));
         }
         tracing::info!("the deploy waits for its routings");
         self.deploy_routings(environment, &current, &combined);

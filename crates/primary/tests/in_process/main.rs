@@ -6,5 +6,6 @@ mod failovers;
 mod faults;
 mod log_identity;
 mod rewinds;
+mod routings;
 mod stalls;
 mod transactions;

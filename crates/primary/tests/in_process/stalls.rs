@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create
 /// Their parts are too large to travel through the leader, so the primary has to reach two log servers.
 pub fn create_large_operations() -> Vec<Value> {
     let title = "x".repeat(1_000_000);
-    (0..6).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect()
+    (0..18).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect()
 }
 
 /// Returns the index of the active primary, and the id of a request that it cannot commit.
@@ -30,7 +30,16 @@ fn hand_over_from_a_primary_that_reaches_only_the_leader() {
     let (primary_index, _) = start_commit_without_followers(&mut cluster);
     let elapsed = cluster.wait_until(|cluster| cluster.find_active() == Some(1 - primary_index));
     assert!(elapsed < Duration::from_secs(6), "{elapsed:?}");
-    assert_eq!(cluster.commit_operations(&create_large_operations()), Ok(Version::new(1, 1)));
+    cluster.commit_operations(&create_large_operations()).unwrap();
+}
+
+#[test]
+fn append_an_empty_record_so_that_the_log_frees_the_parts_of_an_abandoned_one() {
+    let mut cluster = Cluster::start(4);
+    let (primary_index, _) = start_commit_without_followers(&mut cluster);
+    cluster.wait_until(|cluster| cluster.find_active() == Some(1 - primary_index));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(Version::new(1, 1)));
 }
 
 #[test]

@@ -12,14 +12,33 @@ use super::servers::Server;
 
 const BLOCKAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Multiplies the timeout after each release that let no writer commit, since every attempt leaves its parts in the log
+/// servers' memory.
+const BACKOFF_FACTOR: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct BlockageDetector {
     /// Since when the oldest record has made no progress beside a responsive leader.
     blocked_since: Option<Instant>,
+    /// The index of the newest committed record.
+    head_index: u64,
+    /// The releases since that record was committed.
+    release_count: u32,
 }
 
 impl BlockageDetector {
-    /// Reports that the oldest record was committed, or that a server has stored some of its parts.
+    pub fn start_epoch(&mut self, head_index: u64) {
+        self.observe_head(head_index);
+        self.blocked_since = None;
+    }
+
+    pub fn observe_head(&mut self, head_index: u64) {
+        if head_index != self.head_index {
+            *self = Self { head_index, ..Self::default() };
+        }
+    }
+
+    /// Reports that a server has stored some parts of the oldest record.
     pub fn record_progress(&mut self) {
         self.blocked_since = None;
     }
@@ -32,6 +51,9 @@ impl BlockageDetector {
             self.blocked_since = None;
             return false;
         }
-        now >= *self.blocked_since.get_or_insert(now) + BLOCKAGE_TIMEOUT && !servers.iter().all(is_reachable)
+        let timeout = BLOCKAGE_TIMEOUT * BACKOFF_FACTOR.saturating_pow(self.release_count);
+        let is_due = now >= *self.blocked_since.get_or_insert(now) + timeout && !servers.iter().all(is_reachable);
+        self.release_count += u32::from(is_due);
+        is_due
     }
 }

@@ -130,6 +130,7 @@ impl LogWriter {
     /// Returns whether the owner should release the epoch, because this writer cannot commit and another one may.
     pub fn poll_blockage(&mut self, now: Instant) -> bool {
         self.session.as_ref().is_some_and(|session| {
+            self.blockage.observe_head(session.pipeline.get_committed_state().head.index);
             let has_records = session.pipeline.get_record_count() > 0;
             self.blockage.poll_timeout(has_records, &self.servers, session.get_leader_index(), now)
         })
@@ -181,18 +182,14 @@ impl LogWriter {
             return;
         };
         let oldest_index = session.pipeline.get_committed_state().head.index + 1;
-        let is_progress = match &response {
-            WriterResponse::Committed { head } => head.index >= oldest_index,
-            WriterResponse::PartsStored { batch_id, .. } => {
-                server.unacknowledged_batches.iter().any(|it| it.id == *batch_id && it.record_index <= oldest_index)
-            }
-            _ => false,
-        };
-        if is_progress {
+        if let WriterResponse::PartsStored { batch_id, .. } = response
+            && server.unacknowledged_batches.iter().any(|it| it.id == batch_id && it.record_index <= oldest_index)
+        {
             self.blockage.record_progress();
         }
         match response {
-            WriterResponse::Status { leader_index, disk_delay, leadership_id } => {
+            WriterResponse::Status { leader_index, disk_delay, oldest_position, leadership_id } => {
+                session.oldest_position = session.oldest_position.max(oldest_position);
                 server.record_leadership(leadership_id, environment.get_time());
                 server.record_probe_response(environment.get_time());
                 server.reported_leader = leader_index;
@@ -293,7 +290,7 @@ impl LogWriter {
         self.attestor = Some(Attestor::new(environment, epoch));
         self.released_epoch = None;
         self.log_id = Some(state.log_id);
-        self.blockage = BlockageDetector::default();
+        self.blockage.start_epoch(state.head.index);
         self.start_keepalive(environment);
         self.leader_monitor = LeaderMonitor::default();
         self.events.push_back(WriterEvent::EpochGranted(state));
@@ -415,6 +412,11 @@ impl LogWriter {
 
     pub fn get_committed_state(&self) -> &LogState {
         self.get_session().pipeline.get_committed_state()
+    }
+
+    /// Returns a position below which the log would refuse a fork. Its actual limit may be higher by one heartbeat.
+    pub fn get_oldest_position(&self) -> u64 {
+        self.get_session().oldest_position.min(self.get_committed_state().head.version.position)
     }
 
     /// Returns whether everything that was added is committed.

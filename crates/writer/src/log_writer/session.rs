@@ -55,6 +55,8 @@ pub(super) struct Session {
     pub epoch: u64,
     /// The newest version, committed or not.
     version: Version,
+    /// The highest position that a server has reported as its oldest retained one.
+    pub oldest_position: u64,
     group: Group,
     /// Names the parts that have been taken from the open group.
     part_entries: Vec<PartEntry>,
@@ -83,6 +85,7 @@ impl Session {
         Self {
             epoch,
             version: state.head.version,
+            oldest_position: 0,
             group: Group::default(),
             part_entries: Vec::new(),
             is_commit_incomplete: false,

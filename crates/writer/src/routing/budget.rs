@@ -18,17 +18,31 @@ pub struct FanOutLimits {
     pub work_per_lookup: i64,
     /// The size of the bucket. A route that empties it is rejected, and one that owes as much again overflows.
     pub burst_work_max: i64,
+    /// Bounds the copies that one commit writes to routings of any kind, since a log server buffers at most 1 GiB of
+    /// uncommitted parts. A commit that exceeds it overflows.
+    pub commit_bytes_max: usize,
 }
 
 impl FanOutLimits {
     /// Routes every table, also an empty one.
-    pub const UNLIMITED: Self =
-        Self { row_count_min: 0, referrers_per_row_max: usize::MAX, work_per_lookup: 0, burst_work_max: i64::MAX / 2 };
+    pub const UNLIMITED: Self = Self {
+        row_count_min: 0,
+        referrers_per_row_max: usize::MAX,
+        work_per_lookup: 0,
+        burst_work_max: i64::MAX / 2,
+        commit_bytes_max: usize::MAX,
+    };
 }
 
 impl Default for FanOutLimits {
     fn default() -> Self {
-        Self { row_count_min: 50_000, referrers_per_row_max: 4, work_per_lookup: 16, burst_work_max: 1 << 20 }
+        Self {
+            row_count_min: 50_000,
+            referrers_per_row_max: 4,
+            work_per_lookup: 16,
+            burst_work_max: 1 << 20,
+            commit_bytes_max: 512 << 20,
+        }
     }
 }
 

@@ -22,9 +22,11 @@ mod output;
 mod prefetch;
 mod references;
 mod selection;
+mod suspension;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use livejoin_data::{Change, Route, Routing, Schema, StreamId, TableId};
 
@@ -40,6 +42,9 @@ use self::prefetch::Prefetcher;
 pub use self::prefetch::UpcomingChange;
 use self::selection::FanOutSelection;
 use crate::RowStore;
+
+/// An upper estimate of the encoded position and lengths of a change.
+const CHANGE_OVERHEAD_BYTES: usize = 16;
 
 /// For each commit, the owner calls `observe_change` before it applies a change to the store, and after the last one
 /// calls `resolve_commit` until that returns true.
@@ -57,6 +62,9 @@ pub struct Router {
     moves: MoveResolver,
     fan_out: FanOutResolver,
     output: RoutedOutput,
+    /// The size of the copies that the unresolved commit has written.
+    commit_bytes: usize,
+    is_commit_too_large: bool,
     key: Vec<u8>,
 }
 
@@ -76,6 +84,8 @@ impl Router {
             moves: MoveResolver::default(),
             fan_out: FanOutResolver::default(),
             output: RoutedOutput::default(),
+            commit_bytes: 0,
+            is_commit_too_large: false,
             key: Vec::new(),
         }
     }
@@ -88,6 +98,12 @@ impl Router {
     /// Forgets the routings and an unresolved commit, but not which routes were rejected.
     pub fn reset_routings(&mut self) {
         *self = Self { selection: std::mem::take(&mut self.selection), ..Self::new(self.seed) };
+        self.selection.apply_schema(&self.schema);
+    }
+
+    /// Ends the suspension of routes after a commit that was too large, once it is due.
+    pub fn poll_suspension(&mut self, now: Instant) {
+        self.selection.poll_suspension(now);
     }
 
     /// Returns whether a deploy would add or remove a fan-out routing. After `set_schema`, the owner must check this
@@ -96,10 +112,27 @@ impl Router {
         self.selection.is_change_due(&self.schema, store)
     }
 
-    /// Returns whether a routing that queries read has exceeded its budget by too much to be finished. The owner must then
-    /// discard what it has not sent to the log, and call `reset_routings`.
+    /// Returns whether a routing that queries read has exceeded its budget by too much to be finished, or a commit
+    /// has exceeded `FanOutLimits::commit_bytes_max`. The owner must then discard what it has not sent to the log, and
+    /// call `reset_routings`.
     pub fn has_overflowed(&self) -> bool {
-        self.fan_out.references.budgets.has_visible_overflow
+        self.fan_out.references.budgets.has_visible_overflow || self.is_commit_too_large
+    }
+
+    #[cold]
+    fn suspend_changed_routings(&mut self) {
+        tracing::warn!(
+            commit_bytes_max = self.selection.limits.commit_bytes_max,
+            "the copies of one commit are too large; removing their routings for a while"
+        );
+        self.is_commit_too_large = true;
+        let images = (0..).map_while(|index| self.images.get_images(index));
+        let changed_tables: BTreeSet<TableId> = images.map(|images| images.table).collect();
+        for routing in &self.schema.routings {
+            if routing.route.list_tables().any(|table| changed_tables.contains(&table)) {
+                self.selection.suspend_routing(routing);
+            }
+        }
     }
 
     fn reject_exhausted_routes(&mut self, store: &RowStore) {
@@ -248,7 +281,15 @@ impl Router {
         self.output.set_position(position);
         let mut row_count = 0;
         while row_count < row_count_max && !self.has_overflowed() {
+            if self.commit_bytes > self.selection.limits.commit_bytes_max {
+                self.suspend_changed_routings();
+                break;
+            }
             row_count += 1;
+            let mut add_change = |stream, change: Change<'_>| {
+                self.commit_bytes += CHANGE_OVERHEAD_BYTES + change.key.len() + change.row.map_or(0, <[u8]>::len);
+                add_change(stream, change);
+            };
             let rows = RowSource { store, images: &self.images, key: &mut self.key };
             let mut step = Step { graph: &self.graph, rows, output: &mut self.output, add_change: &mut add_change };
             if self.moves.resolve_next(&mut step, &mut self.fan_out) {
@@ -257,6 +298,7 @@ impl Router {
             let Some(copy_count) = self.fan_out.resolve_next(&mut step) else {
                 self.images.clear_entries();
                 self.moves.finish_commit();
+                self.commit_bytes = 0;
                 return true;
             };
             row_count += copy_count;

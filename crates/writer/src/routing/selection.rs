@@ -5,11 +5,13 @@
 //! table share one choice, since one replicated reference makes every engine hold all its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use livejoin_data::{ReplicatedRoute, Route, Routing, Schema, TableId};
 use livejoin_sql::RequiredRoutings;
 
 use super::budget::FanOutLimits;
+use super::suspension::Suspension;
 use crate::RowStore;
 
 /// Keeps its rejections for the life of the process, since the deploy that records one can be lost with the epoch.
@@ -20,7 +22,8 @@ pub(super) struct FanOutSelection {
     rejected_routings: BTreeSet<TableId>,
     /// See `ReplicatedRoute::retry_row_count`.
     retry_row_counts: BTreeMap<Route, usize>,
-    /// Whether the current schema has one of `rejected_routings`.
+    suspension: Suspension,
+    /// Whether the current schema has a routing for which `is_routing_rejected` holds.
     has_rejected_routing: bool,
 }
 
@@ -38,9 +41,23 @@ impl FanOutSelection {
         }
     }
 
+    /// Rejects `routing`, and keeps its route replicated for a while.
+    pub fn suspend_routing(&mut self, routing: &Routing) {
+        self.suspension.add_routing(routing);
+        self.has_rejected_routing = true;
+    }
+
+    /// A routing that the router has abandoned stays rejected until a deploy removes it.
+    pub fn poll_suspension(&mut self, now: Instant) {
+        if !self.has_rejected_routing {
+            self.suspension.poll_expiry(now);
+        }
+    }
+
     /// A rejected routing may lack changes, so the next deploy must remove it.
     pub fn is_routing_rejected(&self, routing: &Routing) -> bool {
-        self.rejected_routings.contains(&routing.id) && routing.route.has_fan_out()
+        (self.rejected_routings.contains(&routing.id) && routing.route.has_fan_out())
+            || self.suspension.has_routing(routing)
     }
 
     pub fn apply_schema(&mut self, schema: &Schema) {
@@ -51,7 +68,10 @@ impl FanOutSelection {
     pub fn is_change_due(&self, schema: &Schema, store: &RowStore) -> bool {
         // The routes of one table are adjacent.
         let mut tables = schema.replicated_routes.chunk_by(|left, right| left.route.table == right.route.table);
-        self.has_rejected_routing || tables.any(|routes| routes.iter().all(|it| self.is_worth_routing(it, store)))
+        let is_resumed = |it: &ReplicatedRoute| !it.route.has_fan_out() && !self.suspension.has_route(&it.route);
+        self.has_rejected_routing
+            || schema.replicated_routes.iter().any(is_resumed)
+            || tables.any(|routes| routes.iter().all(|it| self.is_worth_routing(it, store)))
     }
 
     /// Returns the `required` routes that are to have no routing after a deploy that follows `previous`, in order.
@@ -73,12 +93,17 @@ impl FanOutSelection {
         };
         let candidates: Vec<_> = required.keys().filter(|route| route.has_fan_out()).map(describe_route).collect();
         let tables = candidates.chunk_by(|left, right| left.route.table == right.route.table);
-        tables.filter(|routes| !routes.iter().all(is_routed)).flatten().cloned().collect()
+        let mut routes: Vec<_> = tables.filter(|routes| !routes.iter().all(is_routed)).flatten().cloned().collect();
+        let is_suspended = |route: &&Route| !route.has_fan_out() && self.suspension.has_route(route);
+        routes.extend(required.keys().filter(is_suspended).map(describe_route));
+        routes.sort_by(|left, right| left.route.cmp(&right.route));
+        routes
     }
 
     fn is_worth_routing(&self, ReplicatedRoute { route, retry_row_count }: &ReplicatedRoute, store: &RowStore) -> bool {
         let mut fan_out_links = route.list_tables().zip(&route.links).filter(|(_, link)| link.fan_out.is_some());
         store.get_row_count(route.table) >= self.limits.row_count_min.max(*retry_row_count)
+            && !self.suspension.has_route(route)
             && fan_out_links.all(|(table, link)| {
                 let referrer_count_max =
                     store.get_row_count(table).max(1).saturating_mul(self.limits.referrers_per_row_max);
