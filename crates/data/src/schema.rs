@@ -1,5 +1,6 @@
 //! Tables, columns and partitioning.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,10 @@ pub struct Schema {
     /// if every table started empty.
     #[serde(default)]
     pub complete_position: u64,
+    /// By timeline: the position above which PostgreSQL may have lost the commits of all earlier timelines. The log's own
+    /// fork is higher if the log could not go back that far.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub upstream_forks: BTreeMap<u32, u64>,
 }
 
 /// A table or column that is not stored. Only a query or write that names it is refused.
@@ -105,11 +110,19 @@ impl Default for Schema {
             collations: Collations::default(),
             names: None,
             complete_position: 0,
+            upstream_forks: BTreeMap::new(),
         }
     }
 }
 
 impl Schema {
+    /// Returns whether the upstream database may have lost the commit at `position` of `timeline`.
+    pub fn is_lost_upstream(&self, timeline: u32, position: u64) -> bool {
+        self.upstream_forks
+            .iter()
+            .any(|(&fork_timeline, &fork_position)| timeline < fork_timeline && position > fork_position)
+    }
+
     /// Returns the table that describes the rows under `id`. For a routing, that is the table of which it is a copy.
     pub fn get_table(&self, id: TableId) -> Option<&Table> {
         if id == crate::CLOCK_TABLE {

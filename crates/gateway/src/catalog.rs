@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{PartitionId, Schema, Table};
+use livejoin_progress::Version;
 use livejoin_protocol::change::ColumnNames;
 use livejoin_protocol::client::{Column, Params, StaleCause, Staleness, error_code};
 use livejoin_sql::{Application, JsonObject, Query};
@@ -67,6 +68,10 @@ impl Catalog {
     pub fn list_prepared_queries(&self) -> impl Iterator<Item = (u64, Arc<PreparedQuery>)> {
         let queries = self.application.list_queries().iter();
         queries.map(|query| (query.fingerprint, self.prepared_queries[&query.name].clone()))
+    }
+
+    pub fn is_lost_upstream(&self, version: Version) -> bool {
+        self.application.get_schema().is_lost_upstream(version.timeline, version.position)
     }
 
     /// Returns a message for each waiting table.

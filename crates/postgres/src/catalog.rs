@@ -8,7 +8,7 @@ use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 
 use crate::collation::TextCatalog;
-use crate::column_swaps::mark_reused_names;
+use crate::column_swaps::{mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
@@ -56,7 +56,7 @@ pub(crate) struct CatalogTable {
     pub estimated_row_count: u64,
     /// The table and its partitions at every level.
     pub relations: Vec<Relation>,
-    /// Column numbers. `None` also for a deferrable key, which is no replica identity.
+    /// Column numbers. `None` also for a key that is deferrable, and so no replica identity, or not valid.
     pub primary_key: Option<Vec<usize>>,
     /// What a checkpoint of format 2 has hashed: `dependency_revision`, and the revisions of `relations`.
     pub revision: String,
@@ -119,6 +119,9 @@ pub(crate) struct CatalogType {
     pub labels: Option<Vec<String>>,
     /// Of an enum's labels, or of the setting that selects the text form.
     pub revision: Option<String>,
+    /// Whether a label of the enum may recently have been renamed.
+    #[serde(skip)]
+    pub has_former_label: bool,
 }
 
 /// Replaces the placeholders `:event_trigger` and `:publication` in `sql`, and those named after an SQL file.
@@ -136,8 +139,9 @@ impl Catalog {
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
         let sql =
             expand_sql(include_str!("catalog.sql"), publication).replace(":qualified_names", &quote_literal(&names));
-        let mut catalog: Self = connection.query_json(&sql).await?;
+        let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         mark_reused_names(connection, &mut catalog.tables).await?;
+        mark_former_labels(connection, &mut catalog.tables).await?;
         catalog.settings = read_settings(connection, &catalog, source).await?;
         catalog.text = TextCatalog::read(connection, &source.list_collation_names()).await?;
         Ok(catalog)

@@ -43,7 +43,9 @@ SELECT json_build_object(
             'is_schema_usable', has_schema_privilege(n.oid, 'USAGE'),
             'estimated_row_count', tree.estimated_row_count,
             'relations', tree.relations,
-            'primary_key', CASE WHEN NOT k.condeferrable THEN k.conkey END,
+            'primary_key', CASE WHEN NOT k.condeferrable
+                -- The key of a partitioned table is not valid while a partition lacks it.
+                AND (SELECT indisvalid FROM pg_index WHERE indexrelid = k.conindid) THEN k.conkey END,
             'revision', concat_ws(' ', k.oid, tree.revision, (SELECT concat_ws(' ', oid, xmin) FROM publication),
                 (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
             'dependency_revision', concat_ws(' ', k.oid, (SELECT concat_ws(' ', oid, xmin) FROM publication),

@@ -63,7 +63,7 @@ impl TextCatalog {
     pub async fn read(connection: &mut Connection, query_names: &[String]) -> Result<Self> {
         let names = serde_json::to_string(query_names).expect("the names are strings");
         let sql = include_str!("collation.sql").replace("(:names)", &format!("({})", quote_literal(&names)));
-        let Description { encoding, default, named, casts } = connection.query_json(&sql).await?;
+        let Description { encoding, default, named, casts } = connection.query_json_on_role_path(&sql).await?;
         let default = default.build_definition(connection, encoding.as_deref()).await?;
         let mut collations = Collations { default, encoding, ..Collations::default() };
         for collation in named.into_iter().filter(|collation| !Collations::is_c_name(&collation.name)) {

@@ -1,4 +1,4 @@
-//! Finds the columns whose name may have belonged to another column for a while.
+//! Finds the columns and enum labels whose name may have belonged to another one for a while.
 //!
 //! After two columns swap their names and swap back, their catalog rows only have new versions, as after a `SET DEFAULT`.
 //! But the catalog's index of names has an entry for each row version that a rename wrote, and the slot's `catalog_xmin`
@@ -33,25 +33,43 @@ fn build_hidden_count_sql(condition: &str) -> String {
 pub(crate) async fn mark_reused_names(connection: &mut Connection, tables: &mut [CatalogTable]) -> Result<()> {
     let (table_count_sql, name_count_sql) = (build_hidden_count_sql("true"), build_hidden_count_sql("attname = name"));
     let ids = format_id_array(tables.iter().map(|table| table.id));
-    let [disable_sql, restore_sql] =
-        ["off", "DEFAULT"].map(|value| PLANNER_SETTINGS.map(|name| format!("SET LOCAL {name} = {value};")).concat());
     // A scan retires entries, so the table is counted first: a difference can then only be too large.
     let sql = format!(
-        "{disable_sql}
-        WITH tables AS MATERIALIZED (SELECT id, {table_count_sql} AS table_count FROM unnest({ids}) id),
+        "WITH tables AS MATERIALIZED (SELECT id, {table_count_sql} AS table_count FROM unnest({ids}) id),
         names AS MATERIALIZED (
             SELECT id, table_count, number, {name_count_sql} AS name_count FROM tables, LATERAL (
                 SELECT attnum, attname FROM pg_attribute WHERE attrelid = id OFFSET 0) columns (number, name)
             WHERE table_count >= {SWAPPED_NAME_ENTRY_COUNT})
         SELECT coalesce(json_object_agg(id, numbers), '{{}}') FROM (
             SELECT id, coalesce(array_agg(number) FILTER (WHERE name_count + 1 >= {SWAPPED_NAME_ENTRY_COUNT}), '{{}}')
-            FROM names GROUP BY id HAVING sum(name_count) < min(table_count)) suspects (id, numbers);
-        {restore_sql}"
+            FROM names GROUP BY id HAVING sum(name_count) < min(table_count)) suspects (id, numbers)"
     );
-    let suspects: BTreeMap<u32, Vec<i16>> = connection.query_json(&sql).await?;
+    let suspects: BTreeMap<u32, Vec<i16>> = connection.query_json(&force_index_scans(&sql)).await?;
     for table in tables {
         let Some(numbers) = suspects.get(&table.id) else { continue };
         table.columns.iter_mut().for_each(|column| column.is_name_reused = numbers.contains(&(column.number as i16)));
     }
     Ok(())
+}
+
+/// Sets `CatalogType::has_former_label`. A label that is added and renamed between two checks looks like a new one.
+pub(crate) async fn mark_former_labels(connection: &mut Connection, tables: &mut [CatalogTable]) -> Result<()> {
+    let types = tables.iter_mut().flat_map(|table| &mut table.columns).map(|column| &mut column.data_type);
+    let enums: Vec<_> = types.filter(|data_type| data_type.labels.is_some()).collect();
+    let ids = format_id_array(enums.iter().map(|data_type| data_type.id));
+    let count_sql = "pg_stat_get_xact_tuples_returned('pg_catalog.pg_enum_typid_label_index'::regclass)";
+    let sql = format!(
+        "SELECT coalesce(json_agg(id::bigint), '[]') FROM unnest({ids}) id WHERE -{count_sql} - (
+            SELECT count(*) FROM (SELECT FROM pg_enum WHERE enumtypid = id ORDER BY enumlabel OFFSET 0) visible
+        ) + {count_sql} > 0"
+    );
+    let suspect_ids: Vec<u32> = connection.query_json(&force_index_scans(&sql)).await?;
+    enums.into_iter().for_each(|data_type| data_type.has_former_label = suspect_ids.contains(&data_type.id));
+    Ok(())
+}
+
+fn force_index_scans(sql: &str) -> String {
+    let [disable_sql, restore_sql] =
+        ["off", "DEFAULT"].map(|value| PLANNER_SETTINGS.map(|name| format!("SET LOCAL {name} = {value};")).concat());
+    format!("{disable_sql} {sql}; {restore_sql}")
 }

@@ -199,6 +199,17 @@ impl Decoder {
     }
 }
 
+/// Returns the id of the transaction that `message` shows to have committed: that of a Begin or a Stream Commit.
+pub(crate) fn find_committed_xid(message: &[u8]) -> Option<u32> {
+    let xid_offset = match (message.first()?, message.get(DATA_HEADER_BYTES)?) {
+        // The tag, the commit's LSN and its time precede the id.
+        (b'w', b'B') => 17,
+        (b'w', b'c') => 1,
+        _ => return None,
+    };
+    message.get(DATA_HEADER_BYTES + xid_offset..)?.first_chunk().copied().map(u32::from_be_bytes)
+}
+
 impl Proof {
     fn create_failure(&self) -> SourceError {
         let message = format!("the slot did not replay the commit that ended at {}", format_lsn(self.anchor.end_lsn));

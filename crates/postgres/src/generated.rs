@@ -7,6 +7,7 @@ use livejoin_sql::{Application, Node, Operator, Variable};
 use serde::Deserialize;
 
 use crate::catalog::CatalogTable;
+use crate::interval_modifier::IntervalModifier;
 
 const CASE_FUNCTIONS: [&str; 5] = ["lower", "upper", "initcap", "texticlike", "texticnlike"];
 /// The ends of the names of the calls that order their arguments.
@@ -16,6 +17,8 @@ const ORDER_SUFFIXES: [&str; 5] = ["_lt", "_le", "_gt", "_ge", "MINMAXEXPR"];
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Generation {
     expression: String,
+    /// Otherwise PostgreSQL computes the value when it is read.
+    pub is_stored: bool,
     /// From PostgreSQL 16 on, they can differ from `expression`.
     partition_expressions: Vec<String>,
     calls: Vec<Call>,
@@ -38,7 +41,7 @@ impl Generation {
     /// Returns why PostgreSQL's value could differ from ours, which uses built-in functions and collation `C`.
     /// The binder refuses what depends on the encoding.
     fn find_problem(&self) -> Option<String> {
-        let Self { expression, partition_expressions, calls } = self;
+        let Self { expression, partition_expressions, calls, .. } = self;
         if let Some(other) = partition_expressions.iter().find(|other| *other != expression) {
             return Some(format!("a partition has another expression, {other}, than {expression}"));
         }
@@ -75,6 +78,10 @@ pub(crate) fn compile_generation_expression(
     // PostgreSQL applies the casts and operators of the real type.
     if let Some(column) = columns.iter().find(|column| column.data_type.resolve_type().is_none()) {
         return Err(format!("column \"{}\" of type {} is only read as text", column.name, column.data_type.name));
+    }
+    let data_type = &upstream.get_column(index).data_type;
+    if data_type.is_array && IntervalModifier::parse_type(data_type).is_some() {
+        return Err(format!("the conversion to {}[] is not supported", data_type.name));
     }
     resolve_cast(expression, &table.columns[index].data_type).map_err(|error| error.to_string())
 }

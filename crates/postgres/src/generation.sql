@@ -1,8 +1,9 @@
--- An expression: describes the generation expression `d` of `pg_attrdef`, whose copies in partitions are `copies`.
+-- An expression: describes the generation expression `d` of the column `a`, whose copies in partitions are `copies`.
 --
 -- Only the stored node tree has the function and the collation that PostgreSQL resolved for each call.
 json_build_object(
     'expression', pg_get_expr(d.adbin, d.adrelid),
+    'is_stored', a.attgenerated = 's',
     'partition_expressions', coalesce(copies.expressions, '{}'),
     'calls', ARRAY(
         SELECT json_build_object(

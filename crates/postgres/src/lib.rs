@@ -12,7 +12,7 @@
 //! | `source` | The state machine: epochs, standby, positions, the checkpoint. No I/O |
 //! | `connection`, `setup`, `check`, `shadowing`, `session`, `standby_check` | Everything that is sent to PostgreSQL |
 //! | `simulated` | The session of the whole-cluster simulation. No I/O |
-//! | `server` | Options, threads and HTTP |
+//! | `server`, `status` | Options, threads and HTTP |
 
 mod catalog;
 mod check;
@@ -24,6 +24,7 @@ mod error;
 mod event_trigger;
 mod generated;
 mod indexed_columns;
+mod interval_modifier;
 mod mapping;
 mod metrics;
 mod revision;
@@ -36,6 +37,7 @@ mod shadowing;
 pub mod simulated;
 mod source;
 mod standby_check;
+mod status;
 mod tables;
 mod visibility;
 

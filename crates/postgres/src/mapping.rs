@@ -18,6 +18,7 @@ use crate::connection::quote_identifier;
 use crate::error::{Result, SourceError};
 use crate::generated::compile_generation_expression;
 use crate::indexed_columns::list_key_columns;
+use crate::interval_modifier::IntervalModifier;
 use crate::settings::UpstreamSettings;
 
 pub(crate) struct Mapping {
@@ -36,6 +37,10 @@ pub(crate) struct TableMapping {
     /// The ascending indexes of the columns that are read from PostgreSQL.
     pub copied_columns: Vec<usize>,
     pub generated_columns: Vec<(usize, Expr<usize>)>,
+    /// Of the generated columns that have one, by index.
+    pub interval_modifiers: BTreeMap<usize, IntervalModifier>,
+    /// The copied columns that only generation expressions read. The source keeps them, and the log gets NULL.
+    pub private_columns: BTreeSet<usize>,
     pub stream_count: u32,
     /// Why the table cannot be replicated until an operator acts.
     pub problem: Option<String>,
@@ -161,7 +166,7 @@ impl TableMapping {
         let used_columns: BTreeSet<usize> = application.get_used_columns(table.id).into_iter().chain(keys).collect();
         let (mut copied_columns, mut generated_columns) = (BTreeSet::new(), Vec::new());
         let mut problem = None;
-        for index in used_columns {
+        for &index in &used_columns {
             let CatalogColumn { name, generation: Some(generation), .. } = upstream.get_column(index) else {
                 copied_columns.insert(index);
                 continue;
@@ -179,7 +184,9 @@ impl TableMapping {
                 }
             }
         }
+        let private_columns = &copied_columns - &used_columns;
         let copied_columns = Vec::from_iter(copied_columns);
+        let find_modifier = |index| Some((index, IntervalModifier::parse_type(&upstream.get_column(index).data_type)?));
         let describe_problem = |problem| format!("cannot replicate table \"{}\": {problem}", table.name);
         Self {
             problem: problem.or_else(|| find_table_problem(upstream, &copied_columns).map(describe_problem)),
@@ -187,6 +194,8 @@ impl TableMapping {
             key_columns: list_key_columns(application, table),
             table: table.clone(),
             upstream: upstream.clone(),
+            interval_modifiers: generated_columns.iter().filter_map(|(index, _)| find_modifier(*index)).collect(),
+            private_columns,
             copied_columns,
             generated_columns,
         }
@@ -293,6 +302,7 @@ fn build_schema(
         names: Some(catalog.build_names()),
         settings: catalog.settings.settings.clone(),
         complete_position: 0,
+        upstream_forks: BTreeMap::new(),
     })
 }
 
@@ -342,7 +352,8 @@ fn build_table(
     let primary_key: Vec<usize> = upstream.primary_key.iter().flatten().map(|number| number - 1).collect();
     let is_usable = |&index: &usize| !columns[index].is_dropped && upstream.get_column(index).generation.is_none();
     if primary_key.is_empty() || !primary_key.iter().all(is_usable) {
-        let cause = "it needs a primary key that is not deferrable and has no unsupported or generated column";
+        let cause = "it needs a primary key that is not deferrable, is valid in every partition, and has no \
+                     unsupported or generated column";
         unsupported.push(UnsupportedObject::Table { table: name.clone(), cause: cause.to_owned() });
         return None;
     }

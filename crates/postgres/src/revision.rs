@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{DataType, Row};
+use livejoin_data::{DataType, Row, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Relation;
+use crate::catalog::{CatalogColumn, Relation};
 use crate::mapping::TableMapping;
 
 /// Everything that the stored rows of one table depend on, at one observation of the catalog.
@@ -49,6 +49,9 @@ pub(crate) struct ColumnRevision {
     /// Whether an unreadable value was stored since the table was copied. A later query may be unable to look rows up by the column.
     #[serde(default)]
     has_unreadable_value: bool,
+    /// Whether the log lacks its values: see `TableMapping::private_columns`.
+    #[serde(default)]
+    is_private: bool,
     /// The version of the column's catalog row, then the ids of its generation expressions in ascending order.
     revision: String,
     /// The versions of an enum's labels in the order of their creation, or the setting that selects the text form.
@@ -77,6 +80,7 @@ impl TableRevision {
                 type_id: (!is_built_in).then_some(column.data_type.id),
                 is_nullable: column.is_nullable,
                 has_unreadable_value: false,
+                is_private: mapping.private_columns.contains(&index),
                 revision: column.revision.clone(),
                 type_revision: column.data_type.revision.clone(),
             };
@@ -124,9 +128,9 @@ impl TableRevision {
             }
         }
         for (index, new) in &mut next.columns {
-            let old = self.columns.get(index).ok_or_else(|| format!("column \"{}\" is not stored", new.name))?;
-            if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index).is_name_reused)
-            {
+            let old = self.columns.get(index).filter(|old| new.is_private || !old.is_private);
+            let old = old.ok_or_else(|| format!("column \"{}\" is not stored", new.name))?;
+            if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index)) {
                 return Err(format!("column \"{}\" {change}", old.name));
             }
             new.is_nullable |= old.is_nullable;
@@ -134,6 +138,14 @@ impl TableRevision {
             new.check_readable(*index, mapping)?;
         }
         Ok(next)
+    }
+
+    /// Makes the columns nullable that are so in `deployed`, whose rows are stored.
+    pub fn keep_nullable_columns(mut self, deployed: Option<&Table>) -> Self {
+        for (&index, column) in &mut self.columns {
+            column.is_nullable |= deployed.and_then(|table| table.columns.get(index)).is_some_and(|it| it.is_nullable);
+        }
+        self
     }
 
     pub fn has_unreadable_values(&self) -> bool {
@@ -166,7 +178,7 @@ impl ColumnRevision {
         Ok(())
     }
 
-    fn find_change(&self, old: &Self, is_table_rewritten: bool, is_name_reused: bool) -> Option<&'static str> {
+    fn find_change(&self, old: &Self, is_table_rewritten: bool, column: &CatalogColumn) -> Option<&'static str> {
         let (new_xmin, new_expressions) = self.revision.split_once(' ').unwrap_or((&self.revision, ""));
         let (old_xmin, old_expressions) = old.revision.split_once(' ').unwrap_or((&old.revision, ""));
         let is_enum = matches!(self.data_type.get_element_type().unwrap_or(&self.data_type), DataType::Enum(_));
@@ -177,7 +189,7 @@ impl ColumnRevision {
         };
         if self.name != old.name {
             Some("was renamed")
-        } else if is_name_reused && new_xmin != old_xmin {
+        } else if column.is_name_reused && new_xmin != old_xmin {
             Some("may have swapped its name with another column, and swapped back")
         } else if self.data_type != old.data_type || self.type_id != old.type_id {
             Some("has another type")
@@ -187,6 +199,8 @@ impl ColumnRevision {
             Some("has another generation expression")
         } else if !has_same_text_form {
             Some("has a renamed enum label or another text form")
+        } else if column.data_type.has_former_label && self.type_revision != old.type_revision {
+            Some("has a new enum label that may have been renamed")
         } else {
             None
         }

@@ -2,10 +2,15 @@
 //!
 //! A value that cannot be parsed or held is stored as *unreadable*, which fails only the views that read it.
 
-use livejoin_data::{Bump, DataType, Datum, EncodedValue, Row, append_datum, append_key, build_unreadable, parse_text};
+use std::borrow::Cow;
+
+use livejoin_data::{
+    Bump, DataType, Datum, EncodedValue, Expr, Row, append_datum, append_key, build_unreadable, parse_text,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::error::Reload;
+use crate::connection::quote_identifier;
+use crate::error::{Reload, SourceError};
 use crate::mapping::TableMapping;
 
 /// One value as PostgreSQL sent it.
@@ -28,6 +33,12 @@ impl<'a> StoredValue<'a> {
         if let Self::Readable(datum) = self { datum } else { Datum::Null }
     }
 
+    fn has_encoding(self, encoded: EncodedValue<'_>) -> bool {
+        let mut output = Vec::new();
+        self.append_to(&mut output, append_datum);
+        output == encoded.as_bytes()
+    }
+
     /// `append` is `append_datum` or `append_key`.
     fn append_to(self, output: &mut Vec<u8>, append: impl Fn(&mut Vec<u8>, Datum<'_>)) {
         match self {
@@ -35,6 +46,13 @@ impl<'a> StoredValue<'a> {
             Self::Unreadable(value) => output.extend_from_slice(value.as_bytes()),
         }
     }
+}
+
+/// Returns whether `expression` reads a column whose index satisfies `predicate`.
+fn has_input(expression: &Expr<usize>, predicate: impl Fn(usize) -> bool) -> bool {
+    let mut has_match = false;
+    expression.visit_columns(&mut |&input, _| has_match |= predicate(input));
+    has_match
 }
 
 /// After an error, the table has to be copied again.
@@ -57,21 +75,98 @@ impl TableMapping {
             }
         }
         for (index, expression) in &self.generated_columns {
-            let mut has_unreadable_input = false;
-            expression.visit_columns(&mut |&input, _| {
-                has_unreadable_input |= matches!(values[input], StoredValue::Unreadable(_));
-            });
-            values[*index] = match expression.evaluate(&|&input| values[input].get_datum(), arena) {
-                _ if has_unreadable_input => {
-                    self.mark_unreadable(*index, b"", "it is generated from an unreadable value", arena)?
-                }
-                Ok(datum) => StoredValue::Readable(datum),
-                Err(error) => self.mark_unreadable(*index, b"", &error.to_string(), arena)?,
+            let is_omitted = |input| {
+                let cell_index = self.copied_columns.binary_search(&input).expect("inputs are copied");
+                matches!(get_cell(cell_index), Cell::Unchanged)
+            };
+            // A TOAST value is not NULL, so the old row is from the log, which lacks the private columns.
+            let is_unknown = |input| is_omitted(input) && matches!(values[input], StoredValue::Readable(Datum::Null));
+            let may_differ = |input| !is_omitted(input) && !self.is_value_kept(input, values[input], old_row);
+            values[*index] = if !has_input(expression, is_unknown) {
+                self.compute_value(*index, expression, values, arena)?
+            } else if has_input(expression, may_differ) {
+                return Err(self.create_error(*index, "an update omits a large input that this source has not stored"));
+            } else {
+                self.parse_cell(*index, Cell::Unchanged, old_row, arena)?
             };
         }
         let mut row = Vec::with_capacity(capacity);
         values.iter().for_each(|value| value.append_to(&mut row, append_datum));
         Ok(row)
+    }
+
+    /// Returns whether `old_row` is known to have `value` in the column at `index`.
+    fn is_value_kept(&self, index: usize, value: StoredValue<'_>, old_row: Option<Row<'_>>) -> bool {
+        let may_be_unknown = self.private_columns.contains(&index) && matches!(value.get_datum(), Datum::Null);
+        !may_be_unknown && old_row.is_some_and(|row| value.has_encoding(row.get_encoded(index)))
+    }
+
+    fn compute_value<'a>(
+        &self,
+        index: usize,
+        expression: &'a Expr<usize>,
+        values: &[StoredValue<'a>],
+        arena: &'a Bump,
+    ) -> Result<StoredValue<'a>, Reload> {
+        if has_input(expression, |input| matches!(values[input], StoredValue::Unreadable(_))) {
+            return self.mark_unreadable(index, b"", "it is generated from an unreadable value", arena);
+        }
+        match (expression.evaluate(&|&input| values[input].get_datum(), arena), self.interval_modifiers.get(&index)) {
+            (Ok(Datum::Interval(interval)), Some(modifier)) => match modifier.adjust_interval(interval) {
+                Some(interval) => Ok(StoredValue::Readable(Datum::Interval(interval))),
+                None => self.mark_unreadable(index, b"", "interval out of range", arena),
+            },
+            (Ok(datum), _) => Ok(StoredValue::Readable(datum)),
+            (Err(error), _) => self.mark_unreadable(index, b"", &error.to_string(), arena),
+        }
+    }
+
+    /// Returns `row` as the log stores it: with NULL in the private columns.
+    pub fn remove_private_values<'a>(&self, row: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.private_columns.is_empty() {
+            return Cow::Borrowed(row);
+        }
+        let mut output = Vec::new();
+        for (index, value) in Row::new(row).iter_encoded().enumerate() {
+            match self.private_columns.contains(&index) {
+                true => append_datum(&mut output, Datum::Null),
+                false => output.extend_from_slice(value.as_bytes()),
+            }
+        }
+        Cow::Owned(output)
+    }
+
+    /// Returns the generated columns whose stored values a copy can read.
+    pub fn list_verifiable_columns(&self) -> Vec<usize> {
+        let is_verifiable = |index: &usize| {
+            let column = self.upstream.get_column(*index);
+            column.is_readable && column.generation.as_ref().is_some_and(|generation| generation.is_stored)
+        };
+        self.generated_columns.iter().map(|(index, _)| *index).filter(is_verifiable).collect()
+    }
+
+    /// Fails if PostgreSQL's `cell` differs from the computed value of `row` at `index`. It keeps the values that it has
+    /// rounded for a narrower type, and no message tells whether an update has computed one again.
+    pub fn verify_generated_value(
+        &self,
+        row: &[u8],
+        index: usize,
+        cell: Cell<'_>,
+        arena: &Bump,
+    ) -> Result<(), SourceError> {
+        let (computed, stored) = (Row::new(row).get_encoded(index), self.parse_cell(index, cell, None, arena)?);
+        // The encodings of NaN differ in their sign.
+        let is_nan = matches!(cell, Cell::Text(text) if text.windows(3).any(|it| it == b"NaN"));
+        let is_unreadable = computed.is_unreadable() || matches!(stored, StoredValue::Unreadable(_));
+        if is_nan || is_unreadable || stored.has_encoding(computed) {
+            return Ok(());
+        }
+        let (column_name, table_name) =
+            (quote_identifier(&self.table.columns[index].name), &self.upstream.qualified_name);
+        Err(SourceError::Setup(format!(
+            "generated column {column_name} has a stored value that its expression no longer gives; \
+             run UPDATE {table_name} SET input = input, with a column that the expression reads"
+        )))
     }
 
     pub fn encode_key<'a>(&self, get_cell: impl Fn(usize) -> Cell<'a>, arena: &'a Bump) -> Result<Vec<u8>, Reload> {

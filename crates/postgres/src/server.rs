@@ -18,7 +18,7 @@ use livejoin_writer::{ReplicaWorkers, RowFile, RowFileConfig};
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::connection::PostgresUrl;
 use crate::metrics::SourceMetrics;
@@ -26,6 +26,7 @@ use crate::session::{SessionConfig, run_sessions};
 use crate::setup::SlotName;
 use crate::source::{Source, SourceConfig};
 use crate::standby_check::StandbyCheck;
+use crate::status::{StatusParameters, StatusService};
 
 /// Passes the URL to a source without showing its password in the process list.
 pub const URL_VARIABLE: &str = "LIVEJOIN_POSTGRES_URL";
@@ -130,7 +131,15 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
     let mut source = Source::new(config, metrics);
     source.set_workers(ReplicaWorkers::start(ReplicaWorkers::choose_thread_count()?)?);
     let mut runtime = NodeRuntime::new(&options.node, Role::Primary, source, registry)?;
+    let (version_sender, streaming_version) = watch::channel(None);
+    runtime.set_poll_hook(move |source, _| {
+        let version = source.get_streaming_state().map(|(state, _)| state.head.version);
+        version_sender.send_if_modified(|current| std::mem::replace(current, version) != version);
+    });
+    let (status, serve_probes) =
+        StatusService::new(runtime.get_remote_handle(), streaming_version, session_config.url.clone());
     let service = Service {
+        status,
         source: runtime.get_remote_handle(),
         admin_token: options.node.admin_token.clone(),
         status_token: options.status_token,
@@ -143,6 +152,7 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("postgres").enable_all().build()?;
     let sessions = session_runtime.spawn(run_sessions(runtime.get_remote_handle(), session_config));
     let checks = session_runtime.spawn(standby_check.repeat_checks(runtime.get_remote_handle()));
+    session_runtime.spawn(serve_probes);
     let handle = runtime.get_local_handle();
     let poll_after_jobs = async {
         loop {
@@ -167,6 +177,7 @@ fn create_row_file(directory: &Path, config: RowFileConfig, job_completed: Arc<N
 
 struct Service {
     source: RemoteHandle<Source>,
+    status: StatusService,
     admin_token: Option<Secret>,
     status_token: Option<Secret>,
 }
@@ -227,12 +238,6 @@ async fn serve_deploy(State(service): State<Arc<Service>>, headers: HeaderMap, b
     }
 }
 
-#[derive(Deserialize)]
-struct StatusParameters {
-    lsn: Option<String>,
-}
-
-/// Answers with the newest committed version, and with the version to `sync` to for the parameter `lsn`.
 async fn serve_status(
     State(service): State<Arc<Service>>,
     headers: HeaderMap,
@@ -242,30 +247,5 @@ async fn serve_status(
     if !has_status_token && let Some(refusal) = service.refuse_unauthorized(&headers) {
         return refusal;
     }
-    let Ok(lsn) = parameters.lsn.as_deref().map(pg_walstream::parse_lsn).transpose() else {
-        return build_error_response(
-            StatusCode::BAD_REQUEST,
-            "invalid_lsn",
-            "parameter lsn must have the form 16/B374D848",
-        );
-    };
-    let status = service.source.call(move |source, _| {
-        let (state, snapshot) = source.get_streaming_state()?;
-        let (version, forks) = (state.head.version, state.timelines.get_forks());
-        let position = lsn.map(|lsn| lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position));
-        let sync_version = position.map(|position| (version.timeline, position));
-        let status = json!({"version": version, "forks": forks, "lsn_offset": snapshot.lsn_offset, "sync_version": sync_version});
-        // The LSN may lie after a page header or an unflushed record, which only a further commit passes.
-        if position > Some(version.position) {
-            source.request_marker();
-        }
-        Some(status)
-    });
-    match status.await {
-        Ok(Some(status)) => Json(status).into_response(),
-        _ => {
-            let message = "this source is a standby, is loading a snapshot, or is not connected to PostgreSQL";
-            build_error_response(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
-        }
-    }
+    service.status.read_status(parameters).await.into_response()
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::Deserialize;
 
 use crate::catalog::CatalogTable;
-use crate::connection::{Connection, quote_identifier};
+use crate::connection::{Connection, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::event_trigger::INSTALL_SQL;
 use crate::mapping::Mapping;
@@ -140,7 +140,7 @@ pub(crate) async fn publish_table(connection: &mut Connection, table: &CatalogTa
 
 async fn install_event_trigger(connection: &mut Connection, tables: &[&CatalogTable]) -> Result<()> {
     let Some(table) = tables.iter().find(|table| table.lacks_event_trigger) else { return Ok(()) };
-    connection.execute(INSTALL_SQL).await.map(drop).map_err(|error| {
+    connection.execute(&wrap_in_role_path(INSTALL_SQL)).await.map(drop).map_err(|error| {
         SourceError::Setup(format!(
             "table \"{}\" is partitioned or has had children, which requires an event trigger: {error}\n\
              As a superuser, run:\n{INSTALL_SQL}",

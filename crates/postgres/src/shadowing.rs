@@ -6,7 +6,7 @@
 
 use livejoin_sql::Application;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 
 pub(crate) const CANDIDATES_SQL: &str = include_str!("shadowing.sql");
@@ -29,7 +29,8 @@ const INSUFFICIENT_PRIVILEGE: &str = "42501";
 
 /// Fails with one line per query that uses such an object. `connection` must not be in a transaction.
 pub(crate) async fn check_queries(connection: &mut Connection, application: &Application) -> Result<()> {
-    if connection.query_text(&format!("SELECT count(*) FROM ({CANDIDATES_SQL}) candidate")).await? == "0" {
+    let count_sql = format!("SELECT count(*) FROM ({CANDIDATES_SQL}) candidate");
+    if connection.query_json_on_role_path::<u64>(&count_sql).await? == 0 {
         return Ok(());
     }
     let mut problems = Vec::new();
@@ -44,7 +45,7 @@ pub(crate) async fn check_queries(connection: &mut Connection, application: &App
 
 async fn find_problem(connection: &mut Connection, statement: &str) -> Result<Option<String>> {
     let view_sql = format!("CREATE TEMPORARY VIEW livejoin_query AS SELECT FROM ({statement}) result");
-    if let Err(error) = connection.execute(&view_sql).await {
+    if let Err(error) = connection.execute(&wrap_in_role_path(&view_sql)).await {
         return match error.get_sql_state() {
             Some(AMBIGUOUS_FUNCTION) => Ok(Some(format!("a user-defined object makes it ambiguous: {error}"))),
             Some(INSUFFICIENT_PRIVILEGE) => Ok(Some(format!(
@@ -57,7 +58,7 @@ async fn find_problem(connection: &mut Connection, statement: &str) -> Result<Op
         };
     }
     let objects: Vec<String> =
-        connection.query_json(&format!("WITH candidate AS ({CANDIDATES_SQL}) {USED_OBJECTS_SQL}")).await?;
+        connection.query_json_on_role_path(&format!("WITH candidate AS ({CANDIDATES_SQL}) {USED_OBJECTS_SQL}")).await?;
     Ok((!objects.is_empty()).then(|| {
         format!(
             "PostgreSQL uses the user-defined {}, which livejoin cannot run; qualify the function or type with \

@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use livejoin_data::{Change, PartitionId, StreamId, TableId};
 
 use crate::key_queue::KeyQueue;
-use crate::{LogWriter, Replica, RowStore};
+use crate::{Replica, RowStore};
 
 /// A new row of a table, with the partition that holds it.
 #[derive(Clone, Copy, Debug)]
@@ -118,14 +118,9 @@ impl TableStage {
         self.truncated_tables.is_empty() && self.changed_keys.get_length() == 0
     }
 
-    /// Adds about `bytes_target` of changes to the writer's newest commit, which must have no other change of the table.
-    /// Returns the bytes that it added.
-    pub fn flush_changes(&mut self, store: &RowStore, writer: &mut LogWriter, bytes_target: usize) -> usize {
-        let position = writer.get_version().position;
-        self.pop_changes(store, position, bytes_target, |stream, change| writer.add_change(stream, change))
-    }
-
-    fn pop_changes(
+    /// Passes about `bytes_target` of changes to `add_change`, for the commit at `position`, which must have no other change
+    /// of the table. Returns their bytes.
+    pub fn pop_changes(
         &mut self,
         store: &RowStore,
         position: u64,

@@ -99,7 +99,7 @@ impl Connection {
 
     fn answer_syncs(&mut self, services: &mut Services) {
         self.sync_versions.retain(|&version| {
-            let is_discarded = services.upstream.is_discarded(version);
+            let is_discarded = services.is_commit_lost(version);
             if is_discarded {
                 services.output.append_message(&ServerMessage::Rewound { version });
             }

@@ -47,8 +47,13 @@ impl Connection {
 }
 
 impl Services {
+    /// Returns whether results above `version` may lack its commit.
+    pub(super) fn is_commit_lost(&self, version: Version) -> bool {
+        self.upstream.is_discarded(version) || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
+    }
+
     pub(super) fn check_not_discarded(&self, minimum_version: Version) -> Result<(), ClientError> {
-        if self.upstream.is_discarded(minimum_version) {
+        if self.is_commit_lost(minimum_version) {
             let message = format!("a rewind discarded version {minimum_version}");
             return Err(ClientError::new(error_code::REWOUND, message));
         }

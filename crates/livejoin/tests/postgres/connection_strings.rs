@@ -32,7 +32,7 @@ const CASES: &[(&str, &str, bool)] = &[
     ("PAIRS user=scram channel_binding=disable", "PGPASSFILE=passwords", true),
     ("PAIRS user=scram", "", false),
     ("PAIRS user=hashed passfile=passwords", "", true),
-    ("PAIRS user=plain passfile=passwords", "", true),
+    ("PAIRS user=plain passfile=passwords sslmode=require", "", true),
     ("PAIRS user=plain passfile=passwords channel_binding=require", "", false),
     ("PAIRS user=postgres", "PGCHANNELBINDING=require", false),
     ("PAIRS user=postgres", "PGSSLMODE=verify-full", false),
@@ -106,4 +106,18 @@ fn connect_exactly_when_libpq_does() {
             assert_eq!(output.status.success(), expected_success, "{command:?}: {output:?}");
         }
     }
+}
+
+#[test]
+fn send_no_cleartext_password_to_an_unverified_server_by_default() {
+    let Database { server, port } = &Database::start("CREATE ROLE plain LOGIN SUPERUSER PASSWORD 'secret'");
+    server.write_file("pg_hba.conf", b"host all all 127.0.0.1/32 password");
+    server.stop("fast");
+    server.resume();
+    let url = format!("postgresql://plain:secret@{}/postgres", port.get_address());
+    crate::setup::check_refusal("SELECT 1 AS value", &url, "asks for the password in clear text");
+    let application = create_application("SELECT 1 AS value");
+    fs::remove_file(application.path().join("livejoin.toml")).unwrap();
+    let (is_successful, output) = crate::setup::run_check(application.path(), &format!("{url}?require_auth=password"));
+    assert!(is_successful, "{output}");
 }

@@ -8,7 +8,7 @@ use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, send_signal};
-use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters, query_text};
 use crate::recorder::{Recorder, sync_to_version};
 use crate::script::Script;
 use crate::stored_rows::count_tables_with_rows;
@@ -180,8 +180,7 @@ fn offset_positions_after_a_restore_to_a_point_that_the_log_no_longer_retains() 
         }
     });
     let mut client = scenario.database.server.connect();
-    let lsn = query_text(&mut client, "SELECT pg_current_wal_flush_lsn()");
-    let status = scenario.cluster.wait_for_status(&format!("?lsn={lsn}"));
+    let status = scenario.cluster.wait_for_status(&query_status_parameters(&mut client));
     assert!(status.lsn_offset > 0);
     assert_ne!(sync_to_version(&scenario.cluster, status.sync_version.unwrap())["type"], "rewound");
     scenario.check_results();

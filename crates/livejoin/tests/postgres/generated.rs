@@ -133,3 +133,63 @@ fn refuse_an_expression_that_depends_on_the_encoding() {
         check_refusal(QUERY, &url, "depends on the encoding");
     }
 }
+
+#[test]
+fn apply_the_fields_and_precision_of_an_interval() {
+    let modifiers =
+        ["(0)", "(3)", "year", "year to month", "day", "hour", "hour to minute", "second", "day to second(1)"];
+    let define_column =
+        |(index, modifier)| format!(", value_{index} interval {modifier} GENERATED ALWAYS AS (span) STORED");
+    let columns = String::from_iter(modifiers.iter().enumerate().map(define_column));
+    let schema_sql = format!("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, span interval {columns})");
+    let mut script = Script::start(&schema_sql, "SELECT * FROM items ORDER BY id", &[]);
+    script.check_followed(
+        "INSERT INTO items VALUES (1, 1, '14 months 3 days 01:29:59.7555'), (2, 1, '-14 months -3 days -01:29:59.5005')",
+    );
+    script.check_results();
+}
+
+#[test]
+fn keep_the_unread_inputs_of_an_expression_out_of_the_log() {
+    let token = "0f3c9a17d2b84e65";
+    let large_sql = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n)";
+    let schema_sql = format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, prefix text, token text,
+            value text GENERATED ALWAYS AS (prefix || right(token, 4)) STORED);
+        INSERT INTO items VALUES (1, 1, 'a', '{token}' || {large_sql})"
+    );
+    let mut script = Script::start(&schema_sql, "SELECT id, prefix, value FROM items ORDER BY id", &[]);
+    script.check_followed(&format!("INSERT INTO items VALUES (2, 1, 'b', '{token}')"));
+    script.check_followed("UPDATE items SET prefix = 'c'");
+
+    // The restarted source has only the log's rows, so it needs a copy once another input changes.
+    crate::cluster::send_signal(&script.cluster.wait_for_source("streaming"), rustix::process::Signal::KILL);
+    let lsn = script.commit_transaction("UPDATE items SET id = id + 2");
+    script.wait_until_settled(lsn);
+    assert_eq!(script.cluster.count_copies(), 1);
+    script.check_copied(&["UPDATE items SET prefix = 'd'"]);
+    script.check_followed("UPDATE items SET prefix = 'e'");
+
+    let (database, mut cluster) = script.check_results();
+    for entry in std::fs::read_dir(cluster.get_path("state/log-0")).unwrap() {
+        let path = entry.unwrap().path();
+        let contents = std::fs::read(&path).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&contents).contains(token), "{} has the input", path.display());
+    }
+    let query_sql = "SELECT id, left(token, 16) AS token, value FROM items ORDER BY id";
+    cluster.restart(query_sql, || {});
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
+}
+
+#[test]
+fn wait_while_a_stored_value_differs_from_its_expression() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, net numeric,
+            value numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
+        INSERT INTO items VALUES (1, 1, 9.99)";
+    let mut script = Script::start(schema_sql, "SELECT id, value::text FROM items", &[]);
+    script.commit_transaction("ALTER TABLE items ALTER value TYPE numeric; UPDATE items SET id = 2");
+    script.cluster.wait_for_log_message("has a stored value that its expression no longer gives");
+    let lsn = script.commit_transaction("UPDATE items SET net = net");
+    script.wait_until_settled(lsn);
+    script.check_results();
+}

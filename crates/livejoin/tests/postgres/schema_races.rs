@@ -42,6 +42,7 @@ const DETACH_SQL: &str = "ALTER TABLE items DETACH PARTITION spare";
 const WAITING_SESSIONS_SQL: &str =
     "FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name !~ 'barrier'";
 const WAIT_MESSAGE: &str = "waiting for a transaction that changes";
+const PAUSE_MESSAGE: &str = "waiting for a commit to become visible";
 
 /// A session with `synchronous_commit = on` waits for a standby that does not exist, after its commit is flushed.
 fn start_script(publication_sql: &str) -> Script {
@@ -61,12 +62,14 @@ fn start_unpartitioned_script(publication_sql: &str) -> Script {
     Script::start(&format!("{UNPARTITIONED_SCHEMA} {publication_sql}"), QUERY, &[])
 }
 
-/// Keeps the first commit of `sql` invisible until the source has logged `message`, and returns its end LSN. The stream
-/// may pass that LSN, but the query must not.
+/// Keeps the first commit of `sql` invisible until the source has logged `message` or waits for that commit, and returns
+/// its end LSN. The stream may pass the LSN of a commit that it omits, but the query must not.
 fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, message: &str) -> u64 {
     let Script { cluster, client, database, .. } = script;
-    let count_messages = || cluster.read_file("up.log").matches(message).count();
-    let (start_lsn, message_count) = (query_flush_lsn(client), count_messages());
+    let count_messages = |message| cluster.read_file("up.log").matches::<&str>(message).count();
+    let (start_lsn, message_count) = (query_flush_lsn(client), count_messages(message));
+    let pause_count = count_messages(PAUSE_MESSAGE);
+    let is_paused = || count_messages(PAUSE_MESSAGE) > pause_count;
     let mut session = database.server.connect();
     session.batch_execute("SET synchronous_commit = on").unwrap();
     let thread = std::thread::spawn(move || session.batch_execute(sql));
@@ -75,9 +78,9 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, messag
         rows.unwrap().pop()?.remove(0)?.parse().ok()
     });
     let lsn = read_commit_lsns(client, start_lsn)[&xid];
-    cluster.wait_until(message, || count_messages() > message_count);
+    cluster.wait_until(message, || is_paused() || count_messages(message) > message_count);
     cluster.wait_until("the stream has passed the commit", || {
-        cluster.find_status("").is_none_or(|status| status.version.position >= lsn)
+        is_paused() || cluster.find_status("").is_none_or(|status| status.version.position >= lsn)
     });
     let position = query_result_version(cluster).map(|version| version.position);
     assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
@@ -138,7 +141,7 @@ fn check_reverted_change(script: &mut Script, statements: &[&str]) {
 #[test]
 fn copy_before_an_invisible_attach() {
     let mut script = start_script("");
-    script.check_copied_after(|script| commit_with_delayed_visibility(script, ATTACH_SQL, "became a child"));
+    script.check_copied_after(|script| commit_with_delayed_visibility(script, ATTACH_SQL, PAUSE_MESSAGE));
     script.check_results();
 }
 
@@ -222,7 +225,7 @@ fn reload_before_an_invisible_row_filter_on_a_partition() {
     let mut script = start_script("");
     script.check_reloaded_after(|script| {
         let sql = "ALTER PUBLICATION livejoin ADD TABLE low WHERE (id < 0); UPDATE items SET status = 'done'";
-        commit_with_delayed_visibility(script, sql, "got a row filter");
+        commit_with_delayed_visibility(script, sql, PAUSE_MESSAGE);
         script.cluster.wait_for_log_message("with no row filter");
         script.commit_transaction("DROP PUBLICATION livejoin")
     });
@@ -417,14 +420,60 @@ fn copy_after_a_reverted_swap_of_schemas() {
     script.check_results();
 }
 
-/// The shadowing table leaves no catalog row, so the name stays bound to its table, as in a view.
 #[test]
-fn match_a_view_while_a_table_is_shadowed_between_two_checks() {
-    let mut script = start_unpartitioned_script(&format!("CREATE VIEW result AS {QUERY}"));
-    script.query_sql = "TABLE result";
-    let shadow_sql = "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items); UPDATE public.items SET id = 5";
-    commit_between_checks(&mut script, &[shadow_sql, "DROP SCHEMA postgres CASCADE"]);
-    script.check_followed("UPDATE items SET id = 6");
+fn copy_after_a_table_was_shadowed_between_two_checks() {
+    for (setup_sql, create_sql, drop_sql) in [
+        ("", "CREATE SCHEMA postgres CREATE TABLE items (LIKE public.items)", "DROP SCHEMA postgres CASCADE"),
+        ("CREATE SCHEMA postgres", "CREATE TABLE postgres.items (LIKE public.items)", "DROP TABLE postgres.items"),
+    ] {
+        let mut script = start_unpartitioned_script(setup_sql);
+        check_reverted_change(&mut script, &[create_sql, "UPDATE public.items SET id = 5", drop_sql]);
+        script.check_followed("UPDATE items SET id = 6");
+        script.check_results();
+    }
+}
+
+#[test]
+fn copy_after_an_inheritance_child_of_a_session_without_statistics() {
+    let mut script = start_unpartitioned_script("");
+    script.client.batch_execute("SET track_counts = off").unwrap();
+    check_reverted_change(&mut script, &[CREATE_CHILD_SQL, "DROP TABLE child", "ANALYZE items"]);
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_new_partition_was_loaded_while_it_was_detached() {
+    let mut script = start_script("");
+    script.check_copied(&["CREATE TABLE rest PARTITION OF items DEFAULT; ALTER TABLE items DETACH PARTITION rest;
+        INSERT INTO rest VALUES (301, 1, 'open'); ALTER TABLE items ATTACH PARTITION rest DEFAULT"]);
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_new_enum_label_was_renamed_between_two_checks() {
+    let mut script = start_script("");
+    let add_sql = "ALTER TYPE status ADD VALUE 'closed'";
+    let rename_sql = "ALTER TYPE status RENAME VALUE 'closed' TO 'archived'";
+    check_reverted_change(&mut script, &[add_sql, "UPDATE items SET status = 'closed'", rename_sql, add_sql]);
+    script.check_results();
+}
+
+#[test]
+fn apply_a_not_null_constraint_to_no_earlier_version() {
+    let query_sql = "SELECT count(status) AS status_count, sum(id)::bigint AS id_sum FROM items";
+    let mut script = Script::start(&format!("{UNPARTITIONED_SCHEMA} UPDATE items SET status = NULL"), query_sql, &[]);
+    let source = pause_source(&mut script);
+    // Each of these fills a batch of the stream.
+    for _ in 0..10 {
+        script.commit_transaction(
+            "UPDATE items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script
+        .commit_transaction("UPDATE items SET status = 'open', id = 0; ALTER TABLE items ALTER status SET NOT NULL");
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
     script.check_results();
 }
 
@@ -473,7 +522,7 @@ fn copy_after_a_reverted_swap_of_column_names() {
 fn follow_an_invisible_new_partition() {
     let mut script = start_script("");
     let sql = "CREATE TABLE rest PARTITION OF items DEFAULT; INSERT INTO items VALUES (301, 1, 'open')";
-    let lsn = commit_with_delayed_visibility(&mut script, sql, "a partition is being attached");
+    let lsn = commit_with_delayed_visibility(&mut script, sql, PAUSE_MESSAGE);
     script.wait_until_settled(lsn);
     assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
     script.check_results();

@@ -240,3 +240,36 @@ fn accept_the_status_token_only_for_the_status() {
     assert_eq!(send_request(Method::POST, "/v1/admin/deploy", STATUS_TOKEN), 401);
     assert_eq!(send_request(Method::GET, "/v1/cluster", STATUS_TOKEN), 401);
 }
+
+#[test]
+fn call_no_function_or_operator_of_the_search_path() {
+    let body = "LANGUAGE plpgsql AS $$ BEGIN RAISE 'a user-defined function ran'; END $$";
+    let database = Database::start(&format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF items DEFAULT;
+        CREATE FUNCTION format(text, name, name) RETURNS text {body};
+        CREATE FUNCTION current_setting(text) RETURNS text {body};
+        CREATE FUNCTION unnest(text[]) RETURNS SETOF text {body};
+        CREATE FUNCTION compare_ids(oid, oid) RETURNS boolean {body};
+        CREATE OPERATOR = (FUNCTION = compare_ids, LEFTARG = oid, RIGHTARG = oid);
+        ALTER ROLE postgres SET search_path = public, pg_catalog"
+    ));
+    let (query_sql, url) = ("SELECT id FROM items", database.server.get_url());
+    let (is_successful, output) = run_check(create_application(query_sql).path(), &url);
+    assert!(is_successful, "{output}");
+    let cluster = Cluster::start(&url, query_sql, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    database.execute("INSERT INTO items VALUES (1, 1); ALTER TABLE items ALTER team_id TYPE integer");
+    recorder.wait_for_rows(&cluster, &vec![vec!["1".to_owned()]]);
+    assert!(!database.server.read_log().contains("a user-defined function ran"));
+}
+
+#[test]
+fn refuse_a_primary_key_that_a_partition_lacks() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint NOT NULL, team_id bigint) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF items DEFAULT; ALTER TABLE rest REPLICA IDENTITY FULL;
+        ALTER TABLE ONLY items ADD PRIMARY KEY (id)",
+    );
+    check_refusal("SELECT id FROM items", &database.server.get_url(), "is valid in every partition");
+}

@@ -9,23 +9,23 @@ use crate::script::Script;
 /// Tables are copied in the order of their names.
 const QUERY: &str = "SELECT id FROM head UNION ALL SELECT id FROM items UNION ALL SELECT id FROM tail ORDER BY id";
 
-struct OpenTransaction {
+pub struct OpenTransaction {
     client: Client,
     backend_pid: u64,
 }
 
 impl OpenTransaction {
-    fn start(database: &Database, sql: &str) -> Self {
+    pub fn start(database: &Database, sql: &str) -> Self {
         let mut client = database.server.connect();
         Self { backend_pid: query_integer(&mut client, &format!("BEGIN; {sql}; SELECT pg_backend_pid()")), client }
     }
 
-    fn wait_for_blocked_source(&mut self, cluster: &Cluster) {
+    pub fn wait_for_blocked_source(&mut self, cluster: &Cluster) {
         let sql = format!("SELECT count(*) FROM pg_locks WHERE {} = ANY(pg_blocking_pids(pid))", self.backend_pid);
         cluster.wait_until("the source awaits the transaction", || query_integer(&mut self.client, &sql) > 0);
     }
 
-    fn commit(mut self) {
+    pub fn commit(mut self) {
         self.client.batch_execute("COMMIT").unwrap();
     }
 }

@@ -21,7 +21,7 @@ fn never_stand_in_for_a_synchronous_standby() {
     database.execute("SELECT pg_reload_conf()");
     let local_sql = "SET synchronous_commit = local; INSERT INTO items SELECT max(id) + 1, 1 FROM items";
 
-    // Without a standby, a commit must keep waiting while the source passes it.
+    // Without a standby, a commit must keep waiting although the source has received it, and no client may see it.
     cluster.wait_until("the setting applies", || query_text(client, "SHOW synchronous_standby_names") == "*");
     let mut writer = database.server.connect();
     let insert = std::thread::spawn(move || writer.batch_execute("INSERT INTO items VALUES (0, 1)").unwrap());
@@ -29,12 +29,16 @@ fn never_stand_in_for_a_synchronous_standby() {
     for _ in 0..30 {
         database.execute(&format!("{local_sql}; SELECT pg_sleep(0.1)"));
     }
-    recorder.wait_for_rows(cluster, &(0..32).map(|id| vec![id.to_string()]).collect());
+    let sent_sql =
+        format!("SELECT count(*) FROM pg_stat_replication WHERE sent_lsn - '0/0' >= {}", query_flush_lsn(client));
+    cluster.wait_until("the source has received the commits", || query_integer(client, &sent_sql) == 1);
+    recorder.check_rows(|rows| assert!(rows.len() <= 1, "{rows:?}"));
     assert_eq!(query_integer(client, WAITING_INSERTS_SQL), 1);
 
     // The standby connects after the source, so among equal priorities PostgreSQL would prefer the source.
     standby.resume_on_port(standby_port.get_address().port());
     cluster.wait_until("the standby releases the commit", || insert.is_finished());
+    recorder.wait_for_rows(cluster, &(0..32).map(|id| vec![id.to_string()]).collect());
     let lsn = query_flush_lsn(client);
     let mut writer = database.server.connect();
     let inserts = std::thread::spawn(move || {

@@ -12,7 +12,7 @@ const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint,
 const QUERY: &str = "SELECT id FROM items ORDER BY id";
 
 /// Forwards each new connection to the current `target`, and leaves open ones alone, as a changed DNS record does.
-fn start_forwarder(target: Arc<Mutex<SocketAddr>>) -> SocketAddr {
+pub fn start_forwarder(target: Arc<Mutex<SocketAddr>>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -81,4 +81,35 @@ fn never_mix_two_text_forms_of_one_value() {
         assert_eq!(rows[0][0], "1", "{rows:?}");
         rows == [["1", "a", "2"]]
     });
+}
+
+#[test]
+fn stop_following_a_server_while_new_connections_fail() {
+    let database = Database::start(SCHEMA);
+    let target = Arc::new(Mutex::new(database.port.get_address()));
+    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+
+    let closed_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    *target.lock().unwrap() = closed_port.get_address();
+    cluster.wait_for_log_message("a new connection to PostgreSQL failed");
+    database.execute("INSERT INTO items VALUES (2, 1)");
+    cluster.wait_until("the source has disconnected", || {
+        assert_eq!(recorder.get_rows(), [["1"]]);
+        cluster.find_status("").is_none()
+    });
+    *target.lock().unwrap() = database.port.get_address();
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), QUERY));
+}
+
+#[test]
+fn deliver_no_commit_under_the_former_search_path_of_the_role() {
+    let database =
+        Database::start(&format!("{SCHEMA} CREATE SCHEMA other CREATE TABLE items (LIKE public.items INCLUDING ALL)"));
+    let cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+    database.execute("ALTER ROLE postgres SET search_path = other; INSERT INTO public.items VALUES (2, 1)");
+    recorder.wait_for_rows(&cluster, &Vec::new());
+    recorder.check_rows(|rows| assert!(rows.len() <= 1, "{rows:?}"));
 }

@@ -26,6 +26,9 @@ pub(crate) use self::wire::ServerError;
 use self::wire::Wire;
 use crate::error::{Reload, Result, SourceError};
 
+/// Otherwise a statement could resolve to a function or operator of another role, and run it with livejoin's privileges.
+const SAFE_SEARCH_PATH: &str = "search_path = pg_catalog, pg_temp";
+
 /// `transaction_timeout` exists from PostgreSQL 17 on. A setting that is set to its own value keeps it when the server
 /// reloads its configuration.
 const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC;
@@ -76,6 +79,9 @@ pub(crate) struct Connection {
 pub(crate) struct QueryResult {
     column_count: usize,
     values: Vec<Option<Bytes>>,
+    pub byte_count: usize,
+    /// Whether the statement may have further rows, which must be received before the next statement.
+    pub is_partial: bool,
 }
 
 impl QueryResult {
@@ -122,7 +128,7 @@ impl Connection {
             converter: None,
             is_in_segment: false,
         };
-        connection.execute(SESSION_SETTINGS).await?;
+        connection.execute(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}")).await?;
         connection.converter = Converter::read(&mut connection).await?;
         Ok(connection)
     }
@@ -130,6 +136,10 @@ impl Connection {
     /// After an error of the statement, the connection stays usable.
     pub async fn execute(&mut self, sql: &str) -> Result<QueryResult> {
         self.wire.send_messages(|output| frontend::query(sql, output)).await?;
+        self.receive_result(usize::MAX).await
+    }
+
+    async fn receive_result(&mut self, bytes_target: usize) -> Result<QueryResult> {
         let mut result = QueryResult::default();
         let mut statement_error = None;
         loop {
@@ -140,6 +150,10 @@ impl Connection {
                     result.column_count = ranges.size_hint().0;
                     while let Some(range) = ranges.next()? {
                         result.values.push(range.map(|range| body.buffer_bytes().slice(range)));
+                    }
+                    result.byte_count += body.buffer().len();
+                    if result.byte_count >= bytes_target {
+                        return Ok(QueryResult { is_partial: true, ..result });
                     }
                 }
                 Ok(Message::ReadyForQuery(_)) => return statement_error.map_or(Ok(result), Err),
@@ -152,11 +166,22 @@ impl Connection {
         }
     }
 
-    /// As `execute`, for the rows of a table: text that has no UTF-8 form is returned as invalid UTF-8.
-    pub async fn fetch_rows(&mut self, sql: &str) -> Result<QueryResult> {
-        let Some(converter) = self.converter.clone() else { return self.execute(sql).await };
-        let mut result = self.execute(&format!("{UNCONVERTED_SQL}; {sql}; SET client_encoding = UTF8")).await?;
-        result.values.iter_mut().flatten().for_each(|value| *value = converter.convert_text(value.clone()));
+    /// Sends a statement that reads a table. `receive_rows` must follow until its result is not partial.
+    pub async fn request_rows(&mut self, sql: &str) -> Result<()> {
+        let sql = match self.converter {
+            Some(_) => &format!("{UNCONVERTED_SQL}; {sql}; SET client_encoding = UTF8"),
+            None => sql,
+        };
+        self.wire.send_messages(|output| frontend::query(sql, output)).await
+    }
+
+    /// Returns the next rows, which exceed `bytes_target` by less than one row. Text that has no UTF-8 form is returned as
+    /// invalid UTF-8.
+    pub async fn receive_rows(&mut self, bytes_target: usize) -> Result<QueryResult> {
+        let mut result = self.receive_result(bytes_target).await?;
+        if let Some(converter) = &self.converter {
+            result.values.iter_mut().flatten().for_each(|value| *value = converter.convert_text(value.clone()));
+        }
         Ok(result)
     }
 
@@ -224,6 +249,18 @@ impl Connection {
     pub async fn query_json<T: DeserializeOwned>(&mut self, sql: &str) -> Result<T> {
         serde_json::from_str(&self.query_text(sql).await?).map_err(|error| SourceError::Response(error.to_string()))
     }
+
+    /// As `query_json`, for a query that reports names and their visibility as the role's `search_path` has them. The
+    /// query's own names are resolved before that path is set.
+    pub async fn query_json_on_role_path<T: DeserializeOwned>(&mut self, sql: &str) -> Result<T> {
+        let fetch_sql = wrap_in_role_path("FETCH ALL FROM catalog");
+        self.query_json(&format!("DECLARE catalog NO SCROLL CURSOR FOR\n{sql}\n; {fetch_sql}; CLOSE catalog")).await
+    }
+}
+
+/// Returns statements that run `sql` with the role's `search_path`. `sql` must evaluate no expression that it names.
+pub(crate) fn wrap_in_role_path(sql: &str) -> String {
+    format!("SET LOCAL search_path TO DEFAULT; {sql}\n; SET LOCAL {SAFE_SEARCH_PATH}")
 }
 
 pub(crate) fn get_text(result: &QueryResult, row: usize, column: usize) -> Result<String> {

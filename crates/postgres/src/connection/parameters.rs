@@ -111,10 +111,20 @@ impl Parameters {
             None => parse_pairs(text)?,
         };
         let mut values = BTreeMap::new();
+        let mut is_password = false;
         for (keyword, value) in pairs {
+            let follows_password = std::mem::replace(&mut is_password, keyword == "password");
             match keyword.as_str() {
                 "requiressl" => values.insert("sslmode".to_owned(), convert_requiressl(&value).to_owned()),
                 _ if KEYWORDS.iter().any(|(known, ..)| *known == keyword) => values.insert(keyword, value),
+                // It may be the rest of a password with an unescaped separator.
+                _ if follows_password || value.contains('@') || keyword.contains('@') => {
+                    return Err(
+                        "a connection parameter has an unknown name; if it is a part of the password, quote or \
+                                percent-encode that"
+                            .to_owned(),
+                    );
+                }
                 _ => return Err(format!("\"{keyword}\" is not a connection parameter")),
             };
         }
@@ -186,6 +196,14 @@ impl Parameters {
             )
         })?;
         Ok(names.contains(&method) != is_negated)
+    }
+
+    /// Returns whether the password may be sent as it is. Under the modes that accept any peer, with or without TLS, an
+    /// impostor could ask for it.
+    pub fn allows_cleartext_password(&self, host: &Host) -> bool {
+        host.address.starts_with('/')
+            || !matches!(self.get_value("sslmode"), Some("allow" | "prefer"))
+            || self.get_value("require_auth").is_some_and(|list| list.split(',').any(|name| name == "password"))
     }
 
     pub fn find_password(&self, host: &Host) -> Result<String> {
@@ -281,6 +299,12 @@ fn parse_url(url: &str) -> Result<Vec<(String, String)>> {
     let (user, password) = credentials.split_once(':').unwrap_or((credentials, ""));
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));
+    // The text before it would be taken for a host and a port, and be sent to a resolver and printed.
+    if database.contains('@') {
+        return Err(
+            "the URL has \"@\" after \"/\"; in a password or name, write \"/\" as %2F and \"@\" as %40".to_owned()
+        );
+    }
     let addresses: Vec<_> = authority.split(',').map(split_address).collect::<Result<_>>()?;
     let (hosts, ports): (Vec<_>, Vec<_>) = addresses.into_iter().unzip();
     let parts = [
@@ -368,6 +392,12 @@ mod tests {
             "mysql://user:hidden@db/app?a=b",
             "password=x hidden host=db",
             "password='hidden",
+            "postgres://user:5432/hidden@db/app",
+            "postgres://user:/hidden@db/app",
+            "postgres://user:x@hidden/y@db/app",
+            "postgres://user:1/x?hidden=y@db/app",
+            "postgres://db/app?password=x&hidden=y",
+            "password=x hidden=y",
         ] {
             let error = Parameters::parse(text, |_| None).err().expect(text);
             assert!(!error.contains("hidden"), "{error}");

@@ -177,6 +177,11 @@ impl Startup<'_> {
             is_bound || binding_mode != Some("require"),
             "channel_binding is require, and the server's authentication method {method} has no binding to a TLS connection"
         );
+        ensure!(
+            method != "password" || self.parameters.allows_cleartext_password(self.host),
+            "the server asks for the password in clear text, and is not verified; set sslmode=verify-full, or \
+             require_auth=password to send it to any server"
+        );
         if method == "none" {
             return Ok(());
         }

@@ -149,7 +149,7 @@ impl Backfills<'_> {
             loop {
                 if Instant::now() >= blocking_check_at {
                     blocking_check_at = Instant::now() + BLOCKING_CHECK_INTERVAL;
-                    if connection.is_blocking_others().await? {
+                    if reader.is_blocking_others(connection).await? {
                         return Err(SourceError::LockRequested);
                     }
                 }

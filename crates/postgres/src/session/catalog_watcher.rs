@@ -14,6 +14,7 @@ use super::link::SourceLink;
 use super::publication::list_needed_relation_ids;
 use super::revert_guard::TableStates;
 use super::schema_guard::SchemaGuard;
+use super::target::Target;
 use crate::catalog::Catalog;
 use crate::connection::Connection;
 use crate::error::{Result, SourceError};
@@ -38,18 +39,21 @@ pub(super) struct CatalogWatcher {
     read_at: Option<Instant>,
     /// Set while a lock keeps the catalog from being read.
     is_blocked: bool,
+    /// That of the session's `Target`.
+    role_settings_hash: String,
     /// Those of the current application.
     pub settings: watch::Sender<UpstreamSettings>,
     pub needed_relation_ids: watch::Sender<BTreeSet<u32>>,
 }
 
 impl CatalogWatcher {
-    pub fn new(guard: SchemaGuard, sources: &CompiledSources) -> Self {
+    pub fn new(guard: SchemaGuard, sources: &CompiledSources, target: &Target) -> Self {
         let read_at = sources.has_error().then(|| Instant::now() + RETRY_INTERVAL_MIN);
         Self {
             guard,
             read_at,
             is_blocked: false,
+            role_settings_hash: target.role_settings_hash.clone(),
             settings: watch::Sender::new(sources.current.settings.clone()),
             needed_relation_ids: watch::Sender::new(list_needed_relation_ids(sources)),
         }
@@ -72,6 +76,9 @@ impl CatalogWatcher {
         config: &SessionConfig,
     ) -> Result<CatalogCheck> {
         let outcome = self.guard.check_catalog(connection).await?;
+        if outcome.role_settings_hash != self.role_settings_hash {
+            return Err(SourceError::TargetChanged("a setting of the role or the database has changed".to_owned()));
+        }
         let mut check = outcome.check;
         self.report_reverts(link).await?;
         if outcome.has_changed && !self.is_blocked || self.is_read_due() {

@@ -9,7 +9,7 @@ use crate::connection::{Connection, get_lsn, get_text};
 use crate::decoder::Proof;
 use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
-use crate::source::{ResumePoint, ServerIdentity};
+use crate::source::{FollowedServer, ResumePoint, ServerIdentity};
 
 pub(crate) struct Upstream<'a> {
     pub server: ServerIdentity,
@@ -31,28 +31,30 @@ pub(super) async fn identify_server(replication: &mut Connection) -> Result<(Ser
 }
 
 /// Returns the proof that the stream has yet to give, or the reload that is needed instead.
-pub(crate) fn check_continuity(upstream: &Upstream<'_>, resume_point: Option<ResumePoint>) -> Result<Proof, Reload> {
-    let Some(ResumePoint { snapshot, anchor, head_lsn }) = resume_point else {
-        return Err(Reload::new("the log has no checkpoint to continue from"));
-    };
-    let (old, new) = (snapshot.server, upstream.server);
+pub(crate) fn check_continuity(
+    upstream: &Upstream<'_>,
+    followed_server: Option<FollowedServer>,
+    resume_point: Option<ResumePoint>,
+) -> Result<Proof, Reload> {
+    let create_missing_error = || Reload::new("the log has no checkpoint to continue from");
+    let FollowedServer { identity: old, head_lsn } = followed_server.ok_or_else(create_missing_error)?;
+    let new = upstream.server;
     if new.system_id != old.system_id {
         let message = format!("the system identifier changed from {} to {}", old.system_id, new.system_id);
         return Err(Reload { message, surviving_lsn: 0 });
     }
+    // Even if the log has no lost commit, a client can have the version of one.
     if new.timeline != old.timeline {
         let surviving_lsn = upstream.switch_lsn.unwrap_or(0);
-        if surviving_lsn < head_lsn {
-            let (switch, head) = (format_lsn(surviving_lsn), format_lsn(head_lsn));
-            let message =
-                format!("timeline {} left timeline {} at {switch}, before {head}", new.timeline, old.timeline);
-            return Err(Reload { message, surviving_lsn });
-        }
+        let message =
+            format!("timeline {} left timeline {} at {}", new.timeline, old.timeline, format_lsn(surviving_lsn));
+        return Err(Reload { message, surviving_lsn });
     }
     if upstream.flush_lsn < head_lsn {
         let message = format!("the WAL ends at {}, before {}", format_lsn(upstream.flush_lsn), format_lsn(head_lsn));
         return Err(Reload { message, surviving_lsn: upstream.slot_lsn.unwrap_or(0) });
     }
+    let ResumePoint { snapshot, anchor } = resume_point.ok_or_else(create_missing_error)?;
     let Some(slot_lsn) = upstream.slot_lsn else {
         return Err(Reload::new("the replication slot is missing or has lost WAL"));
     };

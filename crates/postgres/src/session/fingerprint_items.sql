@@ -3,8 +3,11 @@
 --
 -- The texts cover the revisions of `catalog.sql`, and what else makes a table unfit for replication.
 (
-    SELECT oid, xmax, concat_ws(' ', pg_table_is_visible(oid), relreplident, relpersistence, relhassubclass,
-            relrowsecurity, relfilenode, :relation_revision)
+    SELECT oid, xmax, concat_ws(' ',
+            -- Arguments are evaluated in order, so the role's path applies only to the call in between.
+            set_config('search_path', NULL, true), pg_table_is_visible(oid),
+            set_config('search_path', 'pg_catalog, pg_temp', true),
+            relreplident, relpersistence, relhassubclass, relrowsecurity, relfilenode, :relation_revision)
         FROM pg_class m WHERE oid = ANY(:relation_ids)
     UNION ALL SELECT attrelid, xmax, concat_ws(' ', attrelid, attnum, xmin)
         FROM pg_attribute WHERE attrelid = ANY(:relation_ids) AND attnum > 0

@@ -28,6 +28,7 @@ use self::link::SourceLink;
 pub(crate) use self::revert_guard::TableStates;
 use self::stream::StreamStart;
 use self::target::Target;
+pub(crate) use self::target::run_probe;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
@@ -107,7 +108,8 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let mut replication = Connection::open_for_replication(&config.url, &application_name).await?;
     let target = Target::read(&mut control).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
-    link.call(|ingest| ingest.mark_connected()).await?;
+    let server_start_us = target.server_start_us;
+    link.call(move |ingest| ingest.mark_connected(Some(server_start_us))).await?;
     let mut session = Session { link, config, control, replication };
     session.release_slot(slot.as_ref(), &application_name).await?;
 
@@ -118,10 +120,11 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
 
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
-    let old_timeline = resume_point.as_ref().map_or(server.timeline, |point| point.snapshot.server.timeline);
+    let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
+    let old_timeline = followed_server.map_or(server.timeline, |followed| followed.identity.timeline);
     let switch_lsn = continuity::read_switch_lsn(&mut session.replication, old_timeline, server.timeline).await?;
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: &compiled.current };
-    let proof = continuity::check_continuity(&upstream, resume_point);
+    let proof = continuity::check_continuity(&upstream, followed_server, resume_point);
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
     let (compiled, guard, proof) = match proof {
         Ok(proof) => {
@@ -148,7 +151,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         Some(proof) => StreamStart::Anchor(proof.anchor.start_lsn),
         None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
     };
-    let mut watcher = CatalogWatcher::new(guard, &compiled);
+    let mut watcher = CatalogWatcher::new(guard, &compiled, &target);
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
     link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
@@ -158,7 +161,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
         result = backfills.copy_missing_tables() => result,
         result = publication::watch_publication(config, needed_relation_ids) => result,
-        result = target.watch_url(&config.url) => result,
+        result = target.watch_url(&config.url, &stream_lock) => result,
         result = watch_newest_zone_rules(&config.url, settings) => result,
     }
 }

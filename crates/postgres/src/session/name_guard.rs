@@ -16,7 +16,8 @@ use crate::mapping::TableMapping;
 /// Must precede the expression of `build_probe_sql` in its transaction. Only a plain index scan retires dead entries.
 pub(super) const PROBE_SETTINGS_SQL: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off";
 
-const ENTRY_COUNT_SQL: &str = "pg_stat_get_xact_tuples_returned('pg_catalog.pg_namespace_nspname_index'::regclass)
+pub(super) const ENTRY_COUNT_SQL: &str =
+    "pg_stat_get_xact_tuples_returned('pg_catalog.pg_namespace_nspname_index'::regclass)
     + pg_stat_get_xact_tuples_returned('pg_catalog.pg_class_relname_nsp_index'::regclass)";
 
 /// Creating, renaming or moving a relation locks it. Renaming a schema takes no lock.

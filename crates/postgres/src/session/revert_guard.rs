@@ -1,11 +1,12 @@
-//! Finds two reverted changes whose only trace in the catalog is a row version that routine maintenance changes too.
+//! Finds reverted changes whose only trace in the catalog is a deleted row, or a row version that maintenance changes too.
 //!
 //! **A first inheritance child** sets `relhassubclass`, and after the child is gone, `ANALYZE` clears it. Between two
 //! observations of a table, each of these facts proves that this did not happen unnoticed:
 //!
 //! 1. Its `pg_class` row has the same version, or one that the transaction in the earlier `xmax` wrote. A child that was
 //!    visible at a commit needs two transactions.
-//! 2. It was not analyzed. `ANALYZE` increments its counter in shared memory before it clears the flag.
+//! 2. It was not analyzed. `ANALYZE` increments its counter in shared memory before it clears the flag. A session without
+//!    `track_counts` does not, so the index of `pg_inherits` must also have no entry of a deleted child.
 //! 3. The event trigger was enabled throughout, so the stream reports the child.
 //! 4. The file of `pg_inherits` is empty. The slot's `catalog_xmin` keeps the deleted row of the child in it.
 //!
@@ -14,6 +15,9 @@
 //! **Two schemas that swap their names** and swap back both get a new row version. That matters if the other one has a
 //! relation with the table's name.
 //!
+//! **A relation that shadows the table** and is dropped again leaves an entry in the index of relation or schema names, which
+//! the slot's `catalog_xmin` keeps until the source has passed the change.
+//!
 //! Unlike a revision, the compared state moves with each observation, so maintenance at different times is no match.
 
 use std::collections::BTreeMap;
@@ -21,6 +25,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::name_guard::{ENTRY_COUNT_SQL, PROBE_SETTINGS_SQL};
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, format_id_array};
 use crate::error::Result;
@@ -44,13 +49,25 @@ pub(crate) struct TableState {
     schema_xmin: String,
     /// A hash of the other relations with the table's name, and of the row versions of their schemas.
     same_name_revision: Option<i64>,
+    #[serde(default)]
+    hidden_entries: HiddenEntries,
+}
+
+/// The entries in the catalog's indexes whose rows are deleted or not yet committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct HiddenEntries {
+    child_count: u64,
+    /// Of the schemas that precede the table's on the search path, and of their relations with its name.
+    name_count: u64,
 }
 
 impl TableState {
     fn excludes_child_since(&self, old: &Self) -> bool {
         let is_unchanged = |new: &Option<String>, old| new.is_some() && new == old;
         let has_one_writer_at_most = [&old.row_xmin, &old.row_xmax].contains(&&self.row_xmin);
-        !old.has_subclass && (has_one_writer_at_most || is_unchanged(&self.analyze_revision, &old.analyze_revision))
+        let is_unanalyzed =
+            is_unchanged(&self.analyze_revision, &old.analyze_revision) && self.hidden_entries.child_count == 0;
+        !old.has_subclass && (has_one_writer_at_most || is_unanalyzed)
             || is_unchanged(&self.event_trigger_revision, &old.event_trigger_revision)
     }
 
@@ -62,6 +79,7 @@ impl TableState {
 pub(super) struct RevertGuard {
     /// An SQL expression with the placeholder `:same_name_count_max`.
     states_sql: String,
+    hidden_entries_sql: String,
     /// The newest observation.
     states: TableStates,
     /// The tables that may have had a reverted change, with its description.
@@ -73,7 +91,12 @@ impl RevertGuard {
     pub fn new(tables: &[Arc<TableMapping>], publication: &SlotName, states: TableStates) -> Self {
         let table_ids = format_id_array(tables.iter().map(|table| table.upstream.id));
         let states_sql = expand_sql(include_str!("table_states.sql"), publication).replace(":table_ids", &table_ids);
-        Self { states_sql, states, suspects: Vec::new(), is_updated: false }
+        let entries_sql = expand_sql(include_str!("hidden_entries.sql"), publication)
+            .replace(":table_ids", &table_ids)
+            .replace(":name_entry_count", ENTRY_COUNT_SQL);
+        // The first scan retires the entries of aborted transactions.
+        let hidden_entries_sql = format!("{PROBE_SETTINGS_SQL}; {entries_sql}; {entries_sql}");
+        Self { states_sql, hidden_entries_sql, states, suspects: Vec::new(), is_updated: false }
     }
 
     /// Returns the states with which a guard covers the time from this call on.
@@ -117,6 +140,9 @@ impl RevertGuard {
             if old.is_some_and(|old| !state.excludes_schema_swap_since(old)) {
                 self.suspects.push((*id, "its schema may have been swapped with another"));
             }
+            if old.is_some_and(|old| state.hidden_entries.name_count > old.hidden_entries.name_count) {
+                self.suspects.push((*id, "another table may have shadowed it on the search path"));
+            }
         }
         self.is_updated |= next_states != self.states;
         self.states = next_states;
@@ -128,7 +154,11 @@ impl RevertGuard {
     async fn read_states(&self, connection: &mut Connection) -> Result<(TableStates, TableStates)> {
         let sql = format!("SELECT {}", self.states_sql.replace(":same_name_count_max", "ALL"));
         let mut earlier_states: TableStates = connection.query_json(&sql).await?;
-        let end_states: TableStates = connection.query_json(&sql).await?;
+        let mut end_states: TableStates = connection.query_json(&sql).await?;
+        let entries: BTreeMap<u32, HiddenEntries> = connection.query_json(&self.hidden_entries_sql).await?;
+        for (id, state) in &mut end_states {
+            state.hidden_entries = entries.get(id).copied().unwrap_or_default();
+        }
         let mut start_states = end_states.clone();
         for (id, state) in &mut start_states {
             state.analyze_revision = earlier_states.remove(id).and_then(|earlier| earlier.analyze_revision);

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use super::name_guard::{NameGuard, PROBE_SETTINGS_SQL};
 use super::revert_guard::{RevertGuard, TableStates};
+use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::error::{Result, SourceError};
@@ -45,7 +46,7 @@ pub(super) struct SchemaGuard {
     object_hashes_sql: String,
     object_hashes: BTreeMap<u32, String>,
     pub reverts: RevertGuard,
-    /// The hash of the table states that was read before the last call of `RevertGuard::check_tables`.
+    /// The hash of the table states, and the result of the name probe, from before the last call of `RevertGuard::check_tables`.
     checked_states_hash: String,
     /// The transactions that have exceeded `PENDING_CHANGE_WAIT_MAX`.
     slow_xids: BTreeSet<String>,
@@ -63,6 +64,7 @@ pub(super) struct GuardOutcome {
     pub check: CatalogCheck,
     /// Whether the catalog differs from the one that the guard was read with.
     pub has_changed: bool,
+    pub role_settings_hash: String,
 }
 
 impl SchemaGuard {
@@ -93,6 +95,7 @@ impl SchemaGuard {
         let fingerprint_sql = include_str!("fingerprint.sql")
             .replace(":full_xid", include_str!("full_xid.sql"))
             .replace(":table_states", &reverts.build_summary_sql())
+            .replace(":role_settings", &build_role_settings_sql())
             .replace(":name_probe", &NameGuard::build_probe_sql())
             .replace(":fingerprint_items", &items_sql);
         let object_hashes_sql = format!(
@@ -144,7 +147,11 @@ impl SchemaGuard {
             altered_table_ids = self.list_tables(objects);
         }
         let check = CatalogCheck { snapshot: get_text(&result, 0, 3)?.parse()?, altered_table_ids };
-        Ok(GuardOutcome { check, has_changed: get_text(&result, 0, 0)? != self.fingerprint })
+        Ok(GuardOutcome {
+            check,
+            has_changed: get_text(&result, 0, 0)? != self.fingerprint,
+            role_settings_hash: get_text(&result, 0, 5)?,
+        })
     }
 
     /// Returns the transactions among `changes` that may have committed without being visible.
@@ -196,7 +203,7 @@ impl SchemaGuard {
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{PROBE_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
-        let states_hash = get_text(&result, 0, 2)?;
+        let states_hash = format!("{} {}", get_text(&result, 0, 2)?, get_text(&result, 0, 4)?);
         if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;
             self.checked_states_hash = states_hash;

@@ -119,7 +119,7 @@ impl Session<'_> {
             self.link.send(move |ingest| ingest.stage_rows(&mapping, &rows)).await?;
             // Otherwise a `GRANT` and an `ANALYZE` at any time during a long snapshot would discard it.
             guard.check_reverts(&mut self.control).await?;
-            if self.replication.is_blocking_others().await? {
+            if reader.is_blocking_others(&mut self.replication).await? {
                 return Err(SourceError::LockRequested);
             }
         }

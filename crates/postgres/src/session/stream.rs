@@ -13,15 +13,19 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::Session;
 use super::catalog_watcher::CatalogWatcher;
 use crate::connection::Connection;
-use crate::decoder::{KEEPALIVE_TAG, PROTOCOL_VERSION};
+use crate::decoder::{KEEPALIVE_TAG, PROTOCOL_VERSION, find_committed_xid};
 use crate::error::{Reload, Result};
 use crate::source::{Ingest, Observation};
+use crate::visibility::XidSnapshot;
 
 /// At this size a batch is applied at once. PostgreSQL then waits for the socket, and the WAL is the buffer.
 const BATCH_BYTES_TARGET: usize = 1 << 20;
 
 /// The minimum time before a batch that only advances the position.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A timer rounds up to a millisecond, which is more than most commits need to become visible.
+const VISIBILITY_POLL_INTERVAL_MIN: Duration = Duration::from_micros(100);
 
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -83,6 +87,28 @@ fn apply_step<'a>(ingest: &mut Ingest<'a>, step: impl FnOnce(&mut Ingest<'a>) ->
     })
 }
 
+/// Waits until PostgreSQL's sessions see every commit among `messages`. `snapshot` is from after they were received.
+///
+/// A commit is decoded once it is flushed, but becomes visible only when the synchronous standbys have it.
+async fn wait_for_visibility(control: &mut Connection, messages: &[Bytes], snapshot: &XidSnapshot) -> Result<()> {
+    let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
+    let mut hidden_xids: Vec<u32> = committed_xids.filter(|&xid| !snapshot.has_ended(xid)).collect();
+    let started_at = Instant::now();
+    let mut warn_at = Some(started_at + IDLE_CHECK_INTERVAL);
+    while let Some(xid) = hidden_xids.first() {
+        if warn_at.take_if(|time| *time <= Instant::now()).is_some() {
+            tracing::warn!(xid, "waiting for a commit to become visible; is a synchronous standby down?");
+        }
+        let delay = (started_at.elapsed() / 4).min(PROGRESS_INTERVAL);
+        if delay >= VISIBILITY_POLL_INTERVAL_MIN {
+            tokio::time::sleep(delay).await;
+        }
+        let snapshot: XidSnapshot = control.query_text("SELECT pg_current_snapshot()").await?.parse()?;
+        hidden_xids.retain(|&xid| !snapshot.has_ended(xid));
+    }
+    Ok(())
+}
+
 /// The replication connection while it streams.
 struct Stream<'a> {
     connection: &'a mut Connection,
@@ -135,7 +161,7 @@ impl Stream<'_> {
     async fn run_with_heartbeats<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::pin!(future);
         loop {
-            match tokio::time::timeout(IDLE_CHECK_INTERVAL, &mut future).await {
+            match tokio::time::timeout(FEEDBACK_INTERVAL, &mut future).await {
                 Ok(result) => return result,
                 Err(_) => self.send_status().await?,
             }
@@ -183,6 +209,7 @@ impl Session<'_> {
                 let messages = std::mem::take(&mut stream.batch).messages;
                 let apply_batch = async {
                     let check = watcher.check_catalog(control, link, config).await?;
+                    wait_for_visibility(control, &messages, &check.snapshot).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
                     let mut outcome =

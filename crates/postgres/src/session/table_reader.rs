@@ -14,14 +14,20 @@ const FETCH_ROW_COUNT_INITIAL: usize = 16;
 pub(super) struct TableReader<'a> {
     mapping: &'a TableMapping,
     fetch_row_count: usize,
+    /// Whether the connection has yet to deliver rows of the last `FETCH`.
+    is_fetching: bool,
+    /// The generated columns that are read after the copied ones, to be compared with the computed values.
+    verified_columns: Vec<usize>,
 }
 
 impl<'a> TableReader<'a> {
     pub async fn open(connection: &mut Connection, mapping: &'a TableMapping) -> Result<Self> {
-        let columns = mapping.copied_columns.iter().map(|&index| quote_identifier(&mapping.table.columns[index].name));
+        let verified_columns = mapping.list_verifiable_columns();
+        let indexes = mapping.copied_columns.iter().chain(&verified_columns);
+        let columns = indexes.map(|&index| quote_identifier(&mapping.table.columns[index].name));
         let (columns, name) = (columns.collect::<Vec<_>>().join(", "), &mapping.upstream.qualified_name);
         connection.execute(&format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}")).await?;
-        Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL })
+        Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false, verified_columns })
     }
 
     /// Limits the rows of the next fetch.
@@ -29,21 +35,42 @@ impl<'a> TableReader<'a> {
         self.fetch_row_count = self.fetch_row_count.min(row_count_max);
     }
 
+    /// Returns whether another session is known to wait for the table. That cannot be queried during a `FETCH`.
+    pub async fn is_blocking_others(&self, connection: &mut Connection) -> Result<bool> {
+        Ok(!self.is_fetching && connection.is_blocking_others().await?)
+    }
+
+    /// Returns a bounded number of bytes, however much larger the rows are than the earlier ones.
+    ///
     /// Returns `None`, and closes the cursor, after the last row.
     pub async fn fetch_rows(&mut self, connection: &mut Connection) -> Result<Option<Vec<CopiedRow>>> {
-        let result = connection.fetch_rows(&format!("FETCH {} FROM snapshot", self.fetch_row_count)).await?;
+        let result = loop {
+            let is_new_fetch = !self.is_fetching;
+            if is_new_fetch {
+                connection.request_rows(&format!("FETCH {} FROM snapshot", self.fetch_row_count)).await?;
+            }
+            let result = connection.receive_rows(2 * FETCH_BYTES_TARGET).await?;
+            self.is_fetching = result.is_partial;
+            if is_new_fetch || result.get_row_count() > 0 {
+                break result;
+            }
+        };
         let mut arena = Bump::new();
         let encode_row = |row_index| {
             arena.reset();
             let get_cell = |cell_index| result.get_bytes(row_index, cell_index).map_or(Cell::Null, Cell::Text);
             let row = self.mapping.encode_row(get_cell, None, &arena)?;
+            for (cell_index, &index) in (self.mapping.copied_columns.len()..).zip(&self.verified_columns) {
+                self.mapping.verify_generated_value(&row, index, get_cell(cell_index), &arena)?;
+            }
             Ok(CopiedRow { key: self.mapping.extract_key(&row), row })
         };
         let rows: Vec<CopiedRow> = (0..result.get_row_count()).map(encode_row).collect::<Result<_>>()?;
         if rows.is_empty() {
             return connection.execute("CLOSE snapshot").await.map(|_| None);
         }
-        let mean_row_bytes = rows.iter().map(|row| row.row.len()).sum::<usize>().div_ceil(rows.len());
+        let mean_row_bytes =
+            rows.iter().map(|row| row.row.len()).sum::<usize>().max(result.byte_count).div_ceil(rows.len());
         self.fetch_row_count = (FETCH_BYTES_TARGET / mean_row_bytes).clamp(1, 4 * self.fetch_row_count);
         Ok(Some(rows))
     }
@@ -67,4 +94,39 @@ pub(super) async fn check_copied_tables(connection: &mut Connection, ids: &str) 
             WHERE relation IS NULL OR expected IS NULL)"
     );
     if connection.query_text(&sql).await? == "0" { Ok(()) } else { Err(SourceError::CatalogChanged) }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::Schema;
+    use livejoin_sql::ApplicationSource;
+    use livejoin_test_postgres::TestPostgres;
+
+    use super::*;
+    use crate::catalog::Catalog;
+    use crate::mapping::Mapping;
+
+    #[test]
+    fn bound_the_bytes_of_a_fetch_when_long_rows_follow_short_ones() {
+        let server = TestPostgres::start();
+        let sql = "CREATE TABLE items (id integer PRIMARY KEY, body text);
+            INSERT INTO items SELECT id, CASE WHEN id > 400 THEN repeat('x', 1 << 20) END FROM generate_series(1, 432) id";
+        server.connect().batch_execute(sql).unwrap();
+        let queries_sql = "-- name: result\nSELECT id, body FROM items;".to_owned();
+        let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+        let read_rows = async {
+            let mut connection = Connection::open_for_queries(&server.get_url().parse()?, "test").await?;
+            let catalog = Catalog::read(&mut connection, &"test".parse().unwrap(), &source).await?;
+            let mapping = Mapping::build(catalog, &source, &Schema::default())?;
+            let mut reader = TableReader::open(&mut connection, &mapping.tables[0]).await?;
+            let mut row_count = 0;
+            while let Some(rows) = reader.fetch_rows(&mut connection).await? {
+                assert!(rows.iter().map(|row| row.row.len()).sum::<usize>() < 3 * FETCH_BYTES_TARGET);
+                assert!(!reader.is_blocking_others(&mut connection).await?);
+                row_count += rows.len();
+            }
+            Ok(row_count)
+        };
+        assert_eq!(livejoin_runtime::block_on_local(read_rows).unwrap(), 432);
+    }
 }

@@ -7,7 +7,11 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use livejoin_data::Setting;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
@@ -15,10 +19,12 @@ use crate::settings::build_defaults_sql;
 use crate::shadowing::CANDIDATES_SQL;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const TARGET_SQL: &str = "SELECT json_build_object(
-    'server_start_time', pg_postmaster_start_time(),
+    'server_start_us', (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
+    'role_settings_hash', :role_settings,
     'is_in_recovery', pg_is_in_recovery(),
     'session_defaults', :session_defaults,
     'settings', ARRAY[current_setting('search_path'), current_setting('bytea_output'), current_setting('lc_monetary')],
@@ -27,7 +33,8 @@ const TARGET_SQL: &str = "SELECT json_build_object(
 /// The server of a connection, and the settings that select tables and text forms.
 #[derive(Debug, PartialEq, Eq, Deserialize)]
 pub(super) struct Target {
-    server_start_time: String,
+    pub server_start_us: i64,
+    pub role_settings_hash: String,
     is_in_recovery: bool,
     /// The settings that query results depend on, by name.
     session_defaults: BTreeMap<String, String>,
@@ -38,25 +45,57 @@ pub(super) struct Target {
 
 impl Target {
     pub async fn read(connection: &mut Connection) -> Result<Self> {
-        let sql = TARGET_SQL.replace(":session_defaults", &build_defaults_sql()).replace(":candidates", CANDIDATES_SQL);
-        connection.query_json(&sql).await
+        connection.query_json_on_role_path(&build_target_sql()).await
     }
 
     pub fn check_equal(&self, newer: &Self) -> Result<()> {
         if self == newer { Ok(()) } else { Err(SourceError::TargetChanged(format!("{newer:?} instead of {self:?}"))) }
     }
 
-    /// Fails once a new connection reaches a primary that differs from `self`. A failed probe proves nothing.
-    pub async fn watch_url(&self, url: &PostgresUrl) -> Result<Infallible> {
+    /// Fails once a new connection reaches a server that differs from `self`, or repeatedly reaches none.
+    ///
+    /// After a failed probe, the open connections may lead to a former primary. So `stream_lock` is held until one succeeds.
+    pub async fn watch_url(&self, url: &PostgresUrl, stream_lock: &Mutex<()>) -> Result<Infallible> {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let probe = async { Self::read(&mut Connection::open_for_queries(url, "livejoin-probe").await?).await };
-            match tokio::time::timeout(PROBE_TIMEOUT, probe).await {
-                Ok(Ok(target)) if !target.is_in_recovery => self.check_equal(&target)?,
-                Ok(Ok(_)) => tracing::warn!("a new connection to PostgreSQL reached a standby"),
-                Ok(Err(error)) => tracing::warn!("a new connection to PostgreSQL failed: {error}"),
-                Err(_) => tracing::warn!("a new connection to PostgreSQL timed out after {PROBE_TIMEOUT:?}"),
+            let mut result = run_probe(url, &build_target_sql()).await;
+            if let Err(error) = &result {
+                tracing::warn!("pausing the stream, since a new connection to PostgreSQL failed: {error}");
+                let _guard = stream_lock.lock().await;
+                let deadline = Instant::now() + PROBE_INTERVAL;
+                while result.is_err() && Instant::now() < deadline {
+                    tokio::time::sleep(PROBE_RETRY_DELAY).await;
+                    result = run_probe(url, &build_target_sql()).await;
+                }
             }
+            self.check_equal(&result?)?;
         }
     }
+}
+
+fn build_target_sql() -> String {
+    TARGET_SQL
+        .replace(":session_defaults", &build_defaults_sql())
+        .replace(":role_settings", &build_role_settings_sql())
+        .replace(":candidates", CANDIDATES_SQL)
+}
+
+/// Returns the JSON value that `sql` selects on a new connection.
+pub(crate) async fn run_probe<T: DeserializeOwned>(url: &PostgresUrl, sql: &str) -> Result<T> {
+    let probe = async { Connection::open_for_queries(url, "livejoin-probe").await?.query_json_on_role_path(sql).await };
+    let create_error =
+        |_| SourceError::Setup(format!("a new connection to PostgreSQL timed out after {PROBE_TIMEOUT:?}"));
+    tokio::time::timeout(PROBE_TIMEOUT, probe).await.map_err(create_error)?
+}
+
+/// Returns an SQL expression that changes with each `ALTER ROLE` or `ALTER DATABASE` which sets a part of a `Target`.
+pub(super) fn build_role_settings_sql() -> String {
+    let names = Setting::ALL.map(|setting| setting.get_name()).join("|");
+    format!(
+        "(SELECT coalesce(sum(hashtext(concat_ws(' ', setdatabase, setrole, entry))), 0)::text
+        FROM pg_db_role_setting, unnest(setconfig) entry
+        WHERE (setrole = 0 OR pg_get_userbyid(setrole) = session_user)
+            AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            AND entry ~* '^(search_path|bytea_output|lc_monetary|timezone|timezone_abbreviations|{names})=')"
+    )
 }

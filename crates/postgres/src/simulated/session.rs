@@ -111,7 +111,7 @@ impl Step<'_, '_> {
         if !self.connection.is_open() {
             return Err(create_error("the connection is closed"));
         }
-        self.ingest.mark_connected();
+        self.ingest.mark_connected(None);
         match phase {
             Phase::Connecting => Ok(Phase::Confirming {
                 confirmation_id: self.ingest.request_confirmation(),
@@ -154,8 +154,8 @@ impl Step<'_, '_> {
         }
         let (mut sources, state) = (self.ingest.take_sources(), self.connection.get_server_state());
         let (compiled, resume_point) = (self.compile_sources(&sources), self.ingest.get_resume_point());
-        let switch_lsn =
-            resume_point.as_ref().and_then(|it| state.switch_lsns.get(&it.snapshot.server.timeline).copied());
+        let followed_server = self.ingest.get_followed_server();
+        let switch_lsn = followed_server.and_then(|it| state.switch_lsns.get(&it.identity.timeline).copied());
         let upstream = Upstream {
             server: self.get_server(),
             flush_lsn: state.flush_lsn,
@@ -163,7 +163,7 @@ impl Step<'_, '_> {
             switch_lsn,
             mapping: &compiled.current,
         };
-        let proof = check_continuity(&upstream, resume_point);
+        let proof = check_continuity(&upstream, followed_server, resume_point);
         match proof.and_then(|proof| self.pending_reload.clone().map_or(Ok(proof), Err)) {
             Ok(proof) => self.start_stream(compiled, Some(proof)),
             Err(reload) => {

@@ -9,6 +9,7 @@ use livejoin_writer::{LogWriter, RowStore, SYSTEM_TABLE};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
 use crate::decoder::Commit;
 use crate::error::Reload;
 use crate::mapping::Mapping;
@@ -45,6 +46,8 @@ pub(super) struct Origin {
     pub slot_name: Option<String>,
     /// `None` from the start of a reload to its end.
     pub snapshot: Option<Snapshot>,
+    #[serde(default)]
+    pub history: History,
     /// Every table that may have rows in the log.
     #[serde(default, skip_serializing)]
     pub stored_tables: Vec<StoredTable>,
@@ -76,6 +79,7 @@ impl Default for Origin {
             next_table_id: Schema::default().next_table_id,
             slot_name: None,
             snapshot: None,
+            history: History::default(),
             stored_tables: Vec::new(),
             revisions: BTreeMap::new(),
         }

@@ -17,6 +17,7 @@ use super::SourceConfig;
 use super::checkpoint::{Cursor, Origin, ServerIdentity, Snapshot, SystemRow};
 use super::cleanup::Cleanup;
 use super::deployment::Deployment;
+use super::history::{FollowedServer, PendingReload};
 use super::migration::CompiledSources;
 use super::observations::{Observation, Observations};
 use super::origin_rows::OriginRows;
@@ -59,6 +60,8 @@ pub(super) struct Active {
     pub deployment: Deployment,
     /// Whether the last session has ended, and no later one has connected to a primary.
     pub is_disconnected: bool,
+    /// The start time of the session's server.
+    pub server_start_us: Option<i64>,
     origin_rows: OriginRows,
     /// True if the log has an application that no source deployed.
     is_foreign_log: bool,
@@ -106,8 +109,6 @@ impl Stream {
 pub(crate) struct ResumePoint {
     pub snapshot: Snapshot,
     pub anchor: Commit,
-    /// The LSN of the log's newest position.
-    pub head_lsn: u64,
 }
 
 /// What a session reports to PostgreSQL.
@@ -142,6 +143,7 @@ impl Active {
             last_error: None,
             deployment,
             is_disconnected: false,
+            server_start_us: None,
             origin_rows,
             stream: None,
             is_marker_requested: false,
@@ -230,7 +232,8 @@ impl Ingest<'_> {
     }
 
     /// Records that the session has opened both of its connections to a primary.
-    pub fn mark_connected(&mut self) {
+    pub fn mark_connected(&mut self, server_start_us: Option<i64>) {
+        self.active.server_start_us = server_start_us;
         self.active.is_disconnected = false;
     }
 
@@ -276,8 +279,14 @@ impl Ingest<'_> {
     }
 
     pub fn get_resume_point(&self) -> Option<ResumePoint> {
-        let (snapshot, anchor) = (self.active.origin.snapshot.clone()?, self.active.anchor?);
-        Some(ResumePoint { head_lsn: self.writer.get_version().position - snapshot.lsn_offset, snapshot, anchor })
+        Some(ResumePoint { snapshot: self.active.origin.snapshot.clone()?, anchor: self.active.anchor? })
+    }
+
+    /// Returns `None` before the first snapshot.
+    pub fn get_followed_server(&self) -> Option<FollowedServer> {
+        let (origin, position) = (&self.active.origin, self.writer.get_version().position);
+        let reload = origin.snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, position));
+        Some(reload.or(origin.history.reload)?.server)
     }
 
     /// Requires `Snapshot::check_publication` for the current mapping of `sources`.
@@ -287,8 +296,11 @@ impl Ingest<'_> {
         if snapshot.publication_id.is_none() {
             snapshot.publication_id = mappings.current.publication.as_ref().map(|publication| publication.id);
             snapshot.column_checksums.clear();
-            let tables = mappings.current.tables.iter();
-            self.active.origin.revisions = tables.map(|it| (it.table.id, Arc::new(TableRevision::new(it)))).collect();
+            let schema = self.get_deployed_schema();
+            let revisions = mappings.current.tables.iter().map(|it| {
+                (it.table.id, Arc::new(TableRevision::new(it).keep_nullable_columns(schema.get_table(it.table.id))))
+            });
+            self.active.origin.revisions = revisions.collect();
         }
         let (revisions, bytes_max) = (&self.active.origin.revisions, self.config.transaction_bytes_max);
         self.active.stream = Some(Stream {
@@ -507,6 +519,8 @@ impl Ingest<'_> {
         }
         if let Some(server) = self.active.get_stream_mut().pending_server.take() {
             self.active.get_snapshot_mut().server = server;
+            let head_lsn = head_position - self.active.get_snapshot_mut().lsn_offset;
+            self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
             self.active.is_origin_changed = true;
         }
         let tables = &mut self.active.get_stream_mut().tables;

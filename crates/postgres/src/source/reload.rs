@@ -16,6 +16,7 @@ use pg_walstream::format_lsn;
 
 use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::deployment::DeployId;
+use super::history::PendingReload;
 use super::ingest::Ingest;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
@@ -29,6 +30,9 @@ impl Ingest<'_> {
     pub fn start_reload(&mut self, reload: &Reload) {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
+        let pending = &mut self.active.origin.history.reload;
+        *pending = snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, head.position)).or(*pending);
+        pending.iter_mut().for_each(|pending| pending.surviving_lsn = pending.surviving_lsn.min(reload.surviving_lsn));
         self.active.anchor = None;
         self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
@@ -120,7 +124,7 @@ impl Ingest<'_> {
             let stream = StreamId { table: mapping.table.id, partition: mapping.get_partition(row) };
             let change = Change { position, key, row: Some(row) };
             self.replica.apply_change(stream, change);
-            self.writer.add_change(stream, change);
+            self.writer.add_change(stream, Change { row: Some(&mapping.remove_private_values(row)), ..change });
         }
         self.replica.resolve_routes(self.writer, usize::MAX);
         self.active.fetch_size.record_step(self.environment.get_time() - started_at);
@@ -146,6 +150,13 @@ impl Ingest<'_> {
         tracing::info!(timeline, position, lsn_offset, lsn = format_lsn(lsn), "the snapshot is complete");
         let staged_schema = self.replica.get_router().get_schema().clone();
         let mut schema = Schema { complete_position: position, ..Schema::clone(&staged_schema) };
+        let (server_start_us, unix_time_us) = (self.active.server_start_us, self.environment.get_unix_time_us());
+        let surviving_position = self.active.origin.history.finish_reload(server_start_us, lsn, unix_time_us);
+        schema.upstream_forks = self.get_deployed_schema().upstream_forks;
+        if let Some(position) = surviving_position {
+            let fork_position = schema.upstream_forks.entry(timeline).or_insert(position);
+            *fork_position = position.min(*fork_position);
+        }
         for table in &mut schema.tables {
             let unreplicated = mapping.find_table(&table.name).filter(|it| it.problem.is_some());
             let revision = self.active.origin.revisions.get(&table.id);

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::backfill::{Backfill, CopySnapshot};
 use super::layout::TupleLayout;
-use super::membership::UnconfirmedPartitions;
+use super::membership::{NewAttachments, UnconfirmedPartitions};
 use super::writes::{ROW_OVERHEAD_BYTES, TableWrites, Write};
 use crate::decoder::{Commit, RowChange, TransactionId};
 use crate::event_trigger::RelationReport;
@@ -58,6 +58,8 @@ pub(super) struct TableCopy {
     pub mapping: Arc<TableMapping>,
     pub revision: Arc<TableRevision>,
     unconfirmed_partitions: UnconfirmedPartitions,
+    /// By the id of the open transaction.
+    new_attachments: BTreeMap<u32, NewAttachments>,
     layouts: FxHashMap<u32, TupleLayout>,
     /// By the id of the open transaction.
     buffers: BTreeMap<u32, TableWrites>,
@@ -86,6 +88,7 @@ impl TableCopy {
             mapping,
             revision: Arc::new(revision),
             unconfirmed_partitions: UnconfirmedPartitions::default(),
+            new_attachments: BTreeMap::new(),
             layouts: FxHashMap::default(),
             buffers: BTreeMap::new(),
             committed_writes: Default::default(),
@@ -168,6 +171,10 @@ impl TableCopy {
         if self.backfill.is_some() && mapping.copied_columns != self.mapping.copied_columns {
             return Err("queries read other columns than its copy has".to_owned());
         }
+        let has_unlogged_rows = self.stage.is_some() || !self.buffers.is_empty();
+        if has_unlogged_rows && !self.mapping.private_columns.is_subset(&mapping.private_columns) {
+            return Err("its pending rows have the input of a generated column that is no longer read".to_owned());
+        }
         self.revision = Arc::new(revision);
         self.mapping = mapping.clone();
         self.layouts.clear();
@@ -191,8 +198,15 @@ impl TableCopy {
         self.backfill.as_ref().is_some_and(|backfill| backfill.snapshot.xids.has_ended(xid))
     }
 
-    /// Returns whether the copy got a new partition.
-    pub fn apply_report(&mut self, xid: u32, report: &RelationReport, publication: &str) -> Result<bool, String> {
+    /// Applies the reports of one statement. Returns whether the copy got a new partition.
+    pub fn apply_reports(&mut self, xid: u32, reports: &[RelationReport], publication: &str) -> Result<bool, String> {
+        self.new_attachments.get(&xid).map_or(Ok(()), |attachments| attachments.check_attached(reports))?;
+        reports
+            .iter()
+            .try_fold(false, |is_extended, report| Ok(self.apply_report(xid, report, publication)? || is_extended))
+    }
+
+    fn apply_report(&mut self, xid: u32, report: &RelationReport, publication: &str) -> Result<bool, String> {
         let is_known = self.has_relation(report.id);
         if self.is_copied(xid) || !(is_known || report.parent_ids.iter().any(|&id| self.has_relation(id))) {
             return Ok(false);
@@ -200,6 +214,7 @@ impl TableCopy {
         report.check_published(publication)?;
         if !is_known {
             self.unconfirmed_partitions.add_report(&self.mapping, report, xid)?;
+            self.new_attachments.entry(xid).or_default().add_report(report);
         }
         Ok(!is_known)
     }
@@ -363,6 +378,7 @@ impl TableCopy {
         }
         if aborted.subtransaction_xid == aborted.xid {
             self.buffers.remove(&aborted.xid);
+            self.new_attachments.remove(&aborted.xid);
         } else if let Some(writes) = self.buffers.get_mut(&aborted.xid) {
             writes.abort_subtransaction(aborted.subtransaction_xid);
         }
@@ -386,6 +402,7 @@ impl TableCopy {
     pub fn start_commit(&mut self, commit: &Commit) {
         let xid = commit.transaction_id;
         self.spilled_xids.remove(&xid);
+        self.new_attachments.remove(&xid);
         self.backfill.take_if(|backfill| backfill.is_copied && commit.end_lsn >= backfill.snapshot.lsn_max);
         if self.is_behind {
             self.stage_buffer(xid);
@@ -421,7 +438,7 @@ impl TableCopy {
                 let stream = StreamId { table: self.id, partition };
                 let change = Change { position, key: &key, row };
                 replica.apply_change(stream, change);
-                writer.add_change(stream, change);
+                add_logged_change(&self.mapping, writer, stream, change);
                 change_count += 1;
             }
         }
@@ -431,7 +448,9 @@ impl TableCopy {
     /// Adds up to about `bytes_target` of staged changes to the newest commit of `writer`, and returns their bytes.
     pub fn flush_stage(&mut self, replica: &mut Replica, writer: &mut LogWriter, bytes_target: usize) -> usize {
         let Some(stage) = self.stage.as_mut().filter(|_| self.is_behind) else { return 0 };
-        let byte_count = stage.flush_changes(replica.get_store(), writer, bytes_target);
+        let position = writer.get_version().position;
+        let add_change = |stream, change: Change<'_>| add_logged_change(&self.mapping, writer, stream, change);
+        let byte_count = stage.pop_changes(replica.get_store(), position, bytes_target, add_change);
         let is_complete =
             self.spilled_xids.is_empty() && self.backfill.is_none() && !replica.get_router().has_deferred_rows(self.id);
         if let Some(stage) = self.stage.take_if(|stage| is_complete && stage.is_flushed()) {
@@ -472,4 +491,9 @@ impl TableCopy {
         stage.finish_copy();
         Ok(())
     }
+}
+
+fn add_logged_change(mapping: &TableMapping, writer: &mut LogWriter, stream: StreamId, change: Change<'_>) {
+    let row = change.row.map(|row| mapping.remove_private_values(row));
+    writer.add_change(stream, Change { row: row.as_deref(), ..change });
 }

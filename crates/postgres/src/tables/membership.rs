@@ -4,6 +4,8 @@
 //! afterwards. The catalog may show the partition before that report or, if the commit is not yet visible, after it.
 //! Each must confirm the other: a partition that was attached and removed again would leave its rows behind.
 
+use std::collections::BTreeMap;
+
 use crate::event_trigger::RelationReport;
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
@@ -53,6 +55,33 @@ impl UnconfirmedPartitions {
         });
         match self.0.iter().find(|partition| snapshot.has_ended(partition.reporting_xid)) {
             Some(partition) => Err(format!("partition {} was attached and removed again", partition.id)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The parent of each partition that one open transaction has attached, by the partition's id.
+///
+/// If the transaction detaches one and attaches it again, the catalog shows the same attachment, and the stream lacks the
+/// changes in between.
+#[derive(Default)]
+pub(super) struct NewAttachments(BTreeMap<u32, u32>);
+
+impl NewAttachments {
+    pub fn add_report(&mut self, report: &RelationReport) {
+        self.0.extend(report.parent_ids.first().map(|&parent_id| (report.id, parent_id)));
+    }
+
+    /// Fails if `reports`, which describe the target of one statement and all its children, lack one of the partitions.
+    pub fn check_attached(&self, reports: &[RelationReport]) -> Result<(), String> {
+        let reports: BTreeMap<u32, &RelationReport> = reports.iter().map(|report| (report.id, report)).collect();
+        let is_target = |report: &&RelationReport| !report.parent_ids.iter().any(|id| reports.contains_key(id));
+        match self
+            .0
+            .iter()
+            .find(|(id, parent_id)| !reports.contains_key(id) && reports.get(parent_id).is_some_and(is_target))
+        {
+            Some((id, _)) => Err(format!("partition {id} was detached by the transaction that attached it")),
             None => Ok(()),
         }
     }

@@ -280,9 +280,7 @@ impl Tables {
                     self.mappings.current.publication.as_ref().map(|it| it.name.clone()).unwrap_or_default();
                 let mut has_new_partition = false;
                 self.update_copies(replica, |copy, _| {
-                    for report in reports.as_ref()? {
-                        has_new_partition |= copy.apply_report(writer.xid, report, &publication)?;
-                    }
+                    has_new_partition |= copy.apply_reports(writer.xid, reports.as_ref()?, &publication)?;
                     Ok(())
                 });
                 if has_new_partition {

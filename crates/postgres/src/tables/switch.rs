@@ -187,6 +187,7 @@ impl Tables {
         schema.next_table_id = deployed_schema.next_table_id.max(TableId(last_id + 1));
         let has_new_table = schema.tables.iter().any(|table| deployed_schema.get_table(table.id).is_none());
         schema.complete_position = if has_new_table { position } else { deployed_schema.complete_position };
+        schema.upstream_forks.clone_from(&deployed_schema.upstream_forks);
         let is_deployed = schema
             == Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) }
             && current.application.get_queries_sql() == deployed.get_queries_sql();

@@ -1,0 +1,181 @@
+//! Remembers which commits a failover or a restore of PostgreSQL may have lost, so that none of them is confirmed.
+//!
+//! A server that has lost WAL writes other commits at the same LSNs. So an LSN names a commit only together with the *run*
+//! of the server that returned it, which its start time identifies.
+
+use std::collections::VecDeque;
+
+use livejoin_progress::Version;
+use livejoin_protocol::record::LogState;
+use serde::{Deserialize, Serialize};
+
+use super::{ServerIdentity, Snapshot, Source};
+
+/// An LSN of an older run counts as lost.
+const EARLIER_RUN_COUNT_MAX: usize = 16;
+
+/// For this long after a reload, an LSN without a run is refused up to the end of the lost WAL. The new server may need days
+/// to pass that end, so afterwards such an LSN above the snapshot is taken for one of its own.
+const AMBIGUITY_DURATION_US: u64 = 600_000_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct History {
+    /// The run that the log follows. `None` if it is not known.
+    server_start_us: Option<i64>,
+    /// The oldest first.
+    earlier_runs: VecDeque<EarlierRun>,
+    losses: Vec<Loss>,
+    /// Set from the start of a reload to its end.
+    pub reload: Option<PendingReload>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct EarlierRun {
+    server_start_us: i64,
+    /// The database has the run's commits up to this LSN.
+    surviving_lsn: u64,
+}
+
+/// WAL that may be lost, above `surviving_lsn`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Loss {
+    surviving_lsn: u64,
+    /// The last LSN that the log had. The lost WAL may have been longer.
+    head_lsn: u64,
+    /// Of the snapshot that followed the loss.
+    snapshot_lsn: u64,
+    snapshot_unix_time_us: u64,
+}
+
+/// The server whose rows the log has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FollowedServer {
+    pub identity: ServerIdentity,
+    /// The LSN of the newest position that came from it.
+    pub head_lsn: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PendingReload {
+    pub server: FollowedServer,
+    /// See `Reload::surviving_lsn`.
+    pub surviving_lsn: u64,
+    snapshot_position: u64,
+    lsn_offset: u64,
+}
+
+impl PendingReload {
+    /// The log had followed `snapshot` up to `head_position`.
+    pub fn new(snapshot: &Snapshot, head_position: u64) -> Self {
+        Self {
+            server: FollowedServer { identity: snapshot.server, head_lsn: head_position - snapshot.lsn_offset },
+            surviving_lsn: u64::MAX,
+            snapshot_position: snapshot.position,
+            lsn_offset: snapshot.lsn_offset,
+        }
+    }
+}
+
+impl History {
+    /// Continues with the run `server_start_us`, which has the commits of the previous one up to `surviving_lsn`.
+    pub fn set_run(&mut self, server_start_us: Option<i64>, surviving_lsn: u64) {
+        let previous = std::mem::replace(&mut self.server_start_us, server_start_us);
+        if let Some(server_start_us) = previous.filter(|_| previous != server_start_us) {
+            self.earlier_runs.push_back(EarlierRun { server_start_us, surviving_lsn });
+        }
+        if self.earlier_runs.len() > EARLIER_RUN_COUNT_MAX {
+            self.earlier_runs.pop_front();
+        }
+    }
+
+    /// Returns the position above which the commits of the earlier timelines may be missing from the new snapshot.
+    pub fn finish_reload(&mut self, server_start_us: Option<i64>, snapshot_lsn: u64, unix_time_us: u64) -> Option<u64> {
+        let Some(reload) = self.reload.take() else {
+            self.set_run(server_start_us, 0);
+            return None;
+        };
+        let is_other_run = self.server_start_us.is_some_and(|time| Some(time) != server_start_us);
+        let surviving_lsn = match reload.surviving_lsn {
+            // Without a replay of the anchor, nothing tells a restart from a restored disk.
+            u64::MAX if is_other_run => 0,
+            surviving_lsn => surviving_lsn,
+        };
+        self.set_run(server_start_us, surviving_lsn);
+        if surviving_lsn == u64::MAX {
+            return None;
+        }
+        self.earlier_runs.iter_mut().for_each(|run| run.surviving_lsn = run.surviving_lsn.min(surviving_lsn));
+        let head_lsn = reload.server.head_lsn;
+        self.losses.push(Loss { surviving_lsn, head_lsn, snapshot_lsn, snapshot_unix_time_us: unix_time_us });
+        // Below the replaced snapshot, the offset is not known, and is at least 0.
+        let position = surviving_lsn + reload.lsn_offset;
+        Some(if position >= reload.snapshot_position { position } else { surviving_lsn })
+    }
+
+    /// `server_start_us` must not be the current run.
+    fn may_be_lost(&self, lsn: u64, server_start_us: Option<i64>, unix_time_us: u64) -> bool {
+        if let Some(time) = server_start_us {
+            return !self.earlier_runs.iter().any(|run| run.server_start_us == time && lsn <= run.surviving_lsn);
+        }
+        self.losses.iter().any(|loss| {
+            let is_recent = unix_time_us < loss.snapshot_unix_time_us + AMBIGUITY_DURATION_US;
+            lsn > loss.surviving_lsn && (lsn <= loss.snapshot_lsn || is_recent && lsn <= loss.head_lsn)
+        })
+    }
+}
+
+/// A request for the version that includes the commits up to `lsn`.
+#[derive(Clone, Copy)]
+pub(crate) struct LsnRequest {
+    pub lsn: u64,
+    /// The run that returned `lsn`, if the caller has named it.
+    pub server_start_us: Option<i64>,
+    pub probe: Option<PrimaryProbe>,
+}
+
+/// The primary that a new connection has reached after a request arrived.
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct PrimaryProbe {
+    server_start_us: i64,
+    insert_lsn: u64,
+}
+
+pub(crate) enum LsnOutcome {
+    NeedsProbe,
+    /// The source does not follow the current primary.
+    Unavailable,
+    /// The log has not committed the LSN yet, and until then a failover can lose it unnoticed.
+    Pending,
+    /// A committed version that includes the LSN or, if the LSN may be lost, one that a fork has discarded.
+    Resolved(Version),
+    /// The LSN may be lost, and no version is discarded.
+    Lost,
+}
+
+impl Source {
+    pub fn resolve_lsn(&self, request: LsnRequest, unix_time_us: u64) -> LsnOutcome {
+        let (Some(active), Some((state, snapshot))) = (&self.active, self.get_streaming_state()) else {
+            return LsnOutcome::Unavailable;
+        };
+        let (history, LsnRequest { lsn, server_start_us, probe }) = (&active.origin.history, request);
+        if server_start_us.is_none() || server_start_us != history.server_start_us {
+            let Some(probe) = probe else { return LsnOutcome::NeedsProbe };
+            if Some(probe.server_start_us) != history.server_start_us {
+                return LsnOutcome::Unavailable;
+            }
+            if lsn > probe.insert_lsn || history.may_be_lost(lsn, server_start_us, unix_time_us) {
+                return find_discarded_version(state, lsn).map_or(LsnOutcome::Lost, LsnOutcome::Resolved);
+            }
+        }
+        let position = lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position);
+        let version = Version::new(state.head.version.timeline, position);
+        if version <= state.head.version { LsnOutcome::Resolved(version) } else { LsnOutcome::Pending }
+    }
+}
+
+/// Returns a version that the newest fork has discarded, at `position` if possible.
+fn find_discarded_version(state: &LogState, position: u64) -> Option<Version> {
+    let (fork, earlier_forks) = state.timelines.get_forks().split_last()?;
+    let timeline = earlier_forks.last().unwrap_or(&Version::INITIAL).timeline;
+    Some(Version::new(timeline, position.max(fork.position + 1)))
+}

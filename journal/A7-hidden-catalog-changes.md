@@ -1,0 +1,19 @@
+# A7: three catalog changes give wrong rows
+
+**Found** by an independent model that tested suspected bugs.
+A table shadowed another between two checks, a child existed in a session without `track_counts`, or the role's `search_path` changed. Each gave
+about 20 wrong results.
+
+**Cause.** The first two leave no visible catalog row, and the third was seen only by the probe every 5 s.
+
+**Fix.** The slot's `catalog_xmin` keeps deleted catalog rows in their indexes, and a scan counts the entries that it visits. A table is copied when
+its name gains a hidden entry in a preceding schema, or when its row has changed and `pg_inherits` has a hidden entry for it. Each catalog check also
+hashes the role's settings in `pg_db_role_setting`, and a difference ends the session before the batch.
+
+**Remaining.** The counts need `track_counts` in the source's own session. An older hidden entry for the same name that is vacuumed between the
+same two checks cancels a new one.
+
+**Tests.** `copy_after_a_table_was_shadowed_between_two_checks`, which replaces a test that expected the stale binding,
+`copy_after_an_inheritance_child_of_a_session_without_statistics` and `deliver_no_commit_under_the_former_search_path_of_the_role`.
+
+**Cost.** One small scan per catalog check. Creating a preceding schema in a long transaction copies the tables needlessly.
