@@ -111,6 +111,7 @@ impl Rules<'_> {
         let is_discarded = later_timelines.any(|record| {
             let skips_timeline = record.previous.is_some_and(is_on_earlier_timeline);
             record.is_fork && (record.point.version.position < version.position || skips_timeline)
+                || self.history.find_switch_lsn(record).is_some_and(|lsn| lsn < version.position)
         });
         assert!(is_discarded, "unjustified error: {version} was reported as rewound, but no fork discards it");
     }

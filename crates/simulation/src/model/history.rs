@@ -6,7 +6,7 @@
 //!
 //! With a PostgreSQL source, the state at each record is instead that of the modeled server at the record's LSN.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -154,6 +154,15 @@ impl History {
     pub fn find_commit_at(&self, id: CommitId, position: u64) -> CommitId {
         let commit = self.list_commit_ancestors(id).find(|(_, commit)| commit.version.position <= position);
         commit.expect("the first commit is at position 0").0
+    }
+
+    /// If `record` deploys the snapshot of a reload, returns the end of the newest commit of the server that both the snapshot
+    /// and the replaced rows include. The log's fork may be above it.
+    pub fn find_switch_lsn(&self, record: &CommittedRecord) -> Option<u64> {
+        let snapshot = &self.upstream_states.get(&record.point.hash).filter(|state| state.is_snapshot)?.commit;
+        let replaced = self.commits[self.records[record.previous?].commit].upstream_commit.as_ref()?;
+        let replaced_commits: BTreeSet<_> = replaced.list_ancestors().map(Rc::as_ptr).collect();
+        Some(snapshot.list_ancestors().find(|commit| replaced_commits.contains(&Rc::as_ptr(commit)))?.end_lsn)
     }
 
     /// Goes back to the records of a backup. The later indexes will belong to other records.
