@@ -33,6 +33,7 @@ fn open_mutated_copies(random: &mut StdRng, disk: &MemoryDisk, config: &LogConfi
     for name in disk.list_files()?.iter().filter(|name| name.starts_with("journal-")) {
         disk.remove_file(name)?;
     }
+    disk.write_file("watermark", &[&encode_frame(&checkpoint, &[0, 0], salt)])?;
     // The checkpoint may list data files whose removal only the journal recorded.
     let expected_count = count_corruptions(random, disk.copy_files(), config);
     for input_index in 0..INPUT_COUNT {

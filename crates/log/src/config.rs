@@ -24,6 +24,10 @@ pub struct LogConfig {
     pub missing_part_count_target: usize,
     /// The shortest time between the starts of two passes of the scrubber.
     pub scrub_interval: Duration,
+    /// Bounds the parts in memory that are not yet in a data file. At the bound, writers' links are closed and repair waits.
+    pub buffered_bytes_max: usize,
+    /// Whether to continue on a new timeline, instead of waiting, if acknowledged commits may be lost.
+    pub accepts_data_loss: bool,
 }
 
 impl LogConfig {
@@ -37,6 +41,8 @@ impl LogConfig {
             record_bytes_max: 64 << 20,
             missing_part_count_target: 500_000,
             scrub_interval: Duration::from_secs(3600),
+            buffered_bytes_max: 1 << 30,
+            accepts_data_loss: false,
         }
     }
 
@@ -84,7 +90,7 @@ impl LogConfig {
     /// Returns the journal size at which the first flush after a start is due. It differs between the replicas of a
     /// shard, whose journals grow alike, so that a quorum can leave out the one that is flushing.
     pub(crate) fn get_first_flush_bytes(&self) -> usize {
-        self.flush_bytes + self.flush_bytes * (self.server_index % REPLICA_COUNT) / REPLICA_COUNT
+        self.flush_bytes * (2 * (self.server_index % REPLICA_COUNT) + 1) / (2 * REPLICA_COUNT)
     }
 
     /// Returns how many bytes one step of a load, merge or copy reads.

@@ -23,6 +23,10 @@ pub enum LogError {
     LayoutMismatch { stored: ServerLayout, configured: ServerLayout },
     #[error("the data directory belongs to another log than that of the other log servers")]
     ForeignLog,
+    #[error("another process has started with server index {server_index}; stop the one that was replaced")]
+    Superseded { server_index: usize },
+    #[error("{cause}; acknowledged commits may be lost: restore the file, or start once with --accept-data-loss")]
+    JournalLoss { cause: Box<LogError> },
     #[error("a committed record follows {previous:?}, but this server has applied {head:?}")]
     BrokenChain { previous: RecordPoint, head: RecordPoint },
     #[error("entry {entry_index} of the replicated log cannot be decoded")]

@@ -1,8 +1,9 @@
 //! The state that all services of a log server share.
 
-use livejoin_cluster::LinkId;
+use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::attestation::AttestationRelay;
-use livejoin_protocol::replication::{Gap, RepairProgress};
+use livejoin_protocol::record::LogId;
+use livejoin_protocol::replication::{Gap, RepairProgress, VoterRegistry};
 use livejoin_protocol::writer::PartHolder;
 
 use crate::consensus::{Confirmations, Consensus, DurableHead, Peers, RecordLog, ReplicatedState, Waiter};
@@ -21,6 +22,8 @@ pub struct Replica {
     pub confirmations: Confirmations,
     /// Present on a learner.
     pub durable_head: Option<DurableHead>,
+    /// Whether this voter's process is durably in its own `VoterRegistry`, which it then sends to its peers.
+    pub is_registered: bool,
     pub attestations: AttestationRelay,
     /// Links that the server closes before it handles further input.
     pub rejected_links: Vec<LinkId>,
@@ -36,9 +39,43 @@ impl Replica {
         self.get_log().get_state()
     }
 
-    /// Returns whether this server has lost its checkpoint, and recovery has not yet given it a term again.
+    /// Returns whether this server has lost its checkpoint or journal, and recovery has not yet given it a term again.
     pub fn is_log_lost(&self) -> bool {
         self.storage.quarantine.is_rebuilding() && self.consensus.get_term() == 0
+    }
+
+    /// Returns the id of the directory's log, also if the checkpoint is lost.
+    pub fn get_log_id(&self) -> Option<LogId> {
+        self.get_state().log_id.or(self.storage.identity.map(|identity| identity.log_id))
+    }
+
+    pub fn get_announced_registry(&self) -> Option<VoterRegistry> {
+        self.is_registered.then_some(self.storage.registry)
+    }
+
+    pub fn maintain_links(&mut self, environment: &mut dyn Environment) {
+        let (log_id, registry) = (self.get_log_id(), self.get_announced_registry());
+        self.peers.maintain_links(environment, &self.config, log_id, registry);
+    }
+
+    /// Adds `registry` to that of this voter, and excludes the processes that it supersedes from Raft.
+    pub fn merge_registry(&mut self, registry: VoterRegistry) {
+        if !self.config.is_voter() {
+            return;
+        }
+        self.storage.merge_registry(registry);
+        for server_index in (0..self.config.get_voter_count()).filter(|index| *index != self.config.server_index) {
+            let incarnation = self.storage.registry.processes[server_index].incarnation;
+            if self.peers.set_registered_incarnation(server_index, incarnation) {
+                self.consensus.handle_peer_restart(server_index);
+            }
+        }
+    }
+
+    /// Returns whether the registry of this voter has another process under its server index.
+    pub fn is_superseded(&self) -> bool {
+        self.config.is_voter()
+            && self.storage.registry.processes[self.config.server_index].incarnation != self.peers.own_incarnation
     }
 
     pub fn get_leadership_id(&self) -> Option<u64> {

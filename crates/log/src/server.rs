@@ -67,6 +67,7 @@ impl LogServer {
                 peers,
                 confirmations,
                 durable_head,
+                is_registered: false,
                 attestations: Default::default(),
                 rejected_links: Vec::new(),
             },
@@ -146,12 +147,16 @@ impl LogServer {
         if server_index >= replica.config.topology.servers.len() || server_index == replica.config.server_index {
             return replica.reject_link(link, &format!("its server index {server_index} is not that of a peer"));
         }
+        if replica.peers.has_other_process(server_index, incarnation) {
+            return replica
+                .reject_link(link, &format!("another process answers at the address of server {server_index}"));
+        }
         let (previous_link, has_restarted) = replica.peers.handle_hello(link, server_index, incarnation);
         replica.rejected_links.extend(previous_link.filter(|previous_link| *previous_link != link));
         if has_restarted {
             replica.consensus.handle_peer_restart(server_index);
         }
-        replica.peers.maintain_links(environment, &replica.config);
+        replica.maintain_links(environment);
     }
 
     fn handle_peer_request(
@@ -162,10 +167,18 @@ impl LogServer {
         request: ReplicationMessage,
     ) {
         let Self { replica, reads, .. } = self;
+        let withholds_reports = replica.is_log_lost() && !replica.config.accepts_data_loss;
         match request {
-            ReplicationMessage::Ping => {
-                environment.send_message(link, ReplicationMessage::Pong(replica.get_repair_progress()).into());
+            ReplicationMessage::Ping { log_id, registry } => {
+                let is_same_log = log_id.zip(replica.get_log_id()).is_none_or(|(peer_id, own_id)| peer_id == own_id);
+                if let Some(registry) = registry.filter(|_| is_same_log) {
+                    replica.merge_registry(registry);
+                }
+                let (progress, incarnation) = (replica.get_repair_progress(), replica.peers.own_incarnation);
+                environment.send_message(link, ReplicationMessage::Pong { progress, incarnation }.into());
             }
+            ReplicationMessage::Raft { .. } | ReplicationMessage::EntryDurable(_)
+                if replica.peers.get_incarnation(sender).is_none() => {}
             ReplicationMessage::Raft { recipient_incarnation, payload } => {
                 if recipient_incarnation == replica.peers.own_incarnation {
                     replica.consensus.skip_trimmed_entries(sender, &replica.peers);
@@ -174,9 +187,9 @@ impl LogServer {
                 }
             }
             ReplicationMessage::EntryDurable(id) => replica.consensus.handle_durability_report(sender, id),
-            ReplicationMessage::RequestReport { after: None } if replica.is_log_lost() => {}
+            ReplicationMessage::RequestReport { after: None } if withholds_reports => {}
             // The peer repeats a request for entries only on a new link.
-            ReplicationMessage::RequestReport { .. } if replica.is_log_lost() => replica.rejected_links.push(link),
+            ReplicationMessage::RequestReport { .. } if withholds_reports => replica.rejected_links.push(link),
             ReplicationMessage::RequestReport { after } => {
                 environment.send_message(link, answer_report_request(replica, after).into());
             }
@@ -208,10 +221,13 @@ impl LogServer {
     fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
         let Self { replica, recovery, repair, .. } = self;
         match response {
-            ReplicationMessage::Pong(progress) => replica.peers.set_progress(sender, progress),
+            ReplicationMessage::Pong { progress, incarnation } => {
+                replica.peers.set_progress(sender, progress);
+                replica.peers.set_answering_incarnation(sender, incarnation);
+            }
             ReplicationMessage::Report { report, catch_up } => {
                 if let Some(recovery) = recovery {
-                    recovery.handle_report(replica, sender, report, catch_up);
+                    recovery.handle_report(replica, sender, *report, catch_up);
                 }
             }
             ReplicationMessage::FetchedParts { parts, expired, is_last } => {
@@ -235,6 +251,9 @@ impl LogServer {
     /// Returns whether more work is possible at once.
     fn run_poll(&mut self, environment: &mut dyn Environment, is_tick: bool) -> Result<bool, LogError> {
         let (now, replica) = (environment.get_time(), &mut self.replica);
+        if self.recovery.is_none() && replica.is_superseded() {
+            return Err(LogError::Superseded { server_index: replica.config.server_index });
+        }
         let has_compacted = replica.storage.finish_jobs(replica.consensus.get_log_mut(), now)?;
         if is_tick {
             self.handle_tick(environment);
@@ -254,10 +273,11 @@ impl LogServer {
         if replica.consensus.is_started() {
             replica.limit_missing_parts();
             repair.poll(environment, replica)?;
-            if replica.storage.quarantine.is_rebuilding() && repair.is_complete(replica) {
-                replica.storage.finish_rebuild();
+            let is_complete = repair.is_complete(replica);
+            if let Some(log_id) = replica.get_state().log_id.filter(|_| is_complete) {
+                replica.storage.finish_rebuild(log_id);
             }
-            replica.storage.scrub_files(replica.consensus.get_log_mut(), now)?;
+            replica.storage.scrub_files(replica.consensus.get_log_mut(), is_complete, now)?;
             if is_tick || has_compacted {
                 replica.storage.start_maintenance(replica.consensus.get_log(), repair.is_copying());
             }
@@ -271,8 +291,8 @@ impl LogServer {
 
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let Self { replica, writers, .. } = self;
-        replica.peers.maintain_links(environment, &replica.config);
-        self.recovery.iter().for_each(|recovery| recovery.request_reports(environment, replica));
+        replica.maintain_links(environment);
+        self.recovery.iter_mut().for_each(|recovery| recovery.request_reports(environment, replica));
         replica.consensus.handle_tick();
         replica.persist_deferred_entries();
         replica.trim_entries();

@@ -47,6 +47,11 @@ pub struct LogOptions {
     #[arg(value_parser = humantime::parse_duration)]
     pub retention: Duration,
 
+    /// Continue on a new timeline although acknowledged commits may be lost, as when two voters have lost their data.
+    /// Pass it for one start only
+    #[arg(long, env = "LIVEJOIN_ACCEPT_DATA_LOSS")]
+    pub accept_data_loss: bool,
+
     #[command(flatten)]
     pub node: NodeOptions,
 }
@@ -54,7 +59,11 @@ pub struct LogOptions {
 /// Serves until SIGTERM, or until the server fails.
 pub async fn run_log_server(options: LogOptions) -> anyhow::Result<()> {
     let topology = LogTopology { servers: options.node.log_servers.clone(), shard_count: options.shards };
-    let config = LogConfig { retention: options.retention, ..LogConfig::new(topology, options.server_index) };
+    let config = LogConfig {
+        retention: options.retention,
+        accepts_data_loss: options.accept_data_loss,
+        ..LogConfig::new(topology, options.server_index)
+    };
     config.validate()?;
     let describe_directory = || format!("cannot use the data directory {}", options.data_dir.display());
     let job_completed = Arc::new(Notify::new());

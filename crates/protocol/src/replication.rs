@@ -7,7 +7,7 @@ use bytes::Bytes;
 use livejoin_data::StreamId;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{LogId, LogTopology, Part, PartId};
+use crate::record::{LogId, LogTopology, Part, PartId, REPLICA_COUNT};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicationMessage {
@@ -16,9 +16,15 @@ pub enum ReplicationMessage {
         server_index: usize,
         incarnation: u64,
     },
-    /// Answered by `Pong`.
-    Ping,
-    Pong(RepairProgress),
+    /// Answered by `Pong`. `registry` is present once the sender, a voter, has durably registered its process in it.
+    Ping {
+        log_id: Option<LogId>,
+        registry: Option<VoterRegistry>,
+    },
+    Pong {
+        progress: RepairProgress,
+        incarnation: u64,
+    },
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.
     Raft {
@@ -30,7 +36,7 @@ pub enum ReplicationMessage {
         after: Option<EntryId>,
     },
     Report {
-        report: ServerReport,
+        report: Box<ServerReport>,
         catch_up: Option<CatchUp>,
     },
     /// Answered by one or more `FetchedParts`, which omit the parts that the server lacks.
@@ -112,6 +118,35 @@ pub struct ServerReport {
     pub term: u64,
     pub last_entry: EntryId,
     pub is_leader: bool,
+    /// Of the newest applied record.
+    pub timeline: u32,
+    /// Absent while a change of it is not yet durable.
+    pub registry: Option<VoterRegistry>,
+}
+
+/// One start of a voter. Of two processes with one server index, the greater supersedes the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VoterProcess {
+    /// Above all that the voters knew for this server index when the process started.
+    pub generation: u64,
+    pub incarnation: u64,
+}
+
+/// What each voter stores about the starts of all voters. It only grows, so it needs no leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterRegistry {
+    /// The greatest known process of each server index.
+    pub processes: [VoterProcess; REPLICA_COUNT],
+    /// An operator has accepted the loss of commits on timelines up to this one, so the log must fork above it.
+    pub lost_timeline: u32,
+}
+
+impl VoterRegistry {
+    /// Returns the greater value of each field.
+    pub fn merge_registry(self, other: Self) -> Self {
+        let processes = std::array::from_fn(|index| self.processes[index].max(other.processes[index]));
+        Self { processes, lost_timeline: self.lost_timeline.max(other.lost_timeline) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_protocol::record::LogTopology;
-use livejoin_protocol::replication::{RepairProgress, ReplicationMessage};
+use livejoin_protocol::record::{LogId, LogTopology};
+use livejoin_protocol::replication::{RepairProgress, ReplicationMessage, VoterRegistry};
 
 use crate::LogConfig;
 
@@ -24,7 +24,12 @@ struct Peer {
     /// The time of the next ping or connection attempt.
     due_at: Option<Instant>,
     inbound_link: Option<LinkId>,
+    /// Of the process that opened `inbound_link`.
     incarnation: Option<u64>,
+    /// Of the process that answers at the peer's configured address.
+    answering_incarnation: Option<u64>,
+    /// Between two voters: that of the only process that takes part in Raft under the peer's index.
+    registered_incarnation: Option<u64>,
     /// From its newest `Pong`.
     progress: RepairProgress,
 }
@@ -45,7 +50,14 @@ impl Peers {
         Self { peers: config.topology.servers.iter().map(|_| Peer::default()).collect(), own_incarnation }
     }
 
-    pub fn maintain_links(&mut self, environment: &mut dyn Environment, config: &LogConfig) {
+    /// `log_id` and `registry` are those of `ReplicationMessage::Ping`.
+    pub fn maintain_links(
+        &mut self,
+        environment: &mut dyn Environment,
+        config: &LogConfig,
+        log_id: Option<LogId>,
+        registry: Option<VoterRegistry>,
+    ) {
         let now = environment.get_time();
         for (server_index, peer) in self.peers.iter_mut().enumerate() {
             if server_index == config.server_index || peer.due_at.is_some_and(|time| now < time) {
@@ -57,15 +69,31 @@ impl Peers {
             }
             let link = *peer.outbound_link.get_or_insert_with(|| {
                 (peer.has_answered, peer.unanswered_ping_count) = (false, 0);
+                peer.answering_incarnation = None;
                 let link = environment.open_link(&config.topology.servers[server_index]);
                 let (server_index, incarnation) = (config.server_index, self.own_incarnation);
                 environment.send_message(link, ReplicationMessage::Hello { server_index, incarnation }.into());
                 link
             });
-            environment.send_message(link, ReplicationMessage::Ping.into());
+            environment.send_message(link, ReplicationMessage::Ping { log_id, registry }.into());
             peer.unanswered_ping_count += 1;
             peer.due_at = Some(now + PING_INTERVAL);
         }
+    }
+
+    /// Returns whether another process than `incarnation` answers at the address of `server_index`.
+    pub fn has_other_process(&self, server_index: usize, incarnation: u64) -> bool {
+        self.get_live_link(server_index).is_some()
+            && self.peers[server_index].answering_incarnation.is_some_and(|answering| answering != incarnation)
+    }
+
+    pub fn set_answering_incarnation(&mut self, server_index: usize, incarnation: u64) {
+        self.peers[server_index].answering_incarnation = Some(incarnation);
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_registered_incarnation(&mut self, server_index: usize, incarnation: u64) -> bool {
+        self.peers[server_index].registered_incarnation.replace(incarnation) != Some(incarnation)
     }
 
     /// Makes `link` the only one on which the peer is heard. Returns its previous link, and whether it has restarted.
@@ -146,13 +174,16 @@ impl Peers {
         self.peers.iter().any(|peer| peer.outbound_link == Some(link))
     }
 
+    /// Returns the process whose requests arrive, unless it is a voter that is superseded or not yet registered.
     pub fn get_incarnation(&self, server_index: usize) -> Option<u64> {
-        self.peers.get(server_index)?.incarnation
+        self.peers.get(server_index)?.incarnation.filter(|incarnation| self.may_be_running(server_index, *incarnation))
     }
 
     /// Returns whether no other process than `incarnation` is known to have `server_index`.
     pub fn may_be_running(&self, server_index: usize, incarnation: u64) -> bool {
-        self.peers.get(server_index).is_some_and(|peer| peer.incarnation.is_none_or(|known| known == incarnation))
+        self.peers.get(server_index).is_some_and(|peer| {
+            [peer.incarnation, peer.registered_incarnation].into_iter().flatten().all(|known| known == incarnation)
+        })
     }
 
     /// Sends a message that may be lost.

@@ -4,21 +4,24 @@
 //! that sent it or to the follower that completed its quorum, a vote to its candidate. So the voter
 //!
 //! 1. waits for a report from every other voter, which they give while recovering too;
-//! 2. copies entries from the one with the newest log until its own is as new. No leader is needed for that, so all
+//! 2. registers its process above all that they know for its server index, and waits for reports that follow the durable
+//!    registration. From then on both ignore its predecessors, which may still run on a machine that was replaced. Processes
+//!    are totally ordered, so the two can never each count another one after both have reported to the greater;
+//! 3. copies entries from the one with the newest log until its own is as new. No leader is needed for that, so all
 //!    voters can restart at once. A newer log holds every committed entry of an older one, so none is overwritten;
-//! 3. moves to the highest reported term and votes for itself in it, so that it cannot vote twice.
+//! 4. moves to the highest reported term and votes for itself in it, so that it cannot vote twice.
 //!
-//! A voter that has lost its checkpoint knows that it had a log, and may have been one of only two with some entry. So
-//! it accepts no report with the term 0, which comes from an empty disk, and gives no report before step 3. If a second
-//! voter has lost its checkpoint or its disk, both therefore wait for an operator, instead of continuing from a third
-//! that may lag, or creating a new log.
+//! Until step 4, a voter with an empty disk has the term 0, and so has one that has lost its checkpoint or some of its journal.
+//! Two such voters may have been the only ones with some entry. They therefore wait for an operator, instead of continuing
+//! from a third that may lag. A damaged voter also gives no report, so that empty ones create no new log. If the operator
+//! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter.
 //!
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport};
+use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport, VoterProcess};
 
 use super::snapshot::{decode_snapshot, encode_snapshot};
 use super::{MESSAGE_BYTES_MAX, Vote, get_node_id};
@@ -26,17 +29,29 @@ use crate::replica::Replica;
 use crate::storage::{Event, Sequence};
 use crate::{LogConfig, LogError};
 
+/// While a log is created, a report of the term 0 can be outdated. So an empty peer is a conflict only after this many ticks.
+const EMPTY_PEER_TICK_COUNT: u32 = 20;
+/// A fork after an accepted loss skips this many timelines, which the lost records may have started.
+const SKIPPED_TIMELINE_COUNT: u32 = 999;
+
 #[derive(Default)]
 pub struct Recovery {
-    /// By server index. `last_entry` is the lowest one reported: each report is a valid target, since it is newer than
-    /// this start, and a peer may lose an unsynced entry that it reported.
+    /// By server index. `last_entry` is the lowest one reported since the peer registered this process: each of
+    /// those reports is a valid target, and a peer may lose an unsynced entry that it reported.
     reports: BTreeMap<usize, ServerReport>,
+    /// The voters whose newest report has the term 0.
+    empty_voters: BTreeSet<usize>,
+    /// The consecutive ticks at which `may_lose_commits` has held.
+    blocked_tick_count: u32,
+    /// Present from step 2 on.
+    process: Option<VoterProcess>,
     /// The entry after which to copy. `None` stands for this server's last entry.
     cursor: Option<EntryId>,
     /// The link of the unanswered request for entries.
     copy_link: Option<LinkId>,
     /// The newest journal event that recovery caused.
     sequence: Sequence,
+    has_demanded_fork: bool,
     is_confirmed_by_leader: bool,
     /// Why the server cannot proceed without an operator.
     conflict: Option<String>,
@@ -55,12 +70,14 @@ pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> Repli
     });
     let report = ServerReport {
         layout: replica.config.get_layout(),
-        log_id: log.get_state().log_id,
+        log_id: replica.get_log_id(),
         term: replica.consensus.get_term(),
         last_entry: log.get_last_id(),
         is_leader: replica.consensus.is_leader(),
+        timeline: log.get_state().head.version.timeline,
+        registry: replica.storage.get_durable_registry(),
     };
-    ReplicationMessage::Report { report, catch_up }
+    ReplicationMessage::Report { report: report.into(), catch_up }
 }
 
 fn list_other_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
@@ -74,7 +91,13 @@ fn prepare_directory(replica: &mut Replica) -> bool {
 }
 
 impl Recovery {
-    pub fn request_reports(&self, environment: &mut dyn Environment, replica: &Replica) {
+    /// Called at each tick.
+    pub fn request_reports(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        self.blocked_tick_count = if self.may_lose_commits(replica) { self.blocked_tick_count + 1 } else { 0 };
+        let (log_id, registry) = (replica.get_log_id(), replica.get_announced_registry());
+        for server_index in self.list_awaited_voters(&replica.config).filter(|_| registry.is_some()) {
+            replica.peers.send_message(environment, server_index, ReplicationMessage::Ping { log_id, registry });
+        }
         for server_index in list_other_voters(&replica.config) {
             replica.peers.send_message(environment, server_index, ReplicationMessage::RequestReport { after: None });
         }
@@ -93,20 +116,19 @@ impl Recovery {
             self.reports.remove(&server_index);
             return self.report_conflict(format!("expected {expected_layout:?}, but reached {:?}", report.layout));
         }
-        if replica.is_log_lost() && replica.config.is_voter() && report.term == 0 {
-            self.reports.remove(&server_index);
-            return self
-                .report_conflict(format!("this server has lost its checkpoint, and server {server_index} its disk"));
-        }
+        self.empty_voters.remove(&server_index);
+        self.empty_voters.extend((report.term == 0).then_some(server_index));
         if let Some(catch_up) = catch_up {
-            let log_id = replica.get_state().log_id;
-            if log_id.zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id) {
+            if replica.get_log_id().zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id) {
                 self.apply_catch_up(replica, server_index, &report, catch_up);
             }
         }
         if let Some(previous) = self.reports.get(&server_index) {
             report.term = report.term.max(previous.term);
-            report.last_entry = report.last_entry.min(previous.last_entry);
+            if self.has_registered_process(previous, &replica.config) {
+                report.last_entry = report.last_entry.min(previous.last_entry);
+                report.registry = report.registry.or(previous.registry);
+            }
         }
         self.reports.insert(server_index, report);
     }
@@ -158,7 +180,12 @@ impl Recovery {
             }
             return Ok(self.is_confirmed_by_leader && prepare_directory(replica));
         }
-        if self.list_awaited_voters(&replica.config).next().is_some() || !prepare_directory(replica) {
+        let has_all_reports = list_other_voters(&replica.config).all(|index| self.reports.contains_key(&index));
+        if !(has_all_reports
+            && self.check_data_loss(replica)
+            && prepare_directory(replica)
+            && self.register_process(replica))
+        {
             return Ok(false);
         }
         let log = replica.get_log();
@@ -167,7 +194,8 @@ impl Recovery {
             self.request_entries(environment, replica, server_index, self.cursor.unwrap_or(log.get_last_id()));
             return Ok(false);
         }
-        let term = self.reports.values().map(|report| report.term).fold(log.vote.term, u64::max);
+        let term =
+            self.reports.values().map(|report| report.term).fold(log.vote.term.max(log.get_last_id().term), u64::max);
         if term > log.vote.term || (term > 0 && log.vote.candidate_id == 0) {
             self.sequence = replica
                 .record_event(Event::Vote(Vote { term, candidate_id: get_node_id(replica.config.server_index) }));
@@ -175,9 +203,64 @@ impl Recovery {
         Ok(self.sequence <= replica.storage.journal.durable_sequence)
     }
 
+    /// Returns whether this voter has lost its copy of an existing log, and so has the rest of some quorum.
+    fn may_lose_commits(&self, replica: &Replica) -> bool {
+        let last_entries = self.reports.values().map(|report| report.last_entry);
+        let has_log =
+            replica.is_log_lost() || last_entries.chain([replica.get_log().get_last_id()]).any(|id| id.index > 0);
+        let is_peer_empty = !self.empty_voters.is_empty() || !replica.config.has_peers();
+        replica.consensus.get_term() == 0 && is_peer_empty && has_log
+    }
+
+    /// Returns whether the voter may continue.
+    fn check_data_loss(&mut self, replica: &Replica) -> bool {
+        if replica.config.accepts_data_loss || !self.may_lose_commits(replica) {
+            return true;
+        }
+        if self.blocked_tick_count >= EMPTY_PEER_TICK_COUNT {
+            let servers = BTreeSet::from_iter(self.empty_voters.iter().chain([&replica.config.server_index]));
+            self.report_conflict(format!(
+                "the data directories of servers {servers:?} are empty or damaged, so acknowledged commits may be lost: \
+                 start them with their intact directories, or once with --accept-data-loss"
+            ));
+        }
+        false
+    }
+
+    /// Performs step 2, again if another process has superseded this one. Returns whether it is complete.
+    fn register_process(&mut self, replica: &mut Replica) -> bool {
+        let (server_index, incarnation) = (replica.config.server_index, replica.peers.own_incarnation);
+        self.reports
+            .values()
+            .filter_map(|report| report.registry)
+            .for_each(|registry| replica.merge_registry(registry));
+        let mut registry = replica.storage.registry;
+        let needs_fork = !self.has_demanded_fork && self.may_lose_commits(replica);
+        if needs_fork {
+            let own_timeline = replica.get_state().head.version.timeline;
+            let timeline = self.reports.values().map(|report| report.timeline).fold(own_timeline, u32::max);
+            registry.lost_timeline = timeline + SKIPPED_TIMELINE_COUNT;
+            self.has_demanded_fork = true;
+        }
+        if needs_fork || replica.is_superseded() {
+            let generation = registry.processes[server_index].generation + 1;
+            registry.processes[server_index] = *self.process.insert(VoterProcess { generation, incarnation });
+            replica.is_registered = false;
+            replica.merge_registry(registry);
+        }
+        replica.is_registered |= replica.storage.get_durable_registry().is_some();
+        replica.is_registered && self.list_awaited_voters(&replica.config).next().is_none()
+    }
+
+    fn has_registered_process(&self, report: &ServerReport, config: &LogConfig) -> bool {
+        self.process
+            .zip(report.registry)
+            .is_some_and(|(process, registry)| registry.processes[config.server_index] == process)
+    }
+
     /// Returns whether all known log ids agree. Fails if the other voters agree on one that is not this server's.
     fn check_log_ids(&mut self, replica: &Replica) -> Result<bool, LogError> {
-        let own_id = replica.get_state().log_id;
+        let own_id = replica.get_log_id();
         let peer_ids: Vec<_> = self.reports.values().filter_map(|report| report.log_id).collect();
         let Some(&first_id) = peer_ids.first() else { return Ok(true) };
         let do_peers_agree = peer_ids.iter().all(|id| *id == first_id);
@@ -198,7 +281,9 @@ impl Recovery {
         server_index: usize,
         after: EntryId,
     ) {
-        if self.copy_link.is_none_or(|link| !replica.peers.is_link_open(link)) && !replica.storage.is_full() {
+        // Pending parts do not count: only these entries can release them. The peer bounds the inline parts that they add.
+        let has_capacity = replica.storage.journal.queued_bytes < replica.config.buffered_bytes_max;
+        if self.copy_link.is_none_or(|link| !replica.peers.is_link_open(link)) && has_capacity {
             self.copy_link = replica.peers.get_live_link(server_index).inspect(|link| {
                 environment.send_message(*link, ReplicationMessage::RequestReport { after: Some(after) }.into());
             });
@@ -213,7 +298,8 @@ impl Recovery {
     }
 
     fn list_awaited_voters(&self, config: &LogConfig) -> impl Iterator<Item = usize> {
-        list_other_voters(config).filter(|index| !self.reports.contains_key(index))
+        let is_valid = move |report| self.process.is_none() || self.has_registered_process(report, config);
+        list_other_voters(config).filter(move |index| !self.reports.get(index).is_some_and(is_valid))
     }
 
     pub fn get_status(&self, config: &LogConfig) -> serde_json::Value {

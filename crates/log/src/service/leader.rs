@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use livejoin_cluster::Environment;
+use livejoin_progress::Version;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogId, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterResponse};
@@ -79,6 +81,27 @@ impl Leader {
     pub fn propose_horizon(&mut self, replica: &mut Replica, horizon: RecordPoint) {
         if horizon.index > self.tail.horizon.index && !self.tail.timelines.is_discarded(horizon.version) {
             self.propose_command(replica, &Command::AdvanceHorizon(horizon));
+        }
+    }
+
+    /// Ends the writer's epoch and forks at the head, if an operator has accepted the loss of later commits.
+    pub fn propose_due_fork(&mut self, replica: &mut Replica, environment: &dyn Environment) {
+        // The first record is the initial deploy, which has no commit.
+        if self.tail.head.index > 0
+            && self.tail.head.version.timeline <= replica.storage.registry.lost_timeline
+            && self.propose_command(replica, &Command::GrantEpoch { writer_name: self.tail.writer_name.clone() })
+        {
+            let (writer_epoch, previous) = (self.tail.writer_epoch, self.tail.head);
+            let version = Version::new(replica.storage.registry.lost_timeline + 1, previous.version.position);
+            tracing::warn!(%version, "forking the log, because an operator has accepted the loss of later commits");
+            let record = Record {
+                writer_epoch,
+                previous,
+                version,
+                unix_time_us: environment.get_unix_time_us(),
+                body: RecordBody::Fork,
+            };
+            self.propose_command(replica, &Command::Append(record));
         }
     }
 

@@ -317,6 +317,7 @@ impl Writers {
             tracing::info!(term = consensus.get_term(), "elected leader");
             self.leader = Leader::new(replica, self.new_log_id);
         }
+        self.leader.iter_mut().for_each(|leader| leader.propose_due_fork(replica, environment));
         let leader_index = replica.consensus.get_leader_index();
         if std::mem::replace(&mut self.announced_leader_index, leader_index) != leader_index
             && let Some(leader_index) = leader_index

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use livejoin_progress::EpochHistory;
-use livejoin_protocol::replication::{Gap, ServerLayout};
+use livejoin_protocol::replication::{Gap, ServerLayout, VoterRegistry};
 use serde::{Deserialize, Serialize};
 
 use super::data_file::{DataFile, DataFileBuilder, split_parts};
@@ -12,6 +12,7 @@ use super::frame::{FILE_SEED, decode_frame, encode_frame, parse_header};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
 use super::record_file::{RECORD_FILE_PREFIX, write_record_file};
+use super::watermark::{JournalPosition, Watermark};
 use crate::consensus::{EntryRange, RecordLog};
 use crate::{FileSystem, LogError};
 
@@ -19,7 +20,7 @@ pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
 /// The durable state at the start of journal file `journal_number`.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint<StoredGap = Gap, Epochs = EpochHistory> {
+pub struct Checkpoint<StoredGap = Gap, Epochs = EpochHistory, Registry = VoterRegistry> {
     pub layout: ServerLayout,
     pub journal_number: u64,
     /// Random, so that the contents of a row cannot pass for a frame in a recycled journal file.
@@ -28,12 +29,26 @@ pub struct Checkpoint<StoredGap = Gap, Epochs = EpochHistory> {
     pub inventory: Inventory<StoredGap>,
     pub data_file_numbers: Vec<u64>,
     pub epochs: Epochs,
+    pub registry: Registry,
+    /// Whether it was read from format version 2, whose directories have no `Watermark`.
+    #[serde(skip)]
+    pub is_converted: bool,
 }
 
 impl Checkpoint {
     pub fn create_empty(layout: ServerLayout, journal_salt: u64) -> Self {
-        let (log, inventory, data_file_numbers, epochs) = Default::default();
-        Self { layout, journal_number: 1, journal_salt, log, inventory, data_file_numbers, epochs }
+        let (log, inventory, data_file_numbers, epochs, registry) = Default::default();
+        Self {
+            layout,
+            journal_number: 1,
+            journal_salt,
+            log,
+            inventory,
+            data_file_numbers,
+            epochs,
+            registry,
+            is_converted: false,
+        }
     }
 
     pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
@@ -42,11 +57,33 @@ impl Checkpoint {
         if parse_header(&bytes, FILE_SEED).is_none_or(|header| header.format_version != format_2::FORMAT_VERSION) {
             return Ok(decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0);
         }
-        let Checkpoint::<ShardGap, ()> {
-            layout, journal_number, journal_salt, log, inventory, data_file_numbers, ..
+        let Checkpoint::<ShardGap, (), ()> {
+            layout,
+            journal_number,
+            journal_salt,
+            log,
+            inventory,
+            data_file_numbers,
+            ..
         } = decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0;
         let (inventory, epochs) = (inventory.convert_gaps(), EpochHistory::default());
-        Ok(Self { layout, journal_number, journal_salt, log, inventory, data_file_numbers, epochs })
+        Ok(Self {
+            layout,
+            journal_number,
+            journal_salt,
+            log,
+            inventory,
+            data_file_numbers,
+            epochs,
+            registry: VoterRegistry::default(),
+            is_converted: true,
+        })
+    }
+
+    /// Writes the first checkpoint of a directory, and the files that must exist beside it.
+    pub fn initialize_directory(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
+        Watermark::create_file(file_system, JournalPosition::default(), self.journal_salt)?;
+        self.write(file_system)
     }
 
     pub fn write(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {

@@ -12,16 +12,17 @@ use bytes::Bytes;
 use livejoin_progress::EpochHistory;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::PartId;
-use livejoin_protocol::replication::{Gap, LogEntry};
+use livejoin_protocol::replication::{Gap, LogEntry, VoterRegistry};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::{format_file_name, list_numbered_files};
 use super::format_2::ShardGap;
 use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
+use super::watermark::{JournalPosition, Watermark};
 use crate::consensus::{EntryRange, StateSnapshot, Vote};
 use crate::disk::JobHandle;
-use crate::{Disk, FileSystem, Lane, LogError, LogMetrics};
+use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
 pub const JOURNAL_FILE_PREFIX: &str = "journal-";
 const SPARE_FILE_NAME: &str = "spare-journal";
@@ -58,6 +59,7 @@ pub enum Event {
     Epochs(EpochHistory),
     /// Parts as a writer has sent them.
     PartBatch(PartBatch),
+    Registry(VoterRegistry),
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
@@ -97,6 +99,9 @@ pub struct Journal {
     file_number: u64,
     /// The end of the durable frames in that file.
     file_offset: usize,
+    watermark: Watermark,
+    /// Whether the watermark follows every frame, or only the first of each file.
+    marks_every_frame: bool,
     frame: Vec<u8>,
     /// The bytes written since the last checkpoint.
     pub written_bytes: usize,
@@ -117,15 +122,24 @@ struct CompletedWrite {
     sequence: Sequence,
     file_number: u64,
     frame: Vec<u8>,
+    watermark: Watermark,
 }
 
 impl Journal {
-    pub fn new(salt: u64, file_number: u64, file_offset: usize, written_bytes: usize) -> Self {
+    pub fn new(
+        salt: u64,
+        end: JournalPosition,
+        watermark: Watermark,
+        written_bytes: usize,
+        config: &LogConfig,
+    ) -> Self {
         let queued_events = Vec::new();
         Self {
             salt,
-            file_number,
-            file_offset,
+            file_number: end.file_number,
+            file_offset: end.offset,
+            watermark,
+            marks_every_frame: !config.has_peers(),
             frame: Vec::new(),
             written_bytes,
             queued_bytes: 0,
@@ -169,6 +183,7 @@ impl Journal {
     pub fn finish_write(&mut self, now: Instant, metrics: &LogMetrics) -> Result<(), LogError> {
         if let Some(write) = JobHandle::take_result(&mut self.write).transpose()? {
             self.durable_sequence = write.sequence;
+            self.watermark = write.watermark;
             if write.file_number == self.file_number {
                 self.written_bytes += write.frame.len();
                 self.file_offset += write.frame.len();
@@ -195,14 +210,20 @@ impl Journal {
     pub fn start_write(&mut self, disk: &dyn Disk, now: Instant) {
         let (events, mut frame) = (std::mem::take(&mut self.queued_events), std::mem::take(&mut self.frame));
         let (sequence, file_number, offset) = (self.queued_sequence, self.file_number, self.file_offset);
-        let seed = compute_journal_seed(self.salt, file_number);
+        let (salt, mut watermark) = (self.salt, self.watermark);
+        let seed = compute_journal_seed(salt, file_number);
+        let is_marked = self.marks_every_frame || watermark.position <= JournalPosition { file_number, offset: 0 };
         self.queued_bytes = 0;
         self.write_started_at = Some(now);
         self.write = Some(JobHandle::submit(disk, Lane::Journal, move |file_system| {
             let name = format_journal_file_name(file_number);
             encode_frame_into(&events, seed, &mut frame);
             write_frame(file_system, &name, offset, &frame).map_err(LogError::wrap_io("append to", &name))?;
-            Ok(CompletedWrite { sequence, file_number, frame })
+            if is_marked {
+                let end = JournalPosition { file_number, offset: offset + frame.len() };
+                watermark = watermark.write_successor(file_system, end, salt)?;
+            }
+            Ok(CompletedWrite { sequence, file_number, frame, watermark })
         }));
     }
 

@@ -10,6 +10,7 @@ mod data_file;
 mod format_2;
 mod frame;
 mod history;
+mod identity;
 mod journal;
 mod key_index;
 mod merge;
@@ -20,6 +21,7 @@ mod replay;
 mod scans;
 mod scratch;
 mod scrubber;
+mod watermark;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,13 +33,14 @@ use data_file::format_data_file_name;
 pub use data_file::{Block, DataFile, DataFileBuilder, JobError, StoredPart, is_image_intact, split_parts};
 pub use frame::encode_value;
 pub use history::StreamHistory;
+use identity::Identity;
 use journal::Journal;
 pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
-use livejoin_protocol::record::PartId;
-use livejoin_protocol::replication::Gap;
+use livejoin_protocol::record::{LogId, PartId};
+use livejoin_protocol::replication::{Gap, VoterRegistry};
 pub use parts::{PartStore, get_first_id_after};
-use quarantine::Quarantine;
+use quarantine::{Quarantine, release_quarantined_files};
 pub use replay::open_storage;
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
@@ -47,8 +50,6 @@ use crate::consensus::{RecordLog, ReplicatedState, decode_inline_parts};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
-/// Bounds the parts in memory that are not yet in a data file. At the bound, writers' links are closed and repair waits.
-const BUFFERED_BYTES_MAX: usize = 1 << 30;
 /// With this many gaps, as after the loss of a whole file, a lost block opens one over its shard instead of its stream.
 const GAP_COUNT_MAX: usize = 1024;
 
@@ -59,6 +60,10 @@ pub struct Storage {
     pub journal: Journal,
     pub parts: PartStore,
     pub quarantine: Quarantine,
+    pub identity: Option<Identity>,
+    pub registry: VoterRegistry,
+    /// The journal event of the newest change of `registry`.
+    registry_sequence: Sequence,
     blocks: BlockIndex,
     next_file_number: u64,
     /// Random for each start, so that no two snapshots of a stream get the same id.
@@ -108,7 +113,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         Event::GapClosed(gap) => parts.close_gap(gap, config),
         Event::ShardGapOpened(gap) => apply_event(log, parts, config, Event::GapOpened(gap.into())),
         Event::ShardGapClosed(gap) => apply_event(log, parts, config, Event::GapClosed(gap.into())),
-        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded => {}
+        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded | Event::Registry(_) => {}
     }
 }
 
@@ -139,6 +144,9 @@ impl Storage {
             journal,
             parts,
             quarantine: Quarantine::Absent,
+            identity: None,
+            registry: VoterRegistry::default(),
+            registry_sequence: 0,
             blocks,
             next_file_number,
             incarnation: 0,
@@ -168,6 +176,18 @@ impl Storage {
         apply_event(log, &mut self.parts, &self.config, event);
     }
 
+    pub fn merge_registry(&mut self, other: VoterRegistry) {
+        let registry = self.registry.merge_registry(other);
+        if std::mem::replace(&mut self.registry, registry) != registry {
+            self.journal.append_event(Event::Registry(registry));
+            self.registry_sequence = self.journal.queued_sequence;
+        }
+    }
+
+    pub fn get_durable_registry(&self) -> Option<VoterRegistry> {
+        (self.registry_sequence <= self.journal.durable_sequence).then_some(self.registry)
+    }
+
     pub fn submit_job<T: Send + 'static>(
         &self,
         lane: Lane,
@@ -181,7 +201,7 @@ impl Storage {
     }
 
     pub fn is_full(&self) -> bool {
-        self.get_buffered_bytes() >= BUFFERED_BYTES_MAX
+        self.get_buffered_bytes() >= self.config.buffered_bytes_max
     }
 
     /// Returns whether parts arrive faster than they are flushed, so that acknowledgements should wait.
@@ -291,7 +311,10 @@ impl Storage {
 
     /// Continues the background verification, and starts the repair of what it finds. A single server cannot repair
     /// a block, so it only reports the damage, and keeps serving the other streams.
-    pub fn scrub_files(&mut self, log: &mut RecordLog, now: Instant) -> Result<(), LogError> {
+    pub fn scrub_files(&mut self, log: &mut RecordLog, is_repair_complete: bool, now: Instant) -> Result<(), LogError> {
+        if is_repair_complete {
+            self.scrubber.end_initial_delay(now);
+        }
         let damage = self.scrubber.poll(&*self.disk, &self.blocks, &self.config, &self.metrics, now);
         let Some(Damage { file_number, error, blocks }) = damage else { return Ok(()) };
         if !error.is_data_loss() {
@@ -320,9 +343,22 @@ impl Storage {
         self.quarantine.start_renaming(&*self.disk);
     }
 
-    /// Removes any quarantined files. Requires that all data committed before the start is durable without them.
-    pub fn finish_rebuild(&mut self) {
-        self.quarantine.start_removal(&*self.disk);
+    /// Releases any quarantined files, and then marks the directory as that of `log_id`. Requires that all data committed
+    /// before the start is durable without them.
+    pub fn finish_rebuild(&mut self, log_id: LogId) {
+        let identity = Identity { layout: self.config.get_layout(), log_id };
+        let is_identified = self.identity.replace(identity) == Some(identity);
+        if !std::mem::take(&mut self.quarantine).is_rebuilding() && is_identified {
+            return;
+        }
+        let retention_id = (!is_identified || self.config.accepts_data_loss).then_some(self.incarnation);
+        self.submit_job(Lane::Maintenance, move |file_system| {
+            let result =
+                release_quarantined_files(file_system, retention_id).and_then(|()| identity.write_file(file_system));
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot mark the data directory as complete; the next start tries again");
+            }
+        });
     }
 
     /// Takes the results of completed jobs. Returns whether a compaction was among them.
@@ -391,6 +427,8 @@ impl Storage {
             inventory: self.parts.get_inventory().clone(),
             data_file_numbers: self.blocks.files.keys().copied().chain([data_file_number]).collect(),
             epochs: log.get_state().epochs.clone(),
+            registry: self.registry,
+            is_converted: false,
         };
         let (memtable, evicted_memtable) = self.parts.freeze_memtable();
         let applied_entries = log.copy_applied_entries(self.flushed_entry_index);

@@ -2,18 +2,23 @@
 //!
 //! 1. The server starts empty in memory and writes nothing, until recovery has found the other voters intact.
 //! 2. It renames its files to `quarantine-GENERATION-NAME`, writes an empty checkpoint, and copies the log from its peers.
-//! 3. It removes the renamed files once it durably holds everything that was committed before its start.
+//! 3. It removes the renamed files once it durably holds everything that was committed before its start. Unless
+//!    the directory's `Identity` proves that they are of the same log, it renames them to `retained-*` and keeps them.
+//!
+//! What a replay discards of a damaged journal or data file is quarantined too, and waits for step 3.
 //!
 //! The old checkpoint is renamed first and the new one is written last, so a crash in step 2 leads to step 1 again.
 
 use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, format_file_name, list_file_names, list_numbered_files};
 use super::data_file::DATA_FILE_PREFIX;
+use super::identity::Identity;
 use super::journal::JOURNAL_FILE_PREFIX;
 use super::record_file::RECORD_FILE_PREFIX;
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError};
 
 const QUARANTINE_PREFIX: &str = "quarantine-";
+const RETAINED_PREFIX: &str = "retained-";
 /// The files that are meaningless without their checkpoint.
 const DEPENDENT_FILE_PREFIXES: [&str; 3] = [JOURNAL_FILE_PREFIX, DATA_FILE_PREFIX, RECORD_FILE_PREFIX];
 
@@ -57,22 +62,55 @@ fn has_foreign_file(file_system: &dyn FileSystem) -> Result<bool, LogError> {
 
 /// Returns whether a directory without a checkpoint has never had one.
 pub fn is_directory_new(file_system: &dyn FileSystem) -> Result<bool, LogError> {
-    Ok(list_dependent_files(file_system)?.is_empty() && list_quarantined_files(file_system)?.is_empty())
+    Ok(list_dependent_files(file_system)?.is_empty()
+        && list_quarantined_files(file_system)?.is_empty()
+        && Identity::read_file(file_system)?.is_none())
+}
+
+/// Quarantines files under names that no earlier generation has.
+pub struct QuarantineGeneration(u64);
+
+impl QuarantineGeneration {
+    pub fn find_next(file_system: &dyn FileSystem) -> Result<Self, LogError> {
+        let last_generation = list_quarantined_files(file_system)?.into_iter().map(|(generation, _)| generation).max();
+        Ok(Self(u64::from(last_generation.unwrap_or(0)) + 1))
+    }
+
+    fn format_name(&self, name: &str) -> String {
+        format!("{QUARANTINE_PREFIX}{}-{name}", self.0)
+    }
+
+    pub fn move_file(&self, file_system: &dyn FileSystem, name: &str) -> Result<(), LogError> {
+        file_system.rename_file(name, &self.format_name(name)).map_err(LogError::wrap_io("rename", name))
+    }
+
+    /// Quarantines `bytes` as the content of file `name`, which stays.
+    pub fn write_copy(&self, file_system: &dyn FileSystem, name: &str, bytes: &[u8]) -> Result<(), LogError> {
+        let name = self.format_name(name);
+        file_system.write_file(&name, &[bytes]).map_err(LogError::wrap_io("write", &name))
+    }
 }
 
 fn rename_files(file_system: &dyn FileSystem) -> Result<(), LogError> {
-    let last_generation = list_quarantined_files(file_system)?.into_iter().map(|(generation, _)| generation).max();
-    let generation = u64::from(last_generation.unwrap_or(0)) + 1;
+    let generation = QuarantineGeneration::find_next(file_system)?;
     let checkpoint_name = list_file_names(file_system)?.into_iter().find(|name| name == CHECKPOINT_FILE_NAME);
-    checkpoint_name.into_iter().chain(list_dependent_files(file_system)?).try_for_each(|name| {
-        let new_name = format!("{QUARANTINE_PREFIX}{generation}-{name}");
-        file_system.rename_file(&name, &new_name).map_err(LogError::wrap_io("rename", &name))
-    })
+    let mut names = checkpoint_name.into_iter().chain(list_dependent_files(file_system)?);
+    names.try_for_each(|name| generation.move_file(file_system, &name))
 }
 
-fn remove_quarantined_files(file_system: &dyn FileSystem) -> Result<(), LogError> {
-    let files = list_quarantined_files(file_system)?;
-    files.iter().try_for_each(|(_, name)| file_system.remove_file(name).map_err(LogError::wrap_io("remove", name)))
+/// Performs step 3. With a `retention_id`, which makes their new names unique, the files are kept.
+pub fn release_quarantined_files(file_system: &dyn FileSystem, retention_id: Option<u64>) -> Result<(), LogError> {
+    for (_, name) in list_quarantined_files(file_system)? {
+        if let Some(id) = retention_id {
+            let new_name = format!("{RETAINED_PREFIX}{id:016x}-{}", &name[QUARANTINE_PREFIX.len()..]);
+            tracing::warn!("keeping {new_name}, which may hold data that the log lacks; remove it if it is not needed");
+            file_system.rename_file(&name, &new_name).map_err(LogError::wrap_io("rename", &name))?;
+        } else {
+            tracing::info!("the data directory is rebuilt; removing {name}");
+            file_system.remove_file(&name).map_err(LogError::wrap_io("remove", &name))?;
+        }
+    }
+    Ok(())
 }
 
 impl Quarantine {
@@ -116,7 +154,7 @@ impl Quarantine {
                 tracing::warn!("renaming the files to {QUARANTINE_PREFIX}* and copying the log from the other servers");
                 Self::Renaming(Some(JobHandle::submit(disk, Lane::Maintenance, move |file_system| {
                     rename_files(file_system)?;
-                    checkpoint.write(file_system)
+                    checkpoint.initialize_directory(file_system)
                 })))
             }
             state => state,
@@ -130,18 +168,5 @@ impl Quarantine {
             *self = Self::Retained;
         }
         Ok(())
-    }
-
-    /// Starts step 3 if renamed files exist.
-    pub(super) fn start_removal(&mut self, disk: &dyn Disk) {
-        if matches!(self, Self::Retained) {
-            *self = Self::Absent;
-            tracing::info!("the data directory is rebuilt; removing {QUARANTINE_PREFIX}*");
-            JobHandle::submit(disk, Lane::Maintenance, |file_system| {
-                if let Err(error) = remove_quarantined_files(file_system) {
-                    tracing::warn!(%error, "cannot remove the quarantined files; the next start tries again");
-                }
-            });
-        }
     }
 }

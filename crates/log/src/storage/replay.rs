@@ -1,23 +1,27 @@
 //! Reads a data directory at start: the checkpoint, the record files, the journal, and the data files' block lists.
 //!
-//! A torn last frame is truncated. With peers, a corrupt journal is truncated too, which leaves an old disk, and a lost
-//! data file opens gaps. A lost checkpoint leads to a `Quarantine`. Without peers all three are refused.
+//! A torn last frame is truncated. A journal is damaged if it ends before a later frame or before the `Watermark`. With
+//! peers, the server then keeps the intact prefix and resets its term, so that recovery treats it like an empty disk. A
+//! lost data file opens gaps, and a lost checkpoint leads to a rebuild. Without peers all three are refused. Whatever is
+//! discarded for damage is kept in the `Quarantine`.
 
 use std::collections::BTreeSet;
 
-use livejoin_protocol::replication::Gap;
+use livejoin_protocol::replication::{Gap, ServerLayout, VoterRegistry};
 
 use super::block_index::BlockIndex;
-use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_numbered_files, remove_files};
+use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_file_names, list_numbered_files, remove_files};
 use super::data_file::{DATA_FILE_PREFIX, DataFile};
-use super::frame::{decode_frame, has_later_frame};
+use super::frame::{decode_frame, encode_frame_into, has_later_frame};
+use super::identity::Identity;
 use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name};
 use super::parts::PartStore;
-use super::quarantine::{Quarantine, is_directory_new};
+use super::quarantine::{Quarantine, QuarantineGeneration, is_directory_new};
 use super::record_file::restore_records;
 use super::scratch::SCRATCH_FILE_PREFIX;
+use super::watermark::{JournalPosition, Watermark};
 use super::{Storage, apply_event};
-use crate::consensus::RecordLog;
+use crate::consensus::{RecordLog, Vote};
 use crate::{Disk, FileSystem, LogConfig, LogError, LogMetrics};
 
 struct Replay<'a> {
@@ -29,6 +33,13 @@ struct Replay<'a> {
     data_file_numbers: BTreeSet<u64>,
     /// The highest number ever listed. Numbers are not reused, so that an old journal never names a newer file.
     last_file_number: u64,
+    registry: VoterRegistry,
+    salt: u64,
+    /// The end of the replayed frames, and their size.
+    end: JournalPosition,
+    replayed_bytes: usize,
+    /// The start and the bytes of the last replayed frame.
+    last_frame: Option<(JournalPosition, Vec<u8>)>,
 }
 
 /// `new_salt` is random for each start. It becomes the salt of a directory that is empty or must be rebuilt.
@@ -39,32 +50,39 @@ pub fn open_storage(
     new_salt: u64,
 ) -> Result<(Storage, RecordLog), LogError> {
     let file_system = disk.get_file_system();
-    let Checkpoint { layout, journal_number, journal_salt, mut log, inventory, data_file_numbers, epochs } =
-        match read_or_create_checkpoint(file_system, config, new_salt) {
-            Err(error) if error.is_data_loss() && config.has_peers() => {
-                return open_for_rebuild(disk, config, metrics, new_salt, error);
-            }
-            result => result?,
-        };
-    if layout != config.get_layout() {
-        return Err(LogError::LayoutMismatch { stored: layout, configured: config.get_layout() });
-    }
-    log.restore_epochs(epochs);
-    let quarantine = Quarantine::read_state(file_system)?;
-    let flushed_entry_index = restore_records(file_system, &mut log, journal_salt, config, metrics)?;
-    let last_file_number = data_file_numbers.iter().copied().max().unwrap_or(0);
-    let (parts, data_file_numbers) = (PartStore::new(inventory), data_file_numbers.into_iter().collect());
-    let mut replay = Replay { file_system, config, metrics, log, parts, data_file_numbers, last_file_number };
-    let journal = replay.replay_journal(journal_number, journal_salt)?;
+    let checkpoint = match read_or_create_checkpoint(file_system, config, new_salt) {
+        Err(error) if error.is_data_loss() && config.has_peers() => {
+            return open_for_rebuild(disk, config, metrics, new_salt, error);
+        }
+        result => result?,
+    };
+    let Checkpoint { journal_salt: salt, mut log, data_file_numbers, .. } = checkpoint;
+    check_layout(checkpoint.layout, config)?;
+    log.restore_epochs(checkpoint.epochs);
+    let flushed_entry_index = restore_records(file_system, &mut log, salt, config, metrics)?;
+    let mut replay = Replay {
+        file_system,
+        config,
+        metrics,
+        log,
+        parts: PartStore::new(checkpoint.inventory),
+        last_file_number: data_file_numbers.iter().copied().max().unwrap_or(0),
+        data_file_numbers: data_file_numbers.into_iter().collect(),
+        registry: checkpoint.registry,
+        salt,
+        end: JournalPosition { file_number: checkpoint.journal_number, offset: 0 },
+        replayed_bytes: 0,
+        last_frame: None,
+    };
+    let journal = replay.replay_journal(checkpoint.is_converted)?;
     let (blocks, lost_numbers) = replay.read_data_files()?;
-    let Replay { mut log, parts, data_file_numbers, last_file_number, .. } = replay;
-    remove_files(file_system, DATA_FILE_PREFIX, |number| {
-        !data_file_numbers.contains(&number) || lost_numbers.contains(&number)
-    })?;
+    replay.discard_unused_data_files(&lost_numbers)?;
+    let Replay { mut log, parts, last_file_number, registry, .. } = replay;
     remove_files(file_system, SCRATCH_FILE_PREFIX, |_| true)?;
 
+    let (quarantine, identity) = (Quarantine::read_state(file_system)?, Identity::read_file(file_system)?);
     let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
-    let mut storage = Storage { quarantine, flushed_entry_index, incarnation: new_salt, ..storage };
+    let mut storage = Storage { quarantine, identity, registry, flushed_entry_index, incarnation: new_salt, ..storage };
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {
@@ -76,6 +94,11 @@ pub fn open_storage(
     Ok((storage, log))
 }
 
+fn check_layout(stored: ServerLayout, config: &LogConfig) -> Result<(), LogError> {
+    let configured = config.get_layout();
+    if stored == configured { Ok(()) } else { Err(LogError::LayoutMismatch { stored, configured }) }
+}
+
 fn read_or_create_checkpoint(
     file_system: &dyn FileSystem,
     config: &LogConfig,
@@ -85,7 +108,7 @@ fn read_or_create_checkpoint(
         Err(LogError::MissingFile { .. }) if is_directory_new(file_system)? => {
             tracing::info!("the data directory has no {CHECKPOINT_FILE_NAME}; starting empty");
             let checkpoint = Checkpoint::create_empty(config.get_layout(), journal_salt);
-            checkpoint.write(file_system)?;
+            checkpoint.initialize_directory(file_system)?;
             Ok(checkpoint)
         }
         result => result,
@@ -101,68 +124,132 @@ fn open_for_rebuild(
     cause: LogError,
 ) -> Result<(Storage, RecordLog), LogError> {
     let checkpoint = Checkpoint::create_empty(config.get_layout(), new_salt);
-    let journal = Journal::new(new_salt, checkpoint.journal_number, 0, 0);
+    let end = JournalPosition { file_number: checkpoint.journal_number, offset: 0 };
+    let journal = Journal::new(new_salt, end, Watermark::default(), 0, config);
+    let identity = Identity::read_file(disk.get_file_system())?;
+    identity.map_or(Ok(()), |identity| check_layout(identity.layout, config))?;
     let quarantine = Quarantine::plan_rebuild(disk.get_file_system(), checkpoint, cause)?;
     metrics.corruptions.inc();
     let storage = Storage::new(disk, config, metrics, journal, PartStore::default(), BlockIndex::default(), 1);
-    Ok((Storage { quarantine, incarnation: new_salt, ..storage }, RecordLog::default()))
+    Ok((Storage { quarantine, identity, incarnation: new_salt, ..storage }, RecordLog::default()))
 }
 
 impl Replay<'_> {
-    fn replay_journal(&mut self, first_number: u64, salt: u64) -> Result<Journal, LogError> {
+    fn replay_journal(&mut self, may_lack_watermark: bool) -> Result<Journal, LogError> {
+        let watermark = match self.replay_journal_files().and_then(|()| self.check_watermark(may_lack_watermark)) {
+            Ok(watermark) => {
+                self.sync_journal_end()?;
+                watermark
+            }
+            Err(error) if error.is_data_loss() => {
+                self.discard_journal_end(error)?;
+                None
+            }
+            Err(error) => return Err(error),
+        };
+        let watermark = watermark.map_or_else(|| Watermark::create_file(self.file_system, self.end, self.salt), Ok)?;
+        Ok(Journal::new(self.salt, self.end, watermark, self.replayed_bytes, self.config))
+    }
+
+    /// Changes no file.
+    fn replay_journal_files(&mut self) -> Result<(), LogError> {
         let files = list_numbered_files(self.file_system, JOURNAL_FILE_PREFIX)?;
         let last_number = files.last().map_or(0, |(number, _)| *number);
-        let (mut number, mut written_bytes) = (first_number, 0);
-        while number <= last_number {
-            let seed = compute_journal_seed(salt, number);
-            let (valid_bytes, has_ended) = self.replay_journal_file(number, seed, number == last_number)?;
-            written_bytes += valid_bytes;
-            if !has_ended {
-                return Ok(Journal::new(salt, number, valid_bytes, written_bytes));
-            }
-            number += 1;
+        while self.end.file_number <= last_number && self.replay_journal_file(self.end.file_number == last_number)? {
+            self.end = JournalPosition { file_number: self.end.file_number + 1, offset: 0 };
         }
-        Ok(Journal::new(salt, number, 0, written_bytes))
+        Ok(())
     }
 
-    /// Returns the length of the valid frames, and whether they end with `Event::FileEnded`.
-    fn replay_journal_file(&mut self, number: u64, seed: u64, is_last: bool) -> Result<(usize, bool), LogError> {
-        let name = format_journal_file_name(number);
-        let bytes = match self.file_system.read_file(&name, 0, u64::MAX).map_err(LogError::wrap_io("read", &name)) {
-            Ok(bytes) => bytes,
-            Err(error) => return self.discard_journal_after(number, error).map(|()| (0, false)),
-        };
-        let (mut offset, mut has_ended) = (0, false);
-        let mut last_frame_offset = None;
-        while !has_ended {
-            match decode_frame::<Vec<Event>>(&name, &bytes, offset, seed) {
-                Ok((events, end_offset)) => {
-                    last_frame_offset = Some(offset);
-                    (offset, has_ended) = (end_offset, matches!(events.last(), Some(Event::FileEnded)));
-                    events.into_iter().try_for_each(|event| self.replay_event(event))?;
-                }
+    /// Returns whether the valid frames end with `Event::FileEnded`.
+    fn replay_journal_file(&mut self, is_last: bool) -> Result<bool, LogError> {
+        let name = format_journal_file_name(self.end.file_number);
+        let seed = compute_journal_seed(self.salt, self.end.file_number);
+        let bytes = self.file_system.read_file(&name, 0, u64::MAX).map_err(LogError::wrap_io("read", &name))?;
+        loop {
+            let offset = self.end.offset;
+            let (events, end_offset) = match decode_frame::<Vec<Event>>(&name, &bytes, offset, seed) {
                 // The end of the journal, possibly with a torn write.
-                Err(error) if error.is_data_loss() && is_last && !has_later_frame(&bytes[offset..], seed) => break,
-                Err(error) => {
-                    self.discard_journal_after(number, error)?;
-                    break;
+                Err(error) if error.is_data_loss() && is_last && !has_later_frame(&bytes[offset..], seed) => {
+                    return Ok(false);
                 }
+                result => result?,
+            };
+            self.last_frame = Some((self.end, bytes[offset..end_offset].to_vec()));
+            self.replayed_bytes += end_offset - offset;
+            self.end.offset = end_offset;
+            let has_ended = matches!(events.last(), Some(Event::FileEnded));
+            events.into_iter().try_for_each(|event| self.replay_event(event))?;
+            if has_ended {
+                return Ok(true);
             }
         }
-        // Also for an intact file: a killed process may have left its last frame unsynced.
-        self.file_system.truncate_file(&name, offset as u64).map_err(LogError::wrap_io("truncate", &name))?;
+    }
+
+    /// Fails if the replayed frames end before the watermark.
+    fn check_watermark(&self, may_be_absent: bool) -> Result<Option<Watermark>, LogError> {
+        let watermark = match Watermark::read_file(self.file_system, self.salt) {
+            Err(LogError::MissingFile { .. }) if may_be_absent => return Ok(None),
+            result => result?,
+        };
+        if watermark.position <= self.end {
+            return Ok(Some(watermark));
+        }
+        let file_name = format_journal_file_name(self.end.file_number);
+        self.file_system.get_file_bytes(&file_name).map_err(LogError::wrap_io("read", &file_name))?;
+        Err(LogError::Corrupt { file_name, offset: self.end.offset as u64 })
+    }
+
+    /// Removes a torn write, and makes the replayed frames durable.
+    fn sync_journal_end(&self) -> Result<(), LogError> {
+        let name = format_journal_file_name(self.end.file_number);
+        if list_file_names(self.file_system)?.contains(&name) {
+            let result = self.file_system.truncate_file(&name, self.end.offset as u64);
+            result.map_err(LogError::wrap_io("truncate", &name))?;
+        }
         // After a failed fsync, Linux marks the pages clean and keeps them cached, so the frame reads as valid although
         // no later fsync writes it. A server exits at its first failed write, so only the last frame can be affected.
-        if let Some(frame_offset) = last_frame_offset.filter(|_| is_last) {
-            let result = self.file_system.write_range(&name, frame_offset as u64, &bytes[frame_offset..offset]);
-            result.map_err(LogError::wrap_io("write", &name))?;
-        }
-        Ok((offset, has_ended))
+        let Some((start, frame)) = &self.last_frame else { return Ok(()) };
+        let name = format_journal_file_name(start.file_number);
+        self.file_system.write_range(&name, start.offset as u64, frame).map_err(LogError::wrap_io("write", &name))
     }
 
-    fn discard_journal_after(&self, last_number: u64, error: LogError) -> Result<(), LogError> {
-        self.tolerate_data_loss(error)?;
-        remove_files(self.file_system, JOURNAL_FILE_PREFIX, |number| number > last_number)
+    /// Quarantines what follows the replayed frames, and resets the term. The damage stays detectable until that is durable.
+    fn discard_journal_end(&mut self, cause: LogError) -> Result<(), LogError> {
+        if !self.config.has_peers() && !self.config.accepts_data_loss {
+            return Err(LogError::JournalLoss { cause: cause.into() });
+        }
+        tracing::error!(%cause, "quarantining the rest of the journal");
+        self.metrics.corruptions.inc();
+        let (file_system, JournalPosition { file_number, offset }) = (self.file_system, self.end);
+        let name = format_journal_file_name(file_number);
+        let bytes = match file_system.read_file(&name, 0, u64::MAX).map_err(LogError::wrap_io("read", &name)) {
+            Err(LogError::MissingFile { .. }) => Vec::new(),
+            result => result?,
+        };
+        let generation = QuarantineGeneration::find_next(file_system)?;
+        generation.write_copy(file_system, &name, &bytes)?;
+
+        self.log.vote = Vote::default();
+        let mut frame = Vec::new();
+        encode_frame_into(&vec![Event::Vote(self.log.vote)], compute_journal_seed(self.salt, file_number), &mut frame);
+        file_system.write_file(&name, &[&bytes[..offset], &frame]).map_err(LogError::wrap_io("write", &name))?;
+        self.end.offset += frame.len();
+        let files = list_numbered_files(file_system, JOURNAL_FILE_PREFIX)?;
+        let mut later_files = files.iter().filter(|(number, _)| *number > file_number);
+        later_files.try_for_each(|(_, name)| generation.move_file(file_system, name))
+    }
+
+    /// An unlisted file remains from an interrupted job, unless a damaged journal has listed it.
+    fn discard_unused_data_files(&self, lost_numbers: &[u64]) -> Result<(), LogError> {
+        let is_unused = |number| !self.data_file_numbers.contains(&number) || lost_numbers.contains(&number);
+        if lost_numbers.is_empty() && !Quarantine::read_state(self.file_system)?.is_rebuilding() {
+            return remove_files(self.file_system, DATA_FILE_PREFIX, is_unused);
+        }
+        let generation = QuarantineGeneration::find_next(self.file_system)?;
+        let files = list_numbered_files(self.file_system, DATA_FILE_PREFIX)?;
+        let mut unused_files = files.iter().filter(|(number, _)| is_unused(*number));
+        unused_files.try_for_each(|(_, name)| generation.move_file(self.file_system, name))
     }
 
     fn replay_event(&mut self, event: Event) -> Result<(), LogError> {
@@ -177,6 +264,7 @@ impl Replay<'_> {
                 self.data_file_numbers.extend(added);
                 removed.iter().for_each(|number| _ = self.data_file_numbers.remove(number));
             }
+            Event::Registry(registry) => self.registry = registry,
             event => apply_event(&mut self.log, &mut self.parts, self.config, event),
         }
         Ok(())
@@ -210,8 +298,6 @@ mod tests {
     use livejoin_protocol::record::LogTopology;
 
     use super::*;
-    use crate::consensus::Vote;
-    use crate::storage::frame::encode_frame_into;
     use crate::{Job, Lane, MemoryDisk};
 
     const SALT: u64 = 7;

@@ -13,7 +13,7 @@ use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 /// A step reads about this much, and the next one waits for `STEP_INTERVAL`: 8 MiB/s at most, and less on a slow disk.
 const STEP_BYTES_TARGET: u64 = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(125);
-/// The first pass leaves the disk to the repair and the loads that follow a start.
+/// The first pass leaves the disk to the repair that follows a start, for this long at most.
 const FIRST_PASS_DELAY: Duration = Duration::from_secs(60);
 
 /// The unverified rest of one file.
@@ -46,9 +46,17 @@ pub struct Scrubber {
     step: Option<JobHandle<CompletedStep>>,
     next_step_at: Option<Instant>,
     next_pass_at: Option<Instant>,
+    has_started_pass: bool,
 }
 
 impl Scrubber {
+    /// Makes the first pass due. A restart often precedes the replacement of another disk, so it must not wait.
+    pub fn end_initial_delay(&mut self, now: Instant) {
+        if !self.has_started_pass {
+            self.next_pass_at = Some(now);
+        }
+    }
+
     /// Takes the result of a completed step, and starts the next one if it is due.
     pub fn poll(
         &mut self,
@@ -77,6 +85,7 @@ impl Scrubber {
         let next_pass_at = self.next_pass_at.get_or_insert(now + FIRST_PASS_DELAY.min(config.scrub_interval));
         if self.remaining_file_numbers.is_empty() && *next_pass_at <= now {
             *next_pass_at = now + config.scrub_interval;
+            self.has_started_pass = true;
             self.remaining_file_numbers.extend(blocks.files.keys());
         }
         let mut numbers = std::iter::from_fn(|| self.remaining_file_numbers.pop_front());

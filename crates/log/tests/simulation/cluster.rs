@@ -1,6 +1,6 @@
 //! Log servers, two writers and one reader per server, advanced in steps of one millisecond.
 //!
-//! Nodes are numbered: the servers, then their readers, then the writers.
+//! Nodes are numbered: the servers, then their readers, then the writers, and then a replacement.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -35,6 +35,8 @@ pub struct Cluster {
     pub network: Network,
     pub model: Model,
     pub hosts: Vec<Host>,
+    /// A further machine, which has the server index of one of `hosts`.
+    pub replacement: Option<Host>,
     pub readers: Vec<Reader>,
     pub writers: Vec<Writer>,
     pub paused_nodes: BTreeSet<usize>,
@@ -55,7 +57,7 @@ impl Cluster {
             queued_bytes_factor: 4096,
             ..Conditions::default()
         };
-        let mut network = Network::new(seed, 2 * server_count + 2, conditions);
+        let mut network = Network::new(seed, 2 * server_count + 3, conditions);
         let deadline = network.get_endpoint(0).get_time();
         let mut limits = LogConfig {
             retention: Duration::from_millis(network.random.random_range(500..3000)),
@@ -79,8 +81,15 @@ impl Cluster {
         let hosts = (0..server_count).map(build_host).collect();
         let readers = (0..server_count).map(|server| Reader::new(server, topology.clone())).collect();
         let writers = ["first", "second"].map(|name| Writer::new(name, topology.clone())).into();
-        let mut cluster =
-            Self { network, model: Model::default(), hosts, readers, writers, paused_nodes: BTreeSet::new() };
+        let mut cluster = Self {
+            network,
+            model: Model::default(),
+            hosts,
+            replacement: None,
+            readers,
+            writers,
+            paused_nodes: BTreeSet::new(),
+        };
         (0..server_count).for_each(|index| cluster.start_server(index).unwrap());
         cluster
     }
@@ -94,6 +103,32 @@ impl Cluster {
         *server = Some(LogServer::open(config.clone(), disk.clone(), metrics.clone(), &mut self.network.random)?);
         self.network.connect_node(index);
         Ok(())
+    }
+
+    pub fn get_replacement_node(&self) -> usize {
+        self.get_writer_node(self.writers.len())
+    }
+
+    /// Starts or restarts the replacement of server `index`. Its disk is empty at first.
+    pub fn start_replacement(&mut self, index: usize) {
+        let (node, mut config) = (self.get_replacement_node(), self.hosts[index].config.clone());
+        config.topology.servers[index] = get_address(node);
+        let disk = self.replacement.take().map(|host| host.disk).unwrap_or_default();
+        disk.crash(&mut self.network.random);
+        self.network.disconnect_node(node, false);
+        self.network.connect_node(node);
+        let (metrics, deadline) = (LogMetrics::default(), self.hosts[index].deadline);
+        let server =
+            Some(LogServer::open(config.clone(), disk.clone(), metrics.clone(), &mut self.network.random).unwrap());
+        self.replacement = Some(Host {
+            config,
+            disk,
+            metrics,
+            server,
+            is_disk_stalled: false,
+            job_started_at: Duration::ZERO,
+            deadline,
+        });
     }
 
     pub fn crash_server(&mut self, index: usize) {
@@ -124,8 +159,8 @@ impl Cluster {
     }
 
     fn run_server(&mut self, node: usize) {
-        let Host { disk, server: Some(server), is_disk_stalled, job_started_at, deadline, .. } = &mut self.hosts[node]
-        else {
+        let host = self.hosts.get_mut(node).or(self.replacement.as_mut());
+        let Some(Host { disk, server: Some(server), is_disk_stalled, job_started_at, deadline, .. }) = host else {
             return;
         };
         let mut endpoint = Endpoint { network: &mut self.network, node };
@@ -152,10 +187,10 @@ impl Cluster {
     fn run_step(&mut self) {
         self.network.now += Duration::from_millis(1);
         let server_count = self.hosts.len();
-        for node in 0..self.get_writer_node(self.writers.len()) {
+        for node in 0..=self.get_replacement_node() {
             if self.paused_nodes.contains(&node) {
                 continue;
-            } else if node < server_count {
+            } else if node < server_count || node == self.get_replacement_node() {
                 self.run_server(node);
             } else if let Some(reader) = self.readers.get_mut(node - server_count) {
                 while let Some((_, message)) = self.network.receive_message(node) {

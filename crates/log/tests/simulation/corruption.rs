@@ -107,3 +107,19 @@ fn report_an_unread_corrupt_block_of_a_single_server_and_keep_serving() {
     cluster.run_until(|cluster| cluster.hosts[0].metrics.corruptions.get() > 1);
     assert!(cluster.is_ready(0));
 }
+
+#[test]
+fn verify_the_blocks_as_soon_as_a_restarted_server_is_ready() {
+    let mut cluster = start_idle_cluster(1, 3, NEVER);
+    for server in 0..2 {
+        corrupt_stream(&cluster, server, get_stream(1));
+        cluster.crash_server(server);
+        cluster.start_server(server).unwrap();
+        let previous_bytes = cluster.hosts[server].metrics.scrubbed_bytes.get();
+        cluster.run_for(3000);
+        assert!(cluster.hosts[server].metrics.scrubbed_bytes.get() > previous_bytes);
+    }
+    restart_server(&mut cluster, 2, MemoryDisk::default());
+    resume_writers(&mut cluster);
+    cluster.verify_convergence();
+}

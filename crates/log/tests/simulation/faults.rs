@@ -9,6 +9,7 @@ use rand::Rng;
 
 use crate::cluster::Cluster;
 use crate::delayed_appends::erase_disks_during_delayed_appends;
+use crate::lost_journal::JournalDamage;
 
 pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("LOG_SEEDS") else { return 0..12 };
@@ -167,14 +168,25 @@ fn survive_random_faults_with_a_low_target_of_missing_parts() {
     }
 }
 
-/// Replaces servers while requests are delayed and other faults overlap.
+fn damage_journal(cluster: &mut Cluster) {
+    cluster.wait_until_ready();
+    let server = cluster.network.random.random_range(0..cluster.hosts.len());
+    cluster.crash_server(server);
+    JournalDamage::choose_damage(&mut cluster.network.random).apply_to_disk(&cluster.hosts[server].disk);
+    cluster.start_server(server).unwrap();
+}
+
 #[test]
 fn survive_random_faults_around_replacements() {
     for seed in get_seeds() {
         println!("seed {seed}");
         let mut cluster = Cluster::start(seed, 3 + seed as usize % 3);
         for _ in 0..3 {
-            erase_disks_during_delayed_appends(&mut cluster);
+            if cluster.network.random.random() {
+                erase_disks_during_delayed_appends(&mut cluster);
+            } else {
+                damage_journal(&mut cluster);
+            }
             for _ in 0..cluster.network.random.random_range(0..3) {
                 inject_transient_fault(&mut cluster);
                 let duration_ms = cluster.network.random.random_range(0..1000);

@@ -17,7 +17,9 @@ fn lose_checkpoint(cluster: &mut Cluster, index: usize) -> Files {
 #[track_caller]
 fn assert_quarantined(cluster: &Cluster, index: usize, expected_files: &Files) {
     let files = cluster.read_files(index, "quarantine-");
-    for (expected_name, expected_bytes) in expected_files.iter().filter(|(name, _)| *name != "spare-journal") {
+    for (expected_name, expected_bytes) in
+        expected_files.iter().filter(|(name, _)| !["spare-journal", "identity", "watermark"].contains(&name.as_str()))
+    {
         let is_retained = files.iter().any(|(name, bytes)| name.ends_with(expected_name) && bytes == expected_bytes);
         assert!(is_retained, "{expected_name} is not among {:?}", files.keys());
     }
@@ -162,4 +164,35 @@ fn refuse_to_quarantine_a_file_that_no_log_server_wrote() {
     cluster.hosts[0].disk = MemoryDisk::default();
     cluster.hosts[0].disk.write_file("data-1", &[b"unrelated"]).unwrap();
     assert!(matches!(cluster.start_server(0), Err(LogError::MissingFile { .. })));
+}
+
+#[test]
+fn refuse_the_directory_of_another_log_without_its_checkpoint() {
+    for server_count in [1, 3] {
+        let (mut cluster, mut other_cluster) = (start_loaded_cluster(1, 3), start_loaded_cluster(2, server_count));
+        let expected_files = lose_checkpoint(&mut other_cluster, 0);
+        cluster.crash_server(0);
+        cluster.hosts[0].disk = other_cluster.hosts[0].disk.copy_files();
+        match cluster.start_server(0) {
+            Ok(()) => _ = cluster.run_until(|cluster| cluster.get_failure(0) == Some(LogError::ForeignLog.to_string())),
+            Err(error) => assert!(server_count == 1 && matches!(error, LogError::LayoutMismatch { .. }), "{error}"),
+        }
+        assert!(cluster.read_files(0, "") == expected_files);
+    }
+}
+
+#[test]
+fn keep_the_files_of_a_directory_whose_log_is_unknown() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    lose_checkpoint(&mut cluster, 0);
+    cluster.hosts[0].disk.write_file("identity", &[]).unwrap();
+    let expected_files = cluster.read_files(0, "data-");
+    for _ in 0..2 {
+        cluster.start_server(0).unwrap();
+        cluster.verify_convergence();
+        cluster.wait_for_quarantine_removal();
+        cluster.crash_server(0);
+    }
+    let retained_files = Vec::from_iter(cluster.read_files(0, "retained-").into_values());
+    assert!(!expected_files.is_empty() && expected_files.values().all(|bytes| retained_files.contains(bytes)));
 }

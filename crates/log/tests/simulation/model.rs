@@ -73,6 +73,15 @@ impl Model {
         (rows, last_position)
     }
 
+    /// Adds a fork at the head that a leader may append by itself.
+    pub fn allow_leader_fork(&mut self, writer_epoch: u64, timeline: u32, unix_time_us: u64) {
+        let Proposal { point: previous, commits, .. } = &**self.committed.last().unwrap();
+        let version = Version::new(timeline, previous.version.position);
+        let record = Record { writer_epoch, previous: *previous, version, unix_time_us, body: RecordBody::Fork };
+        let proposal = Proposal { point: record.compute_point(), record, parts: Vec::new(), commits: commits.clone() };
+        self.proposals.insert(proposal.point.hash, proposal.into());
+    }
+
     /// Builds a record after `previous`: a fork to `fork`, or else random commits.
     pub fn propose_record(
         &mut self,

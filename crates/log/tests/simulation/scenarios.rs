@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use livejoin_cluster::Node;
+use livejoin_cluster::{Environment, Node};
 use livejoin_log::{Disk, LogError, MemoryDisk};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::{FeedStart, LoadOutcome};
@@ -73,7 +73,14 @@ fn rebuild_two_erased_voters_from_the_third() {
     let mut cluster = start_loaded_cluster(1, 3);
     cluster.verify_convergence();
     cluster.stop_writers();
+    cluster.hosts[..2].iter_mut().for_each(|host| host.config.accepts_data_loss = true);
     (0..2).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
+    let (head, epoch) = (cluster.model.get_head(), cluster.list_statuses()[2]["writer_epoch"].as_u64().unwrap());
+    for _ in 0..3000 {
+        let next_step_time_us = cluster.network.get_endpoint(0).get_unix_time_us() + 1000;
+        cluster.model.allow_leader_fork(epoch + 1, head.version.timeline + 1000, next_step_time_us);
+        cluster.run_for(1);
+    }
     cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
     cluster.verify_convergence();
 }
@@ -211,6 +218,22 @@ fn delay_commits_only_until_a_second_replica_of_each_shard_has_caught_up() {
     propose_large_records(&mut cluster);
     cluster.wait_for_commits(20);
     cluster.start_server(4).unwrap();
+    cluster.verify_convergence();
+}
+
+#[test]
+fn rejoin_after_a_restart_with_a_full_buffer_of_parts() {
+    const BUFFERED_BYTES_MAX: usize = 100_000;
+    let mut cluster = Cluster::start_with_config(1, 3, |config| config.buffered_bytes_max = BUFFERED_BYTES_MAX);
+    cluster.writers.iter_mut().for_each(|writer| writer.inline_probability = 0.0);
+    cluster.wait_for_commits(20);
+    let index = (cluster.find_leader().unwrap() + 1) % 3;
+    cluster.network.block_directions((0..3).map(|peer| (peer, index)));
+    cluster.run_until(|cluster| cluster.hosts[index].metrics.buffered_bytes.get() >= BUFFERED_BYTES_MAX as i64);
+    cluster.wait_for_commits(20);
+    cluster.crash_server(index);
+    cluster.network.heal_partitions();
+    cluster.start_server(index).unwrap();
     cluster.verify_convergence();
 }
 
