@@ -18,6 +18,7 @@ struct DiskState {
     files: BTreeMap<String, Vec<u8>>,
     jobs: Vec<Job>,
     is_full: bool,
+    capacity_bytes: Option<usize>,
     power_loss: Option<PowerLoss>,
     limits: Option<DiskLimits>,
     /// The bytes that the latest job has read or written.
@@ -95,8 +96,13 @@ impl MemoryDisk {
         self.lock_state().is_full = is_full;
     }
 
+    /// A write that would make the files exceed `capacity_bytes` fails as on a full disk.
+    pub fn set_capacity(&self, capacity_bytes: Option<usize>) {
+        self.lock_state().capacity_bytes = capacity_bytes;
+    }
+
     pub fn get_used_bytes(&self) -> usize {
-        self.lock_state().files.values().map(Vec::len).sum()
+        self.lock_state().get_used_bytes()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, DiskState> {
@@ -111,8 +117,24 @@ impl DiskState {
         Ok(())
     }
 
-    fn check_write(&mut self) -> io::Result<()> {
-        if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { self.check_power() }
+    fn get_used_bytes(&self) -> usize {
+        self.files.values().map(Vec::len).sum()
+    }
+
+    fn get_free_bytes(&self) -> usize {
+        match self.capacity_bytes {
+            _ if self.is_full => 0,
+            Some(capacity_bytes) => capacity_bytes.saturating_sub(self.get_used_bytes()),
+            None => usize::MAX,
+        }
+    }
+
+    fn check_write(&mut self, added_bytes: usize) -> io::Result<()> {
+        if self.is_full || added_bytes > self.get_free_bytes() {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            self.check_power()
+        }
     }
 }
 
@@ -136,7 +158,7 @@ impl FileSystem for MemoryDisk {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        Ok(if self.lock_state().is_full { 0 } else { u64::MAX })
+        Ok(self.lock_state().get_free_bytes() as u64)
     }
 
     fn read_file(&self, name: &str, offset: u64, length: u64) -> io::Result<Vec<u8>> {
@@ -149,8 +171,9 @@ impl FileSystem for MemoryDisk {
 
     fn write_file(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         let mut state = self.lock_state();
-        state.check_write()?;
-        state.transferred_bytes += slices.iter().map(|slice| slice.len()).sum::<usize>();
+        let byte_count = slices.iter().map(|slice| slice.len()).sum();
+        state.check_write(byte_count)?;
+        state.transferred_bytes += byte_count;
         state.files.insert(name.to_owned(), slices.concat());
         Ok(())
     }
@@ -158,7 +181,8 @@ impl FileSystem for MemoryDisk {
     fn write_range(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.lock_state();
         state.transferred_bytes += bytes.len();
-        let result = state.check_write();
+        let file_bytes = state.files.get(name).map_or(0, Vec::len);
+        let result = state.check_write((offset as usize + bytes.len()).saturating_sub(file_bytes));
         let fraction = if result.is_ok() { 1.0 } else { state.power_loss.map_or(0.5, |loss| loss.torn_fraction) };
         let length = (bytes.len() as f64 * fraction) as usize;
         let (file, range) =

@@ -98,6 +98,11 @@ impl LogConfig {
         self.flush_bytes as u64 / 4
     }
 
+    /// Returns the free disk space that commits leave for the journal's other events and for compaction.
+    pub(crate) fn get_reserved_disk_bytes(&self) -> u64 {
+        self.flush_bytes as u64 * 3 / 2
+    }
+
     /// Returns the uncompressed size at which a block ends. A block is always read whole.
     pub(crate) fn get_block_bytes(&self) -> usize {
         self.flush_bytes / 16

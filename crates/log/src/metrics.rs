@@ -37,6 +37,7 @@ define_metrics! {
     missing_parts: Gauge = "Parts that applied records name and this replica lacks",
     shard_gaps: Gauge = "Ranges of records for which a shard or a stream must be copied from a peer",
     buffered_bytes: Gauge = "Bytes of parts that are in memory and not yet in a data file",
+    available_disk_bytes: Gauge = "Free disk space that further commits may use",
     data_file_bytes: Gauge = "Size of all data files",
     live_bytes: Gauge = "Bytes of data files that compaction has not superseded",
     takeovers: Counter = "Elections started because a writer found the leader slow or unreachable",

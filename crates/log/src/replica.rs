@@ -7,6 +7,7 @@ use livejoin_protocol::replication::{Gap, RepairProgress, VoterRegistry};
 use livejoin_protocol::writer::PartHolder;
 
 use crate::consensus::{Confirmations, Consensus, DurableHead, Peers, RecordLog, ReplicatedState, Waiter};
+use crate::service::Admission;
 use crate::storage::{Event, JobError, Sequence, Storage};
 use crate::{LogConfig, LogError, LogMetrics};
 
@@ -19,6 +20,7 @@ pub struct Replica {
     pub storage: Storage,
     pub consensus: Consensus,
     pub peers: Peers,
+    pub admission: Admission,
     pub confirmations: Confirmations,
     /// Present on a learner.
     pub durable_head: Option<DurableHead>,

@@ -13,11 +13,14 @@ use livejoin_protocol::writer::WriterResponse;
 use rand::Rng;
 
 use crate::consensus::{
-    Command, Confirmations, Consensus, DurableHead, Peers, Recovery, TICK_INTERVAL, Waiter, answer_report_request,
+    CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, Recovery, TICK_INTERVAL, Waiter,
+    answer_report_request,
 };
 use crate::replica::Replica;
-use crate::service::{CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers};
-use crate::storage::open_storage;
+use crate::service::{
+    Admission, CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers,
+};
+use crate::storage::{Event, open_storage};
 use crate::{Disk, LogConfig, LogError, LogMetrics};
 
 pub struct LogServer {
@@ -38,6 +41,8 @@ pub struct LogServer {
     is_in_contact: bool,
     /// The ticks for which a draining server still tries to hand over its leadership.
     drain_tick_count: Option<u32>,
+    /// Whether a draining voter has journaled its `CleanStop`. It then handles no input and sends nothing.
+    is_stopped: bool,
     failure: Option<LogError>,
 }
 
@@ -57,6 +62,8 @@ impl LogServer {
         let (storage, log) = open_storage(Box::new(disk), &config, &metrics, incarnation)?;
         let durable_head = (!config.is_voter()).then(|| DurableHead::new(log.get_state().head.index));
         let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
+        let admission = Admission::new(&config);
+        let recovery = Recovery::new(&storage, &config);
         let confirmations = Confirmations::new(incarnation);
         Ok(Self {
             replica: Replica {
@@ -65,13 +72,14 @@ impl LogServer {
                 storage,
                 consensus,
                 peers,
+                admission,
                 confirmations,
                 durable_head,
                 is_registered: false,
                 attestations: Default::default(),
                 rejected_links: Vec::new(),
             },
-            recovery: Some(Recovery::default()),
+            recovery: Some(recovery),
             writers: Writers::new(LogId(random.random())),
             feeds: Feeds::default(),
             reads: Reads::default(),
@@ -82,6 +90,7 @@ impl LogServer {
             next_tick_at: None,
             is_in_contact: false,
             drain_tick_count: None,
+            is_stopped: false,
             failure: None,
         })
     }
@@ -175,7 +184,9 @@ impl LogServer {
                     replica.merge_registry(registry);
                 }
                 let (progress, incarnation) = (replica.get_repair_progress(), replica.peers.own_incarnation);
-                environment.send_message(link, ReplicationMessage::Pong { progress, incarnation }.into());
+                let available_bytes = replica.storage.get_available_bytes();
+                environment
+                    .send_message(link, ReplicationMessage::Pong { progress, incarnation, available_bytes }.into());
             }
             ReplicationMessage::Raft { .. } | ReplicationMessage::EntryDurable(_)
                 if replica.peers.get_incarnation(sender).is_none() => {}
@@ -221,7 +232,8 @@ impl LogServer {
     fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
         let Self { replica, recovery, repair, .. } = self;
         match response {
-            ReplicationMessage::Pong { progress, incarnation } => {
+            ReplicationMessage::Pong { progress, incarnation, available_bytes } => {
+                replica.admission.handle_report(sender, available_bytes);
                 replica.peers.set_progress(sender, progress);
                 replica.peers.set_answering_incarnation(sender, incarnation);
             }
@@ -255,6 +267,11 @@ impl LogServer {
             return Err(LogError::Superseded { server_index: replica.config.server_index });
         }
         let has_compacted = replica.storage.finish_jobs(replica.consensus.get_log_mut(), now)?;
+        if self.is_stopped {
+            replica.storage.start_final_write(now);
+            return Ok(false);
+        }
+        replica.admission.update_estimates(replica.storage.get_available_bytes(), &replica.peers, &replica.config);
         if is_tick {
             self.handle_tick(environment);
         }
@@ -267,6 +284,14 @@ impl LogServer {
         }
         self.writers.acknowledge_parts(environment, &self.replica);
         self.run_consensus(environment)?;
+        if self.has_handed_over()
+            && let Some(clean_stop) = self.plan_clean_stop()
+        {
+            self.replica.record_event(Event::Stopped(clean_stop));
+            self.replica.storage.start_final_write(now);
+            self.is_stopped = true;
+            return Ok(false);
+        }
 
         let Self { replica, feeds, reads, repair, .. } = self;
         let has_work = feeds.send_batches(environment, replica, is_tick) | reads.poll(environment, replica)?;
@@ -289,6 +314,18 @@ impl LogServer {
         Ok(has_work || self.deferred_committed_index.is_some() || self.replica.consensus.has_work())
     }
 
+    fn has_handed_over(&self) -> bool {
+        self.drain_tick_count.is_some_and(|tick_count| tick_count == 0 || !self.is_leader())
+    }
+
+    /// Returns `None` unless this server is a voter that has joined, and another voter answers it.
+    fn plan_clean_stop(&self) -> Option<CleanStop> {
+        let Replica { config, storage, peers, .. } = &self.replica;
+        let witness_index = (0..config.get_voter_count()).find(|index| peers.get_live_link(*index).is_some())?;
+        (config.is_voter() && self.recovery.is_none())
+            .then(|| CleanStop { process: storage.registry.processes[config.server_index], witness_index })
+    }
+
     fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let Self { replica, writers, .. } = self;
         replica.maintain_links(environment);
@@ -297,6 +334,7 @@ impl LogServer {
         replica.persist_deferred_entries();
         replica.trim_entries();
         self.repair.handle_tick(replica);
+        writers.request_dropped_parts(replica);
         writers.update_leadership(environment, replica);
         let horizon =
             self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());
@@ -399,6 +437,7 @@ impl LogServer {
         metrics.readers.set(self.feeds.get_reader_count() as i64);
         metrics.missing_parts.set(storage.parts.get_missing_count() as i64);
         metrics.shard_gaps.set(storage.parts.get_gaps().len() as i64);
+        metrics.available_disk_bytes.set(storage.get_available_bytes().try_into().unwrap_or(i64::MAX));
         metrics.buffered_bytes.set(storage.get_buffered_bytes() as i64);
     }
 }
@@ -406,7 +445,7 @@ impl LogServer {
 impl Node for LogServer {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
-            _ if self.failure.is_some() => environment.close_link(link),
+            _ if self.failure.is_some() || self.is_stopped => environment.close_link(link),
             Message::WriterRequest(request) => {
                 self.writers.handle_request(environment, &mut self.replica, link, request)
             }
@@ -462,7 +501,11 @@ impl Node for LogServer {
     }
 
     fn is_drained(&self) -> bool {
-        !self.is_leader() || self.drain_tick_count == Some(0)
+        let journal = &self.replica.storage.journal;
+        if self.is_stopped {
+            return journal.durable_sequence == journal.queued_sequence;
+        }
+        self.has_handed_over() && self.plan_clean_stop().is_none()
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {
@@ -487,6 +530,7 @@ impl Node for LogServer {
             "reader_count": self.feeds.get_reader_count(),
             "missing_part_count": storage.parts.get_missing_count(),
             "shard_gap_count": storage.parts.get_gaps().len(),
+            "is_out_of_disk_space": self.replica.admission.is_refusing_commits(),
             "data_file_bytes": metrics.data_file_bytes.get(),
         })
     }

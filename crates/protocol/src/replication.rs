@@ -24,6 +24,8 @@ pub enum ReplicationMessage {
     Pong {
         progress: RepairProgress,
         incarnation: u64,
+        /// The disk space that further commits may use.
+        available_bytes: u64,
     },
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.
@@ -122,6 +124,8 @@ pub struct ServerReport {
     pub timeline: u32,
     /// Absent while a change of it is not yet durable.
     pub registry: Option<VoterRegistry>,
+    /// By server index: the process that the registered one has replaced on this server. Absent during its recovery.
+    pub predecessors: Option<[VoterProcess; REPLICA_COUNT]>,
 }
 
 /// One start of a voter. Of two processes with one server index, the greater supersedes the other.

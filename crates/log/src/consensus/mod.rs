@@ -8,6 +8,7 @@
 //! write of parts, or that of the next tick.
 
 mod acknowledgements;
+mod clean_stop;
 mod confirmations;
 mod durable_head;
 mod election_timer;
@@ -25,6 +26,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use acknowledgements::AcknowledgementFilter;
+pub use clean_stop::CleanStop;
 use confirmations::raise_read_indexes;
 pub use confirmations::{Confirmations, Waiter};
 pub use durable_head::DurableHead;

@@ -16,6 +16,8 @@
 //! from a third that may lag. A damaged voter also gives no report, so that empty ones create no new log. If the operator
 //! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter.
 //!
+//! After a `CleanStop`, the reports of one peer can suffice.
+//!
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,9 +26,9 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport, VoterProcess};
 
 use super::snapshot::{decode_snapshot, encode_snapshot};
-use super::{MESSAGE_BYTES_MAX, Vote, get_node_id};
+use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
 use crate::replica::Replica;
-use crate::storage::{Event, Sequence};
+use crate::storage::{Event, Sequence, Storage};
 use crate::{LogConfig, LogError};
 
 /// While a log is created, a report of the term 0 can be outdated. So an empty peer is a conflict only after this many ticks.
@@ -51,7 +53,7 @@ pub struct Recovery {
     copy_link: Option<LinkId>,
     /// The newest journal event that recovery caused.
     sequence: Sequence,
-    has_demanded_fork: bool,
+    clean_stop: Option<CleanStop>,
     is_confirmed_by_leader: bool,
     /// Why the server cannot proceed without an operator.
     conflict: Option<String>,
@@ -76,6 +78,7 @@ pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> Repli
         is_leader: replica.consensus.is_leader(),
         timeline: log.get_state().head.version.timeline,
         registry: replica.storage.get_durable_registry(),
+        predecessors: replica.consensus.is_started().then_some(replica.storage.predecessors),
     };
     ReplicationMessage::Report { report: report.into(), catch_up }
 }
@@ -91,6 +94,11 @@ fn prepare_directory(replica: &mut Replica) -> bool {
 }
 
 impl Recovery {
+    pub fn new(storage: &Storage, config: &LogConfig) -> Self {
+        let needs_all_voters = config.accepts_data_loss || storage.quarantine.is_rebuilding();
+        Self { clean_stop: storage.clean_stop.filter(|_| !needs_all_voters), ..Self::default() }
+    }
+
     /// Called at each tick.
     pub fn request_reports(&mut self, environment: &mut dyn Environment, replica: &Replica) {
         self.blocked_tick_count = if self.may_lose_commits(replica) { self.blocked_tick_count + 1 } else { 0 };
@@ -180,7 +188,7 @@ impl Recovery {
             }
             return Ok(self.is_confirmed_by_leader && prepare_directory(replica));
         }
-        let has_all_reports = list_other_voters(&replica.config).all(|index| self.reports.contains_key(&index));
+        let has_all_reports = self.process.is_some() || self.list_awaited_voters(&replica.config).next().is_none();
         if !(has_all_reports
             && self.check_data_loss(replica)
             && prepare_directory(replica)
@@ -235,14 +243,12 @@ impl Recovery {
             .filter_map(|report| report.registry)
             .for_each(|registry| replica.merge_registry(registry));
         let mut registry = replica.storage.registry;
-        let needs_fork = !self.has_demanded_fork && self.may_lose_commits(replica);
-        if needs_fork {
+        if self.process.is_none() && replica.config.accepts_data_loss {
             let own_timeline = replica.get_state().head.version.timeline;
             let timeline = self.reports.values().map(|report| report.timeline).fold(own_timeline, u32::max);
             registry.lost_timeline = timeline + SKIPPED_TIMELINE_COUNT;
-            self.has_demanded_fork = true;
         }
-        if needs_fork || replica.is_superseded() {
+        if replica.is_superseded() {
             let generation = registry.processes[server_index].generation + 1;
             registry.processes[server_index] = *self.process.insert(VoterProcess { generation, incarnation });
             replica.is_registered = false;
@@ -299,7 +305,12 @@ impl Recovery {
 
     fn list_awaited_voters(&self, config: &LogConfig) -> impl Iterator<Item = usize> {
         let is_valid = move |report| self.process.is_none() || self.has_registered_process(report, config);
-        list_other_voters(config).filter(move |index| !self.reports.get(index).is_some_and(is_valid))
+        let is_directory_current = self.clean_stop.is_some_and(|stop| {
+            let report = self.reports.get(&stop.witness_index);
+            report.is_some_and(|report| stop.is_confirmed(report, config.server_index, self.process))
+        });
+        list_other_voters(config)
+            .filter(move |index| !is_directory_current && !self.reports.get(index).is_some_and(is_valid))
     }
 
     pub fn get_status(&self, config: &LogConfig) -> serde_json::Value {

@@ -158,7 +158,8 @@ impl Leader {
             return Some(WriterResponse::Refused { record_index, cause });
         }
         let is_full = replica.is_replication_behind() || (parts.is_some() && !replica.storage.can_lead_inline_parts());
-        if is_full || !self.propose_entry(replica, &Command::Append(record), parts) {
+        let lacks_space = replica.admission.is_refusing_commits() && record.body != RecordBody::Fork;
+        if is_full || lacks_space || !self.propose_entry(replica, &Command::Append(record), parts) {
             return Some(RETRY_RESPONSE);
         }
         let entry_index = replica.consensus.get_last_index();

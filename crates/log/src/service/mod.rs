@@ -1,5 +1,6 @@
 //! What a log server does for writers, readers and peers, on top of its `Replica`.
 
+mod admission;
 mod copy_task;
 mod early_records;
 mod feeds;
@@ -14,6 +15,7 @@ mod retention;
 mod subscriptions;
 mod writers;
 
+pub use admission::Admission;
 pub use copy_task::CopyTask;
 pub use early_records::PartReport;
 pub use feeds::Feeds;

@@ -35,6 +35,8 @@ struct WriterLink {
     is_appending: bool,
     /// The proposed epoch that it waits for.
     awaited_epoch: Option<u64>,
+    /// The size of the first batch of parts that did not fit on the disk. It and all later ones were dropped.
+    dropped_bytes: Option<usize>,
 }
 
 struct StoredBatch {
@@ -233,6 +235,12 @@ impl Writers {
         if replica.storage.is_full() || self.unsent_acknowledgements.len() >= UNSENT_ACKNOWLEDGEMENT_COUNT_MAX {
             return replica.reject_link(link, "the buffer for parts is full");
         }
+        let byte_count = batches.iter().map(PartBatch::get_byte_count).sum();
+        let dropped_bytes = &mut self.links.entry(link).or_default().dropped_bytes;
+        if dropped_bytes.is_some() || !replica.storage.has_space_for_parts(byte_count) {
+            dropped_bytes.get_or_insert(byte_count);
+            return;
+        }
         let record_index = batches.first().map(PartBatch::get_record_index);
         let record_index = record_index.filter(|index| batches.iter().all(|batch| batch.get_record_index() == *index));
         for batch in batches {
@@ -241,6 +249,15 @@ impl Writers {
         }
         let batch = StoredBatch { id: batch_id, content: record_index.map(|index| (index, digest)) };
         self.unsent_acknowledgements.push_back((replica.storage.journal.queued_sequence, link, batch));
+    }
+
+    /// Closes the links whose dropped parts would now fit, since a writer sends parts again only on a new link.
+    pub fn request_dropped_parts(&self, replica: &mut Replica) {
+        for (link, writer) in &self.links {
+            if writer.dropped_bytes.is_some_and(|byte_count| replica.storage.has_space_for_parts(byte_count)) {
+                replica.reject_link(*link, "its parts were dropped while the disk was full");
+            }
+        }
     }
 
     fn add_early_record(&mut self, replica: &Replica, link: LinkId, record: Record) {

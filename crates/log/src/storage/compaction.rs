@@ -14,6 +14,7 @@ use super::Storage;
 use super::block_index::{FileUsage, StreamBlocks};
 use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
 use super::merge::{Merge, MergeOutput, MergeTarget};
+use super::space::measure_free_bytes;
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
 
@@ -37,10 +38,18 @@ pub struct CompactionOutput {
     pub dense_streams: Vec<(StreamId, u64)>,
     /// The rest of a merge that needs another job.
     pub continuation: Option<Compaction>,
+    /// Whether the compaction was abandoned because its next file did not fit.
+    pub is_out_of_space: bool,
 }
 
 impl Compaction {
-    pub fn run(self, file_system: &dyn FileSystem, file_number: u64) -> Result<CompactionOutput, JobError> {
+    /// Writes nothing that would leave less than `reserved_bytes` free.
+    pub fn run(
+        self,
+        file_system: &dyn FileSystem,
+        file_number: u64,
+        reserved_bytes: u64,
+    ) -> Result<CompactionOutput, JobError> {
         let (builder, output) = match self {
             Self::Merge(mut merge) => {
                 let MergeOutput { builder, dense_streams } = merge.run_job(file_system)?;
@@ -53,6 +62,9 @@ impl Compaction {
                 (builder, CompactionOutput { replaced_numbers: file_numbers, ..CompactionOutput::default() })
             }
         };
+        if !builder.is_empty() && measure_free_bytes(file_system)? < builder.get_block_bytes() + reserved_bytes {
+            return Ok(CompactionOutput { is_out_of_space: true, ..CompactionOutput::default() });
+        }
         let file = (!builder.is_empty()).then(|| builder.write_file(file_system, file_number)).transpose()?;
         Ok(CompactionOutput { file, ..output })
     }
@@ -118,6 +130,9 @@ impl Storage {
         files.sort_by_key(|(_, usage)| (!usage.is_damaged, usage.live_bytes * 1024 / usage.block_bytes));
         let (mut blocks, mut file_numbers, mut input_bytes) = (Vec::new(), Vec::new(), 0);
         for (&number, usage) in files.into_iter().take(RELOCATED_FILE_COUNT_MAX) {
+            if input_bytes + usage.live_bytes + self.get_flush_reserve_bytes() > self.space.free_bytes {
+                break;
+            }
             blocks.extend(self.blocks.list_live_blocks(number).cloned());
             file_numbers.push(number);
             input_bytes += usage.live_bytes;

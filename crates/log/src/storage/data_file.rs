@@ -247,6 +247,10 @@ impl DataFileBuilder {
         self.headers.is_empty()
     }
 
+    pub fn get_block_bytes(&self) -> u64 {
+        self.headers.iter().map(|header| header.stored_bytes).sum()
+    }
+
     pub fn add_block(&mut self, stream: StreamId, content: BlockContent, counts: ChangeCounts, bytes: &[u8]) {
         let mut stored = lz4_flex::block::compress_prepend_size(bytes);
         stored.shrink_to_fit();

@@ -19,8 +19,9 @@ use super::checkpoint::{format_file_name, list_numbered_files};
 use super::format_2::ShardGap;
 use super::frame::encode_frame_into;
 use super::parts::count_part_bytes;
+use super::space::measure_free_bytes;
 use super::watermark::{JournalPosition, Watermark};
-use crate::consensus::{EntryRange, StateSnapshot, Vote};
+use crate::consensus::{CleanStop, EntryRange, StateSnapshot, Vote};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
@@ -60,6 +61,8 @@ pub enum Event {
     /// Parts as a writer has sent them.
     PartBatch(PartBatch),
     Registry(VoterRegistry),
+    /// The last event of a process.
+    Stopped(CleanStop),
 }
 
 pub fn format_journal_file_name(number: u64) -> String {
@@ -78,6 +81,13 @@ pub fn recycle_journal_files(file_system: &dyn FileSystem, first_number: u64) ->
     obsolete_files.try_for_each(|(_, name)| {
         file_system.rename_file(name, SPARE_FILE_NAME).map_err(LogError::wrap_io("rename", name))
     })
+}
+
+pub fn remove_spare_file(file_system: &dyn FileSystem) -> Result<(), LogError> {
+    match file_system.remove_file(SPARE_FILE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(LogError::wrap_io("remove", SPARE_FILE_NAME)),
+    }
 }
 
 fn write_frame(file_system: &dyn FileSystem, name: &str, offset: usize, frame: &[u8]) -> io::Result<()> {
@@ -123,6 +133,7 @@ struct CompletedWrite {
     file_number: u64,
     frame: Vec<u8>,
     watermark: Watermark,
+    free_bytes: u64,
 }
 
 impl Journal {
@@ -180,20 +191,20 @@ impl Journal {
         self.queued_events.push(Event::Applied(entry_index));
     }
 
-    pub fn finish_write(&mut self, now: Instant, metrics: &LogMetrics) -> Result<(), LogError> {
-        if let Some(write) = JobHandle::take_result(&mut self.write).transpose()? {
-            self.durable_sequence = write.sequence;
-            self.watermark = write.watermark;
-            if write.file_number == self.file_number {
-                self.written_bytes += write.frame.len();
-                self.file_offset += write.frame.len();
-            }
-            metrics.journal_written_bytes.inc_by(write.frame.len() as u64);
-            self.frame = Some(write.frame).filter(|it| it.capacity() <= RETAINED_FRAME_BYTES_MAX).unwrap_or_default();
-            self.last_write_duration = now - self.write_started_at.take().expect("the write was in flight");
-            metrics.journal_write_seconds.observe(self.last_write_duration.as_secs_f64());
+    /// Returns the disk's free bytes if a write has completed.
+    pub fn finish_write(&mut self, now: Instant, metrics: &LogMetrics) -> Result<Option<u64>, LogError> {
+        let Some(write) = JobHandle::take_result(&mut self.write).transpose()? else { return Ok(None) };
+        self.durable_sequence = write.sequence;
+        self.watermark = write.watermark;
+        if write.file_number == self.file_number {
+            self.written_bytes += write.frame.len();
+            self.file_offset += write.frame.len();
         }
-        Ok(())
+        metrics.journal_written_bytes.inc_by(write.frame.len() as u64);
+        self.frame = Some(write.frame).filter(|it| it.capacity() <= RETAINED_FRAME_BYTES_MAX).unwrap_or_default();
+        self.last_write_duration = now - self.write_started_at.take().expect("the write was in flight");
+        metrics.journal_write_seconds.observe(self.last_write_duration.as_secs_f64());
+        Ok(Some(write.free_bytes))
     }
 
     /// Returns the duration of the last write, or that of the write in flight once it is longer.
@@ -223,7 +234,7 @@ impl Journal {
                 let end = JournalPosition { file_number, offset: offset + frame.len() };
                 watermark = watermark.write_successor(file_system, end, salt)?;
             }
-            Ok(CompletedWrite { sequence, file_number, frame, watermark })
+            Ok(CompletedWrite { sequence, file_number, frame, watermark, free_bytes: measure_free_bytes(file_system)? })
         }));
     }
 

@@ -21,6 +21,7 @@ mod replay;
 mod scans;
 mod scratch;
 mod scrubber;
+mod space;
 mod watermark;
 
 use std::sync::Arc;
@@ -37,21 +38,23 @@ use identity::Identity;
 use journal::Journal;
 pub use journal::{Event, Sequence};
 use livejoin_data::StreamId;
-use livejoin_protocol::record::{LogId, PartId};
-use livejoin_protocol::replication::{Gap, VoterRegistry};
+use livejoin_protocol::record::{LogId, PartId, REPLICA_COUNT};
+use livejoin_protocol::replication::{Gap, VoterProcess, VoterRegistry};
 pub use parts::{PartStore, get_first_id_after};
 use quarantine::{Quarantine, release_quarantined_files};
 pub use replay::open_storage;
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
 use scrubber::{Damage, Scrubber};
+use space::{DiskSpace, measure_free_bytes};
 
-use crate::consensus::{RecordLog, ReplicatedState, decode_inline_parts};
+use crate::consensus::{CleanStop, RecordLog, ReplicatedState, decode_inline_parts};
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
 /// With this many gaps, as after the loss of a whole file, a lost block opens one over its shard instead of its stream.
 const GAP_COUNT_MAX: usize = 1024;
+const MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Storage {
     disk: Box<dyn Disk>,
@@ -61,7 +64,11 @@ pub struct Storage {
     pub parts: PartStore,
     pub quarantine: Quarantine,
     pub identity: Option<Identity>,
+    /// The newest in the journal at the start.
+    pub clean_stop: Option<CleanStop>,
     pub registry: VoterRegistry,
+    /// The processes that those of `registry` have replaced since the start.
+    pub predecessors: [VoterProcess; REPLICA_COUNT],
     /// The journal event of the newest change of `registry`.
     registry_sequence: Sequence,
     blocks: BlockIndex,
@@ -80,6 +87,11 @@ pub struct Storage {
     flush_behind_since: Option<Instant>,
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
     merge_candidates: MergeCandidates,
+    /// When to try the merges again that ran out of space.
+    merge_retry_at: Option<Instant>,
+    space: DiskSpace,
+    /// The size of the parts of a flush in progress.
+    flushing_bytes: usize,
     /// Files to delete once their removal is durable and no job reads them.
     dead_files: Vec<(Sequence, Arc<u64>)>,
     scrubber: Scrubber,
@@ -113,7 +125,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         Event::GapClosed(gap) => parts.close_gap(gap, config),
         Event::ShardGapOpened(gap) => apply_event(log, parts, config, Event::GapOpened(gap.into())),
         Event::ShardGapClosed(gap) => apply_event(log, parts, config, Event::GapClosed(gap.into())),
-        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded | Event::Registry(_) => {}
+        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded | Event::Registry(_) | Event::Stopped(_) => {}
     }
 }
 
@@ -136,8 +148,10 @@ impl Storage {
         parts: PartStore,
         blocks: BlockIndex,
         next_file_number: u64,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, LogError> {
+        let mut space = DiskSpace::default();
+        space.free_bytes = measure_free_bytes(disk.get_file_system())?;
+        Ok(Self {
             disk,
             config: config.clone(),
             metrics: metrics.clone(),
@@ -147,6 +161,8 @@ impl Storage {
             identity: None,
             registry: VoterRegistry::default(),
             registry_sequence: 0,
+            clean_stop: None,
+            predecessors: Default::default(),
             blocks,
             next_file_number,
             incarnation: 0,
@@ -158,10 +174,13 @@ impl Storage {
             flush_behind_since: None,
             compaction: None,
             merge_candidates: MergeCandidates::new(),
+            merge_retry_at: None,
+            space,
+            flushing_bytes: 0,
             dead_files: Vec::new(),
             scrubber: Scrubber::default(),
             new_damage: Vec::new(),
-        }
+        })
     }
 
     /// Applies `event` and queues it for the journal.
@@ -178,6 +197,9 @@ impl Storage {
 
     pub fn merge_registry(&mut self, other: VoterRegistry) {
         let registry = self.registry.merge_registry(other);
+        for index in (0..REPLICA_COUNT).filter(|index| registry.processes[*index] != self.registry.processes[*index]) {
+            self.predecessors[index] = self.registry.processes[index];
+        }
         if std::mem::replace(&mut self.registry, registry) != registry {
             self.journal.append_event(Event::Registry(registry));
             self.registry_sequence = self.journal.queued_sequence;
@@ -202,6 +224,23 @@ impl Storage {
 
     pub fn is_full(&self) -> bool {
         self.get_buffered_bytes() >= self.config.buffered_bytes_max
+    }
+
+    /// Returns the disk space that compaction must leave free, so that the buffered parts can be flushed.
+    fn get_flush_reserve_bytes(&self) -> u64 {
+        (self.get_buffered_bytes() + self.flushing_bytes) as u64 + self.config.get_job_bytes()
+    }
+
+    /// Returns the disk space that further commits may use.
+    pub fn get_available_bytes(&self) -> u64 {
+        let unflushed_bytes = (self.get_buffered_bytes() + self.flushing_bytes) as u64;
+        self.space.free_bytes.saturating_sub(unflushed_bytes + self.config.get_reserved_disk_bytes())
+    }
+
+    /// Returns whether `byte_count` bytes of parts fit into the journal and a data file. Some space must remain available,
+    /// since only a later record can release them.
+    pub fn has_space_for_parts(&self, byte_count: usize) -> bool {
+        self.get_available_bytes() >= 2 * byte_count as u64 + self.config.get_job_bytes()
     }
 
     /// Returns whether parts arrive faster than they are flushed, so that acknowledgements should wait.
@@ -364,24 +403,36 @@ impl Storage {
     /// Takes the results of completed jobs. Returns whether a compaction was among them.
     pub fn finish_jobs(&mut self, log: &mut RecordLog, now: Instant) -> Result<bool, LogError> {
         self.quarantine.finish_renaming()?;
-        self.journal.finish_write(now, &self.metrics)?;
+        self.space.finish_probe()?;
+        self.space.free_bytes = self.journal.finish_write(now, &self.metrics)?.unwrap_or(self.space.free_bytes);
         if let Some(file) = JobHandle::take_result(&mut self.flush).transpose()? {
             self.metrics.flushed_bytes.inc_by(file.get_size_bytes());
             self.parts.mark_frozen_flushed();
+            self.flushing_bytes = 0;
             self.blocks.add_file(&file);
             self.update_file_list(None);
         }
+        if self.merge_retry_at.take_if(|time| *time <= now).is_some() {
+            self.merge_candidates.extend(self.blocks.streams.keys());
+        }
         self.flush_behind_since = self.is_flush_behind().then(|| self.flush_behind_since.unwrap_or(now));
         match JobHandle::take_result(&mut self.compaction) {
-            Some(Ok(output)) => self.apply_compaction(output),
+            Some(Ok(output)) => self.apply_compaction(output, now),
             Some(Err(failure)) => self.handle_job_error(log, failure)?,
             None => return Ok(false),
         }
         Ok(true)
     }
 
-    fn apply_compaction(&mut self, output: CompactionOutput) {
-        let CompactionOutput { file, replaced_numbers, dense_streams, continuation } = output;
+    fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
+        let CompactionOutput { file, replaced_numbers, dense_streams, continuation, is_out_of_space } = output;
+        if is_out_of_space && self.merge_retry_at.is_none() {
+            tracing::warn!(
+                free_bytes = self.space.free_bytes,
+                "postponing a compaction whose output does not fit on the disk"
+            );
+            self.merge_retry_at = Some(now + MERGE_RETRY_INTERVAL);
+        }
         self.metrics.compaction_jobs.inc();
         for (stream, dense_bytes) in dense_streams {
             self.blocks.streams.entry(stream).and_modify(|blocks| blocks.dense_bytes = dense_bytes);
@@ -406,13 +457,36 @@ impl Storage {
             self.flush = Some(self.submit_job(Lane::Maintenance, |file_system| flush.run(file_system)));
         }
         // A checkpoint repeats the pending parts, so they do not count toward the next one.
-        let is_flush_due = self.journal.written_bytes >= self.next_flush_bytes + self.parts.get_pending_bytes();
-        let can_flush = self.prepared_flush.is_none() && self.flush.is_none();
+        let journal_bytes = self.journal.written_bytes.saturating_sub(self.parts.get_pending_bytes());
+        let can_flush = self.prepared_flush.is_none()
+            && self.flush.is_none()
+            && self.space.free_bytes >= self.get_flush_reserve_bytes();
+        let mut is_flush_due = journal_bytes >= self.next_flush_bytes;
+        let is_space_low = !self.has_space_for_parts(self.config.flush_bytes / 2);
+        if is_space_low {
+            self.space.start_probe(&*self.disk, now);
+        }
+        // Only flushed parts can be merged or leave memory, and no commit may come to cause the write that starts a flush.
+        let is_flush_urgent = self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes
+            || (is_space_low && journal_bytes >= self.config.flush_bytes / 8);
+        if is_flush_urgent && can_flush {
+            is_flush_due = true;
+            if self.journal.queued_sequence == durable_sequence {
+                self.journal.append_event(Event::FilesChanged { added: None, removed: Vec::new() });
+            }
+        }
         if self.journal.is_write_due() && is_flush_due && can_flush {
             self.next_flush_bytes = self.config.flush_bytes;
             let journal_number = self.journal.start_last_write(&*self.disk, now);
             self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log, journal_number)));
         } else if self.journal.is_write_due() {
+            self.journal.start_write(&*self.disk, now);
+        }
+    }
+
+    /// Writes the queued events of a stopping server. It starts no flush, whose checkpoint would omit `Event::Stopped`.
+    pub fn start_final_write(&mut self, now: Instant) {
+        if self.journal.is_write_due() {
             self.journal.start_write(&*self.disk, now);
         }
     }
@@ -430,6 +504,7 @@ impl Storage {
             registry: self.registry,
             is_converted: false,
         };
+        self.flushing_bytes = self.parts.get_memtable_bytes();
         let (memtable, evicted_memtable) = self.parts.freeze_memtable();
         let applied_entries = log.copy_applied_entries(self.flushed_entry_index);
         self.flushed_entry_index = log.get_applied_id().index;
@@ -474,7 +549,8 @@ impl Storage {
 
     fn start_compaction(&mut self, compaction: Compaction) {
         let file_number = self.allocate_file_number();
-        let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number);
+        let reserved_bytes = self.get_flush_reserve_bytes();
+        let job = move |file_system: &dyn FileSystem| compaction.run(file_system, file_number, reserved_bytes);
         self.compaction = Some(self.submit_job(Lane::Maintenance, job));
     }
 }

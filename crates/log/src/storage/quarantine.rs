@@ -14,6 +14,7 @@ use super::data_file::DATA_FILE_PREFIX;
 use super::identity::Identity;
 use super::journal::JOURNAL_FILE_PREFIX;
 use super::record_file::RECORD_FILE_PREFIX;
+use super::space::measure_free_bytes;
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError};
 
@@ -130,7 +131,7 @@ impl Quarantine {
         }
         let get_file_bytes = |name: &String| file_system.get_file_bytes(name).map_err(LogError::wrap_io("stat", name));
         let required_bytes = list_dependent_files(file_system)?.iter().map(get_file_bytes).sum::<Result<_, _>>()?;
-        let free_bytes = file_system.get_free_bytes().map_err(LogError::wrap_io("stat", "the data directory"))?;
+        let free_bytes = measure_free_bytes(file_system)?;
         if free_bytes < required_bytes {
             return Err(LogError::NoSpaceToRebuild { cause: cause.into(), required_bytes, free_bytes });
         }

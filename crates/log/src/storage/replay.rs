@@ -14,14 +14,17 @@ use super::checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, list_file_names, list_
 use super::data_file::{DATA_FILE_PREFIX, DataFile};
 use super::frame::{decode_frame, encode_frame_into, has_later_frame};
 use super::identity::Identity;
-use super::journal::{Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name};
+use super::journal::{
+    Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name, remove_spare_file,
+};
 use super::parts::PartStore;
 use super::quarantine::{Quarantine, QuarantineGeneration, is_directory_new};
 use super::record_file::restore_records;
 use super::scratch::SCRATCH_FILE_PREFIX;
+use super::space::measure_free_bytes;
 use super::watermark::{JournalPosition, Watermark};
 use super::{Storage, apply_event};
-use crate::consensus::{RecordLog, Vote};
+use crate::consensus::{CleanStop, RecordLog, Vote};
 use crate::{Disk, FileSystem, LogConfig, LogError, LogMetrics};
 
 struct Replay<'a> {
@@ -34,6 +37,7 @@ struct Replay<'a> {
     /// The highest number ever listed. Numbers are not reused, so that an old journal never names a newer file.
     last_file_number: u64,
     registry: VoterRegistry,
+    clean_stop: Option<CleanStop>,
     salt: u64,
     /// The end of the replayed frames, and their size.
     end: JournalPosition,
@@ -58,6 +62,9 @@ pub fn open_storage(
     };
     let Checkpoint { journal_salt: salt, mut log, data_file_numbers, .. } = checkpoint;
     check_layout(checkpoint.layout, config)?;
+    if measure_free_bytes(file_system)? < config.get_reserved_disk_bytes() {
+        remove_spare_file(file_system)?;
+    }
     log.restore_epochs(checkpoint.epochs);
     let flushed_entry_index = restore_records(file_system, &mut log, salt, config, metrics)?;
     let mut replay = Replay {
@@ -69,6 +76,7 @@ pub fn open_storage(
         last_file_number: data_file_numbers.iter().copied().max().unwrap_or(0),
         data_file_numbers: data_file_numbers.into_iter().collect(),
         registry: checkpoint.registry,
+        clean_stop: None,
         salt,
         end: JournalPosition { file_number: checkpoint.journal_number, offset: 0 },
         replayed_bytes: 0,
@@ -77,12 +85,13 @@ pub fn open_storage(
     let journal = replay.replay_journal(checkpoint.is_converted)?;
     let (blocks, lost_numbers) = replay.read_data_files()?;
     replay.discard_unused_data_files(&lost_numbers)?;
-    let Replay { mut log, parts, last_file_number, registry, .. } = replay;
+    let Replay { mut log, parts, last_file_number, registry, clean_stop, .. } = replay;
     remove_files(file_system, SCRATCH_FILE_PREFIX, |_| true)?;
 
     let (quarantine, identity) = (Quarantine::read_state(file_system)?, Identity::read_file(file_system)?);
-    let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1);
-    let mut storage = Storage { quarantine, identity, registry, flushed_entry_index, incarnation: new_salt, ..storage };
+    let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1)?;
+    let mut storage =
+        Storage { quarantine, identity, clean_stop, registry, flushed_entry_index, incarnation: new_salt, ..storage };
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {
@@ -130,7 +139,7 @@ fn open_for_rebuild(
     identity.map_or(Ok(()), |identity| check_layout(identity.layout, config))?;
     let quarantine = Quarantine::plan_rebuild(disk.get_file_system(), checkpoint, cause)?;
     metrics.corruptions.inc();
-    let storage = Storage::new(disk, config, metrics, journal, PartStore::default(), BlockIndex::default(), 1);
+    let storage = Storage::new(disk, config, metrics, journal, PartStore::default(), BlockIndex::default(), 1)?;
     Ok((Storage { quarantine, identity, incarnation: new_salt, ..storage }, RecordLog::default()))
 }
 
@@ -265,6 +274,7 @@ impl Replay<'_> {
                 removed.iter().for_each(|number| _ = self.data_file_numbers.remove(number));
             }
             Event::Registry(registry) => self.registry = registry,
+            Event::Stopped(clean_stop) => self.clean_stop = Some(clean_stop),
             event => apply_event(&mut self.log, &mut self.parts, self.config, event),
         }
         Ok(())

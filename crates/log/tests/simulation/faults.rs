@@ -10,6 +10,7 @@ use rand::Rng;
 use crate::cluster::Cluster;
 use crate::delayed_appends::erase_disks_during_delayed_appends;
 use crate::lost_journal::JournalDamage;
+use crate::scenarios::restart_server;
 
 pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("LOG_SEEDS") else { return 0..12 };
@@ -193,6 +194,34 @@ fn survive_random_faults_around_replacements() {
                 cluster.run_for(duration_ms);
             }
             end_faults(&mut cluster);
+        }
+        cluster.verify_convergence();
+    }
+}
+
+/// The fault model requires only that the previous disk is rebuilt, so the other servers may lag or be down.
+#[test]
+fn survive_a_lost_disk_while_other_servers_are_not_ready() {
+    for seed in get_seeds() {
+        println!("seed {seed}");
+        let mut cluster = Cluster::start(seed, 3 + seed as usize % 3);
+        cluster.wait_until_ready();
+        for _ in 0..4 {
+            let server = cluster.network.random.random_range(0..cluster.hosts.len());
+            let is_erased = cluster.network.random.random();
+            let disk = if is_erased { MemoryDisk::default() } else { cluster.hosts[server].disk.copy_files() };
+            for _ in 0..cluster.network.random.random_range(1..4) {
+                inject_transient_fault(&mut cluster);
+                let duration_ms = cluster.network.random.random_range(0..1500);
+                cluster.run_for(duration_ms);
+            }
+            restart_server(&mut cluster, server, disk);
+            let duration_ms = cluster.network.random.random_range(0..1000);
+            cluster.run_for(duration_ms);
+            end_faults(&mut cluster);
+            cluster.run_for(100);
+            end_faults(&mut cluster);
+            cluster.run_until(|cluster| cluster.is_ready(server));
         }
         cluster.verify_convergence();
     }

@@ -80,13 +80,13 @@ fn reuse_no_version_after_an_operator_accepts_the_loss() {
 
 /// With three voters, the restarted one cannot tell this from a restore of its disk while the absent one holds a commit.
 #[test]
-#[should_panic(expected = "H20: no commit after a voter restarts while another is down")]
-fn commit_after_a_restart_while_another_voter_is_down() {
+#[should_panic(expected = "H20: no commit after a voter crashes while another is down")]
+fn commit_after_a_crash_while_another_voter_is_down() {
     let mut cluster = start_loaded_cluster(1, 3);
     (1..3).for_each(|index| cluster.crash_server(index));
     cluster.run_for(500);
     let head = cluster.model.get_head();
     cluster.start_server(1).unwrap();
     cluster.run_for(10_000);
-    assert_ne!(cluster.model.get_head(), head, "H20: no commit after a voter restarts while another is down");
+    assert_ne!(cluster.model.get_head(), head, "H20: no commit after a voter crashes while another is down");
 }

@@ -1,10 +1,12 @@
 //! Runs log servers in one process, on a seeded network and in-memory disks, against a model of the log.
 
+mod clean_stops;
 mod cluster;
 mod corruption;
 mod delayed_appends;
 mod faults;
 mod follower_commits;
+mod full_disks;
 mod inline_parts;
 mod lagging_readers;
 mod lost_checkpoint;

@@ -231,9 +231,13 @@ fn rejoin_after_a_restart_with_a_full_buffer_of_parts() {
     cluster.network.block_directions((0..3).map(|peer| (peer, index)));
     cluster.run_until(|cluster| cluster.hosts[index].metrics.buffered_bytes.get() >= BUFFERED_BYTES_MAX as i64);
     cluster.wait_for_commits(20);
+    cluster.stop_writers();
+    cluster.run_for(5000);
     cluster.crash_server(index);
     cluster.network.heal_partitions();
     cluster.start_server(index).unwrap();
+    cluster.wait_until_ready();
+    cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
     cluster.verify_convergence();
 }
 

@@ -1,0 +1,38 @@
+//! The free space of the disk. Each journal write measures it, and so does a periodic probe while it is low.
+
+use std::time::{Duration, Instant};
+
+use super::journal::remove_spare_file;
+use crate::disk::JobHandle;
+use crate::{Disk, FileSystem, Lane, LogError};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    probe: Option<JobHandle<Result<u64, LogError>>>,
+    next_probe_at: Option<Instant>,
+}
+
+pub fn measure_free_bytes(file_system: &dyn FileSystem) -> Result<u64, LogError> {
+    file_system.get_free_bytes().map_err(LogError::wrap_io("stat", "the data directory"))
+}
+
+impl DiskSpace {
+    pub fn finish_probe(&mut self) -> Result<(), LogError> {
+        self.free_bytes = JobHandle::take_result(&mut self.probe).transpose()?.unwrap_or(self.free_bytes);
+        Ok(())
+    }
+
+    /// Removes the spare journal file and measures again, unless that was done within `PROBE_INTERVAL`.
+    pub fn start_probe(&mut self, disk: &dyn Disk, now: Instant) {
+        if self.probe.is_none() && self.next_probe_at.is_none_or(|time| time <= now) {
+            self.next_probe_at = Some(now + PROBE_INTERVAL);
+            self.probe = Some(JobHandle::submit(disk, Lane::Maintenance, |file_system| {
+                remove_spare_file(file_system)?;
+                measure_free_bytes(file_system)
+            }));
+        }
+    }
+}
