@@ -28,6 +28,8 @@ const BACKOFF_WINDOW: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct VoterHealth {
     pub reported_leader: Option<usize>,
+    /// Whether it has stopped leading and knows no successor. Its followers would wait for their election timeout.
+    pub has_stepped_down: bool,
     /// The round trip time of heartbeats, which queue behind the parts on the link.
     pub link_delay: Duration,
     /// The duration of a journal write, as the voter reports it.
@@ -72,7 +74,7 @@ impl LeaderMonitor {
         // A follower that reports no leader, or another one, is recovering or in an election.
         let can_take_over = followers.clone().all(|index| voters[index].reported_leader == Some(leader_index))
             && self.takeovers.back().is_none_or(|takeover| takeover.requested_at + delay_max < now);
-        let is_delaying_requests = request_delay.max(leader.link_delay) > delay_max;
+        let is_delaying_requests = leader.has_stepped_down || request_delay.max(leader.link_delay) > delay_max;
         let is_slow = can_take_over && (is_delaying_requests || leader.disk_delay > delay_max);
         self.slow_leader.take_if(|(index, _)| !is_slow || *index != leader_index);
         if !is_slow {

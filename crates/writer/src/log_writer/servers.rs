@@ -37,6 +37,8 @@ pub(super) struct Server {
     /// When the newest answered one was sent.
     answered_probe_time: Option<Instant>,
     leadership: Option<Leadership>,
+    /// Whether a leadership that was reported on this link has ended.
+    has_led: bool,
     round_trip_time: Duration,
     pub disk_delay: Duration,
     /// The record index and the batch index before which all batches have been sent on this link, or skipped.
@@ -76,6 +78,7 @@ impl Server {
             lost_probe_time: None,
             answered_probe_time: None,
             leadership: None,
+            has_led: false,
             round_trip_time: Duration::ZERO,
             disk_delay: Duration::ZERO,
             next_batch: (0, 0),
@@ -133,6 +136,7 @@ impl Server {
 
     pub fn record_leadership(&mut self, leadership_id: Option<u64>, now: Instant) {
         if self.leadership.map(|leadership| leadership.id) != leadership_id {
+            self.has_led = leadership_id.is_none();
             self.leadership = leadership_id.map(|id| Leadership { id, first_reported_at: now });
         }
     }
@@ -150,7 +154,8 @@ impl Server {
     pub fn get_health(&self, now: Instant) -> VoterHealth {
         let probe_age = self.get_oldest_probe_time().map_or(Duration::ZERO, |time| now - time);
         let link_delay = probe_age.max(self.round_trip_time);
-        VoterHealth { reported_leader: self.reported_leader, link_delay, disk_delay: self.disk_delay }
+        let has_stepped_down = self.has_led && self.reported_leader.is_none();
+        VoterHealth { reported_leader: self.reported_leader, has_stepped_down, link_delay, disk_delay: self.disk_delay }
     }
 
     pub fn send_batch(
