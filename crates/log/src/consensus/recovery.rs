@@ -126,10 +126,10 @@ impl Recovery {
         }
         self.empty_voters.remove(&server_index);
         self.empty_voters.extend((report.term == 0).then_some(server_index));
-        if let Some(catch_up) = catch_up {
-            if replica.get_log_id().zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id) {
-                self.apply_catch_up(replica, server_index, &report, catch_up);
-            }
+        if let Some(catch_up) = catch_up
+            && replica.get_log_id().zip(report.log_id).is_none_or(|(own_id, peer_id)| own_id == peer_id)
+        {
+            self.apply_catch_up(replica, server_index, &report, catch_up);
         }
         if let Some(previous) = self.reports.get(&server_index) {
             report.term = report.term.max(previous.term);

@@ -285,9 +285,9 @@ impl Cluster {
     pub fn read_rows(&mut self, table_name: &str) -> Value {
         self.run_for(Duration::from_millis(300));
         self.wait_until_ready();
-        let [first, second] = [0, 1].map(|index| list_rows(&self.primaries[index], table_name));
-        assert_eq!(first, second, "the primaries disagree");
-        first
+        // A ready standby may still wait for the retry of a fetch.
+        self.wait_until(|it| list_rows(&it.primaries[0], table_name) == list_rows(&it.primaries[1], table_name));
+        list_rows(&self.primaries[0], table_name)
     }
 }
 

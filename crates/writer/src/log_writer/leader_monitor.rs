@@ -131,7 +131,7 @@ mod tests {
             let voters = std::array::from_fn(|index| {
                 let Delays { link_ms, disk_ms } = get_delays(time_ms, index, index == leader_index);
                 let (link_delay, disk_delay) = (Duration::from_millis(link_ms), Duration::from_millis(disk_ms));
-                VoterHealth { reported_leader: Some(leader_index), link_delay, disk_delay }
+                VoterHealth { reported_leader: Some(leader_index), has_stepped_down: false, link_delay, disk_delay }
             });
             let now = start + Duration::from_millis(time_ms);
             if let Some(successor_index) = monitor.poll_takeover(&voters, leader_index, Duration::ZERO, now) {
