@@ -85,6 +85,8 @@ pub(crate) struct ViewRestarts {
     pub pending_bindings: Vec<Slot>,
     /// Whether their evaluation has started. From then on, a view beyond the limit fails.
     pub has_started: bool,
+    /// The circuit's total at the start of the task.
+    initial_row_count: usize,
 }
 
 pub(crate) struct Circuit {
@@ -192,7 +194,8 @@ impl Circuit {
     #[inline]
     pub fn acquire_queues(&mut self, resources: &mut Resources) {
         self.task_work = 0;
-        self.restarts = ViewRestarts::default();
+        self.restarts =
+            ViewRestarts { initial_row_count: self.bindings.get_total_row_count(), ..ViewRestarts::default() };
         self.queues = resources.spare_queues.pop().unwrap_or_default();
         if self.queues.len() <= self.program.steps.len() {
             self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
@@ -277,6 +280,16 @@ impl Circuit {
         self.remove_binding_state(ROOT_SCOPE, binding, resources);
         self.bindings.clear_binding(ROOT_SCOPE, binding);
         self.collect_garbage(resources);
+    }
+
+    /// Returns whether the running task has more than doubled the rows of a plan with a recursion. Its loop may then be
+    /// enumerating the paths of the old and the new graph combined, and a new evaluation at most doubles the work.
+    #[inline]
+    pub fn has_recursion_grown(&self) -> bool {
+        let row_count_max =
+            (2 * self.restarts.initial_row_count).saturating_add(self.program.output.limits.shared_work_max);
+        self.bindings.get_total_row_count() > row_count_max
+            && self.program.steps.iter().any(|step| step.feedback_consumer.is_some())
     }
 
     /// Discards the operator state, the queued work and the output of a root `binding`, and lists it in `restarts`.

@@ -18,7 +18,7 @@ use livejoin_progress::{Frontiers, Version};
 
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
-use self::skip::{CostModel, restart_oversized_views, restart_views};
+use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts};
 use self::usage::Usage;
 use self::views::Views;
 pub(crate) use self::views::{TenantView, TenantWork};
@@ -347,10 +347,14 @@ fn advance_circuit(
     let is_batch = target.task.kind == TaskKind::Hydration && target.views.get_unfinished_count() > 1;
     let mut is_awaiting_rows = false;
     loop {
+        let can_restart =
+            target.task.kind == TaskKind::Record && target.circuit.has_work() && !target.circuit.restarts.has_started;
+        if can_restart && target.circuit.has_recursion_grown() {
+            schedule_all_restarts(target, runner.resources);
+        }
         if target.circuit.is_size_check_due() {
             let mut oversized_views = target.circuit.find_oversized_views();
-            if target.task.kind == TaskKind::Record && target.circuit.has_work() && !target.circuit.restarts.has_started
-            {
+            if can_restart {
                 for (binding, _) in oversized_views.drain(..) {
                     target.circuit.schedule_restart(binding, runner.resources);
                 }

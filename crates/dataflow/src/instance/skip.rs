@@ -147,6 +147,16 @@ pub(super) fn restart_views(
     true
 }
 
+/// Discards the operator state of every view that has any.
+#[cold]
+pub(super) fn schedule_all_restarts(
+    ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>,
+    resources: &mut Resources,
+) {
+    circuit.restarts.pending_bindings.clear();
+    views.restart_views(|binding| circuit.schedule_restart(binding, resources));
+}
+
 /// Starts the evaluation of the views whose state the running record has discarded. The circuit must have no work left.
 #[cold]
 pub(super) fn restart_oversized_views(ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>) {

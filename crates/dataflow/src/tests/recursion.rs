@@ -129,3 +129,23 @@ fn compute_a_recursion_once_for_all_rows_that_it_excludes() {
     assert_eq!(project.list_first_column(view), [9]);
     assert!(work < 20_000, "{work}");
 }
+
+#[test]
+fn bound_the_work_of_a_record_whose_partial_states_have_many_paths() {
+    const NODE_COUNT: i64 = 40;
+    let sql = "-- name: main\nWITH RECURSIVE paths (id) AS (SELECT 0::bigint
+               UNION ALL SELECT label_id FROM paths JOIN issue_labels ON issue_id = paths.id) SELECT count(*) FROM paths";
+    let limits =
+        Limits { intermediate_rows_max: 200_000, shared_work_max: 1000, slice_rows_max: 1024, ..Limits::default() };
+    let mut fixture = Fixture::new(compile_application(sql), limits);
+    let format_edges = |distance| -> String {
+        (0..NODE_COUNT - distance).map(|source| format!("put issue_labels {source} {} 1;", source + distance)).collect()
+    };
+    fixture.commit(&format_edges(1));
+    let view = fixture.subscribe("main", "");
+    let shortcuts = format_edges(2).replacen("put issue_labels 0 2 1;", "", 1);
+    fixture.commit(&format!("{shortcuts} delete issue_labels 1 0"));
+    assert_eq!(fixture.format_result(view), "1");
+    let work = fixture.dataflow.get_processed_row_count(fixture.application.list_queries()[0].fingerprint);
+    assert!(work < 50_000, "{work}");
+}

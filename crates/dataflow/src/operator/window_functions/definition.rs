@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use bumpalo::Bump;
 use livejoin_data::{Accumulator, AggregateFunction, Datum, EvaluationError, Value};
@@ -62,7 +63,8 @@ pub(crate) enum RunningFunction {
 #[derive(Clone, PartialEq)]
 pub(super) enum RunningState {
     Accumulator(Accumulator),
-    Value(Value),
+    /// Each row of a partition has a state, and no limit counts its bytes, so equal states share the value.
+    Value(Rc<Value>),
 }
 
 /// What the rows up to one row determine. It holds only what the window needs, so that fewer rows differ after a change.
@@ -130,9 +132,9 @@ impl WindowDefinition {
 impl RunningFunction {
     fn add_row(&self, previous: Option<&RunningState>, tuple: &[Source]) -> RunningState {
         match self {
-            Self::FirstValue(argument) => {
-                previous.cloned().unwrap_or_else(|| RunningState::Value(Value::new(argument.read(tuple).decode())))
-            }
+            Self::FirstValue(argument) => previous
+                .cloned()
+                .unwrap_or_else(|| RunningState::Value(Rc::new(Value::new(argument.read(tuple).decode())))),
             Self::Aggregate(aggregate) => {
                 let mut state = previous.cloned().unwrap_or_else(|| RunningState::new(aggregate));
                 state.add_row(aggregate, tuple);
@@ -146,7 +148,7 @@ impl RunningState {
     /// Returns the state of `aggregate` without rows.
     pub fn new(aggregate: &AggregateDefinition) -> Self {
         let accumulator = Accumulator::new(&aggregate.function, aggregate.get_argument_type());
-        accumulator.map_or_else(|| Self::Value(Value::new(Datum::Null)), Self::Accumulator)
+        accumulator.map_or_else(|| Self::Value(Rc::new(Value::new(Datum::Null))), Self::Accumulator)
     }
 
     pub fn add_row(&mut self, aggregate: &AggregateDefinition, tuple: &[Source]) {
@@ -165,7 +167,7 @@ impl RunningState {
                 if current.is_null()
                     || value.compare_collated(current, data_type, aggregate.collation) == replacing_order
                 {
-                    *extreme = Value::new(value);
+                    *extreme = Rc::new(Value::new(value));
                 }
             }
         }
@@ -176,5 +178,23 @@ impl RunningState {
             Self::Accumulator(accumulator) => accumulator.finish(arena),
             Self::Value(value) => Ok(value.as_datum()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::encode_row;
+
+    use super::*;
+    use crate::stored_row::StoredRow;
+
+    #[test]
+    fn share_a_value_between_the_states_of_consecutive_rows() {
+        let tuple = [Some(StoredRow::new(&encode_row(["x".repeat(1000).as_str().into()]), &[]))];
+        let function = RunningFunction::FirstValue(Location { source: 0, column: 0 });
+        let first = function.add_row(None, &tuple);
+        let second = function.add_row(Some(&first), &tuple);
+        let get_address = |state: &RunningState| state.compute_result(&Bump::new()).unwrap().as_str().unwrap().as_ptr();
+        assert_eq!(get_address(&first), get_address(&second));
     }
 }
