@@ -7,7 +7,7 @@
 **Cause.** A log server keeps the parts of an uncommitted record in memory, and refuses more at 1 GiB. Nothing bounded the copies that
 a commit adds for routings.
 
-**Fix.** At 512 MiB of copies the router overflows, as it does for a fan-out. The writer releases its epoch, removes the routings of
+**Fix.** At 640 MiB of copies the router overflows, as it does for a fan-out. The writer releases its epoch, removes the routings of
 the changed tables in its next one, and accepts the repeated commit without them. After 60 s it builds them again, in ordinary small
 commits. That time doubles with each overflow, so a slow retry succeeds too. Both writers share this code.
 

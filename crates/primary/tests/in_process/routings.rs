@@ -7,7 +7,8 @@ use livejoin_sql::ApplicationSource;
 use livejoin_writer::FanOutLimits;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
+use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_commit, create_insert, create_update};
+use crate::stalls::create_large_operations;
 
 fn start_with_routing(seed: u64) -> Cluster {
     let mut cluster = Cluster::start(seed);
@@ -56,4 +57,16 @@ fn suspend_the_routings_whose_copies_would_make_a_record_too_large() {
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, title, 2]]));
     cluster.run_for(Duration::from_secs(61));
     assert_eq!(count_complete_routings(&cluster), 1);
+}
+
+#[test]
+fn copy_large_rows_in_several_polls() {
+    let mut cluster = start_with_routing(3);
+    let primary_index = cluster.wait_for_active();
+    let request = create_commit(&json!({"operations": create_large_operations()}), Default::default());
+    let request_id = cluster.submit_request(primary_index, request);
+    cluster.wait_until(|cluster| cluster.metrics[primary_index].uncommitted_bytes.get() > 0);
+    let uncommitted_bytes = cluster.metrics[primary_index].uncommitted_bytes.get();
+    assert!((18_000_000..30_000_000).contains(&uncommitted_bytes), "{uncommitted_bytes} of 36 MB after one poll");
+    cluster.wait_for_response(request_id).unwrap();
 }

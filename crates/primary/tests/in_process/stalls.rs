@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use livejoin_primary::{Precondition, Request};
 use livejoin_progress::Version;
+use livejoin_test_network::LinkLimits;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update};
@@ -11,7 +12,7 @@ use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create
 /// Their parts are too large to travel through the leader, so the primary has to reach two log servers.
 pub fn create_large_operations() -> Vec<Value> {
     let title = "x".repeat(1_000_000);
-    (0..18).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect()
+    (100..118).flat_map(|id| [create_insert(id, id), create_update(id, json!({"title": title}))]).collect()
 }
 
 /// Returns the index of the active primary, and the id of a request that it cannot commit.
@@ -65,4 +66,13 @@ fn keep_an_idempotency_key_whose_commit_waited_for_longer_than_its_retention() {
     cluster.wait_until(|cluster| cluster.primaries[1 - standby_index].get_generation().is_ok());
     assert_eq!(cluster.commit_operations(&[]), Ok(Version::new(1, 2)));
     assert_eq!(cluster.commit_with_key(&[create_insert(1, 1)], "first"), Ok(Version::new(1, 1)));
+}
+
+#[test]
+fn wait_for_a_large_commit_while_the_log_stores_its_parts() {
+    let mut cluster = Cluster::start_with(5, |config| config.quorum_timeout = Duration::from_millis(500));
+    let limits = LinkLimits { bytes_per_second: 20_000_000, extra_delay: Duration::ZERO };
+    let primary_index = cluster.wait_for_active();
+    cluster.network.limit_links(SERVER_COUNT + primary_index, limits);
+    assert_eq!(cluster.commit_operations(&create_large_operations()), Ok(Version::new(1, 1)));
 }

@@ -186,6 +186,7 @@ impl LogWriter {
             && server.unacknowledged_batches.iter().any(|it| it.id == batch_id && it.record_index <= oldest_index)
         {
             self.blockage.record_progress();
+            session.waiting_since = None;
         }
         match response {
             WriterResponse::Status { leader_index, disk_delay, oldest_position, leadership_id } => {

@@ -41,7 +41,7 @@ impl Default for FanOutLimits {
             referrers_per_row_max: 4,
             work_per_lookup: 16,
             burst_work_max: 1 << 20,
-            commit_bytes_max: 512 << 20,
+            commit_bytes_max: 640 << 20,
         }
     }
 }

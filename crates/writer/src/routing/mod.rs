@@ -46,6 +46,9 @@ use crate::RowStore;
 /// An upper estimate of the encoded position and lengths of a change.
 const CHANGE_OVERHEAD_BYTES: usize = 16;
 
+/// Converts the row limit of one call of `resolve_commit` into a limit on the size of its copies.
+const SLICE_BYTES_PER_ROW: usize = 1024;
+
 /// For each commit, the owner calls `observe_change` before it applies a change to the store, and after the last one
 /// calls `resolve_commit` until that returns true.
 pub struct Router {
@@ -265,8 +268,8 @@ impl Router {
     }
 
     /// Passes the changes of routings that the commit at `position` causes to `add_change`, at most one per stream and
-    /// key. Returns false after about `row_count_max` rows; `store` must then not change before the next call.
-    /// Never returns true while `has_overflowed`.
+    /// key. Returns false after about `row_count_max` rows, or fewer large ones; `store` must then not change before the
+    /// next call. Never returns true while `has_overflowed`.
     #[inline]
     pub fn resolve_commit(
         &mut self,
@@ -280,7 +283,8 @@ impl Router {
         }
         self.output.set_position(position);
         let mut row_count = 0;
-        while row_count < row_count_max && !self.has_overflowed() {
+        let commit_bytes_end = self.commit_bytes.saturating_add(row_count_max.saturating_mul(SLICE_BYTES_PER_ROW));
+        while row_count < row_count_max && self.commit_bytes < commit_bytes_end && !self.has_overflowed() {
             if self.commit_bytes > self.selection.limits.commit_bytes_max {
                 self.suspend_changed_routings();
                 break;
