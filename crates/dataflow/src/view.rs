@@ -30,6 +30,9 @@ pub enum ViewEvent<'a> {
     /// The view has no result at the versions above `previous` and below `version`. If the results at those two differ,
     /// `Changed` follows.
     Skipped { previous: Version, version: Version },
+    /// The view is a guard's, and had no row after some commit of the record at `version`. Precedes any `Changed`, which
+    /// alone tells the result at the end of the record.
+    Emptied { version: Version },
     /// The record at `version` changed the result visibly.
     Changed { version: Version, previous_checksum: u64, delta: &'a Delta },
     /// The view has no result at `version`, and has ended.

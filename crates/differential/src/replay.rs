@@ -86,7 +86,10 @@ impl Subscription {
             ViewEvent::Changed { version, delta, .. } if self.rows.is_some() => {
                 self.apply_result(version.position as usize - 1, delta);
             }
-            ViewEvent::Hydrated { .. } | ViewEvent::DeltaSlice(_) | ViewEvent::Changed { .. } => {}
+            ViewEvent::Hydrated { .. }
+            | ViewEvent::DeltaSlice(_)
+            | ViewEvent::Emptied { .. }
+            | ViewEvent::Changed { .. } => {}
             ViewEvent::Failed { version, error } => {
                 // A query that reads no table fails at the initial version.
                 let record_index = (version.position as usize).checked_sub(1).unwrap_or(newest_index);

@@ -319,6 +319,7 @@ impl Replica {
                     metrics.skips.inc();
                     views.send_skip(gateways, id, previous, version);
                 }
+                ViewEvent::Emptied { version } => views.report_empty_result(gateways, id, version),
                 ViewEvent::Changed { version, previous_checksum, delta } => {
                     metrics.deltas.inc();
                     if version <= *newest_fork {

@@ -194,9 +194,17 @@ impl Views {
     }
 
     pub fn send_skip(&mut self, gateways: &mut Gateways, id: ViewId, previous: Version, version: Version) {
+        self.send_event(gateways, id, |Subscriber { view, .. }| ViewEvent::Skipped { view, previous, version });
+    }
+
+    pub fn report_empty_result(&mut self, gateways: &mut Gateways, id: ViewId, version: Version) {
+        self.send_event(gateways, id, |Subscriber { view, .. }| ViewEvent::Emptied { view, version });
+    }
+
+    fn send_event(&mut self, gateways: &mut Gateways, id: ViewId, create_event: impl Fn(Subscriber) -> ViewEvent) {
         for (subscriber, receives_deltas) in &get_view(&mut self.views, id).subscribers {
             if let Some(link) = gateways.links.get_mut(&subscriber.link).filter(|_| *receives_deltas) {
-                link.add_event(ViewEvent::Skipped { view: subscriber.view, previous, version });
+                link.add_event(create_event(*subscriber));
             }
         }
     }

@@ -184,12 +184,15 @@ pub enum ViewEvent {
     Chunk { view: ViewId, offset: u32, body_bytes: u32, bytes: Bytes },
     /// Every withheld event of the view has been sent.
     Released { view: ViewId },
+    /// The view is a guard's, and had no row after some commit of the record at `version`. It precedes any `Delta` there.
+    Emptied { view: ViewId, version: Version },
 }
 
 impl ViewEvent {
     pub fn get_view(&self) -> ViewId {
         let (Self::Delta { view, .. }
         | Self::Skipped { view, .. }
+        | Self::Emptied { view, .. }
         | Self::Fetched { view, .. }
         | Self::Ended { view, .. }
         | Self::Withheld { view }

@@ -257,10 +257,14 @@ impl Application {
         })
     }
 
+    pub fn is_guard(&self, query: &Query) -> bool {
+        self.guard_names.contains(&query.name)
+    }
+
     /// Returns whether clients may not run `query`. A guard is written for whether it has a row, so its select list was
     /// not chosen for clients to read.
     pub fn is_guard_only(&self, query: &Query) -> bool {
-        self.guard_names.contains(&query.name) && !selects_only_constants(&query.plan)
+        self.is_guard(query) && !selects_only_constants(&query.plan)
     }
 
     pub fn get_query_by_fingerprint(&self, fingerprint: u64) -> Option<&Arc<Query>> {

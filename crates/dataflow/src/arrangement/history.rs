@@ -196,6 +196,14 @@ impl History {
         (position >= self.oldest_position).then_some(self.start + update_count as u64)
     }
 
+    /// Returns the end of those of `updates` that are at or below `position`.
+    pub fn find_commit_end(&self, updates: Range<Cursor>, position: u64) -> Cursor {
+        if updates.is_empty() || self.get_update(updates.end - 1).position <= position {
+            return updates.end;
+        }
+        updates.start.max(self.start + self.updates.partition_point(|update| update.position <= position) as Cursor)
+    }
+
     pub fn get_retained_bytes(&self) -> usize {
         self.get_bytes_from(0)
     }

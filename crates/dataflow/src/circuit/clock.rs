@@ -45,6 +45,11 @@ impl Circuit {
         self.clock.as_ref().is_none_or(|clock| clock.has_time) || self.read_time(resources)
     }
 
+    /// Makes `require_time` read the time again, for the next commit of the running record.
+    pub fn forget_time(&mut self) {
+        self.clock.iter_mut().for_each(|clock| clock.has_time = false);
+    }
+
     fn read_time(&mut self, Resources { arrangements, buffers, hasher, .. }: &mut Resources) -> bool {
         let (clock, definition) =
             self.clock.as_mut().zip(self.program.clock.as_ref()).expect("the plan reads the clock");

@@ -125,6 +125,9 @@ impl Dataflow {
             (query.fingerprint, kept_programs.get(&query.fingerprint).cloned().unwrap_or_else(compile))
         });
         self.programs = programs.collect();
+        for query in application.list_queries() {
+            self.programs[&query.fingerprint].is_guard.set(application.is_guard(query));
+        }
         self.plan_revisions = application.list_queries().iter().map(|it| (it.fingerprint, it.plan_revision)).collect();
         self.inputs.set_programs(self.programs.values().map(Rc::as_ref));
         let removed = self.instances.iter().filter(|(_, it)| !kept_programs.contains_key(&it.plan.fingerprint));

@@ -4,6 +4,7 @@
 //! views always belong to one complete version. A hydration that is long, or waits for the disk, suspends its reads
 //! when the live views have a record to process, and continues them in a later task at a later version.
 
+mod commit_steps;
 mod past_result;
 mod progress;
 mod results;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use livejoin_data::InputId;
 use livejoin_progress::{Frontiers, Version};
 
+use self::commit_steps::{report_emptied_views, select_next_commit};
 use self::progress::{InputBounds, Progress, Task, TaskKind};
 use self::results::{ResultTarget, ResultWriter};
 use self::skip::{CostModel, restart_oversized_views, restart_views, schedule_all_restarts};
@@ -74,6 +76,8 @@ pub(crate) struct Instance {
     costs: CostModel,
     /// The next binding whose state the running skip discards, until it has discarded all.
     next_restarted_binding: Option<Slot>,
+    /// While a record is fed by commits: the length of the output before the running commit.
+    commit_output_start: Option<usize>,
 }
 
 impl Instance {
@@ -89,6 +93,7 @@ impl Instance {
             writer: ResultWriter::default(),
             costs: CostModel::default(),
             next_restarted_binding: None,
+            commit_output_start: None,
         }
     }
 
@@ -250,6 +255,21 @@ impl Instance {
         let outcome = advance_circuit(target, runner, is_delaying);
         runner.resources.shared_residency.is_hydrating.set(false);
         outcome?;
+        while let Some(start_index) = self.commit_output_start.take()
+            && select_next_commit(target.circuit, task.version, runner.resources)
+        {
+            // A row that fails is missing from the output.
+            if !target.circuit.may_have_errors(runner.resources) {
+                runner.fuel = runner.fuel.saturating_sub(report_emptied_views(target, start_index, runner.sink));
+            }
+            self.commit_output_start = Some(target.circuit.get_output().len());
+            target.circuit.restarts.has_started = false;
+            target.circuit.forget_time();
+            if !target.circuit.require_time(runner.resources) {
+                return Err(Outcome::AwaitingRows);
+            }
+            advance_circuit(target, runner, false)?;
+        }
         if !self.writer.write_results(target, runner) {
             return Err(Outcome::OutOfFuel);
         }
@@ -310,6 +330,10 @@ impl Instance {
         self.progress.start_task(task, &self.views, self.circuit.has_watched_inputs());
         self.circuit.acquire_queues(resources);
         match task.kind {
+            TaskKind::Record if update_count > 1 && self.circuit.program.is_guard.get() => {
+                self.circuit.inputs.iter_mut().for_each(|input| input.pending.end = input.pending.start);
+                self.commit_output_start = select_next_commit(&mut self.circuit, task.version, resources).then_some(0);
+            }
             TaskKind::Record => {}
             TaskKind::Hydration => self.start_hydration(),
             TaskKind::Skip { .. } => self.next_restarted_binding = Some(0),

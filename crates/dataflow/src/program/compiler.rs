@@ -47,6 +47,7 @@ pub(crate) fn compile_program(
         has_parameters: !plan.parameters.is_empty(),
         may_fail_on_excluded_rows: plan.may_fail_on_excluded_rows,
         may_read_foreign_rows: plan.may_read_foreign_rows,
+        is_guard: Default::default(),
         processed_row_count: Default::default(),
         output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
     };

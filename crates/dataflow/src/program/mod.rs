@@ -100,6 +100,8 @@ pub(crate) struct Program {
     /// These two are copied from the plan.
     pub may_fail_on_excluded_rows: bool,
     pub may_read_foreign_rows: bool,
+    /// Whether some query has this one as its guard. A deploy can change that and keep the program.
+    pub is_guard: std::cell::Cell<bool>,
     /// The fuel that all instances have used.
     pub processed_row_count: std::cell::Cell<u64>,
 }

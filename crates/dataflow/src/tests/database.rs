@@ -31,6 +31,7 @@ impl Snapshot {
 }
 
 struct Write {
+    position: u64,
     stream: StreamId,
     key: Bytes,
     row: Option<Bytes>,
@@ -40,6 +41,8 @@ pub struct Database {
     pub schema: Arc<Schema>,
     /// By record. Record 0 is the empty database.
     pub snapshots: Vec<Snapshot>,
+    /// Whether each statement of a record is a commit with a position of its own.
+    pub has_commit_per_statement: bool,
     writes: Vec<Vec<Write>>,
 }
 
@@ -49,7 +52,7 @@ fn is_part_of(stream: StreamId, input: InputId) -> bool {
 
 impl Database {
     pub fn new(schema: Arc<Schema>) -> Self {
-        Self { schema, snapshots: vec![Snapshot::default()], writes: vec![Vec::new()] }
+        Self { schema, snapshots: vec![Snapshot::default()], has_commit_per_statement: false, writes: vec![Vec::new()] }
     }
 
     pub fn get_newest_record(&self) -> usize {
@@ -60,13 +63,15 @@ impl Database {
     /// Missing trailing values are NULL. `tick SECONDS` sets the clock to that Unix time, and `tick NULL` deletes its row.
     pub fn commit(&mut self, statements: &str) {
         let (mut snapshot, mut writes) = (self.snapshots[self.get_newest_record()].clone(), Vec::new());
-        for statement in statements.split_terminator(';') {
+        let [start, end] = [0, 1].map(|offset| get_record_version(self.get_newest_record() + offset).position);
+        for (statement, position) in statements.split_terminator(';').zip(start + 1..) {
+            let position = if self.has_commit_per_statement { position.min(end) } else { end };
             let words: Vec<_> = statement.split_whitespace().collect();
             if let ["tick", seconds] = words[..] {
                 let row: Option<Bytes> = seconds.parse().ok().map(|it: i64| encode_clock_row(it * 1_000_000).into());
                 snapshot.0.remove(&(CLOCK_TABLE, CLOCK_KEY.into()));
                 snapshot.0.extend(row.clone().map(|row| ((CLOCK_TABLE, CLOCK_KEY.into()), row)));
-                writes.push(Write { stream: CLOCK_STREAM, key: CLOCK_KEY.into(), row });
+                writes.push(Write { position, stream: CLOCK_STREAM, key: CLOCK_KEY.into(), row });
                 continue;
             }
             let table = self.schema.find_table(words[1]).expect("the table exists");
@@ -85,8 +90,8 @@ impl Database {
             let old_stream = snapshot.0.remove(&(table.id, key.clone())).as_ref().map(get_stream);
             let new_stream = row.as_ref().map(get_stream);
             let deleted_stream = old_stream.filter(|_| old_stream != new_stream);
-            writes.extend(deleted_stream.map(|stream| Write { stream, key: key.clone(), row: None }));
-            writes.extend(new_stream.map(|stream| Write { stream, key: key.clone(), row: row.clone() }));
+            writes.extend(deleted_stream.map(|stream| Write { position, stream, key: key.clone(), row: None }));
+            writes.extend(new_stream.map(|stream| Write { position, stream, key: key.clone(), row: row.clone() }));
             snapshot.0.extend(row.map(|row| ((table.id, key), row)));
         }
         self.snapshots.push(snapshot);
@@ -94,8 +99,7 @@ impl Database {
     }
 
     pub fn list_changes(&self, record: usize, input: InputId) -> Vec<Change<'_>> {
-        let position = get_record_version(record).position;
         let writes = self.writes[record].iter().filter(|write| is_part_of(write.stream, input));
-        writes.map(|write| Change { position, key: &write.key, row: write.row.as_deref() }).collect()
+        writes.map(|write| Change { position: write.position, key: &write.key, row: write.row.as_deref() }).collect()
     }
 }

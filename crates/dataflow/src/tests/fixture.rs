@@ -123,6 +123,7 @@ pub struct Fixture {
     pub subscriptions: BTreeMap<ViewId, Subscription>,
     pub failures: Vec<(ViewId, Version, ViewError)>,
     pub invalidated_views: Vec<ViewId>,
+    pub emptied_views: Vec<ViewId>,
     pub skip_count: usize,
 }
 
@@ -148,6 +149,7 @@ impl Fixture {
             subscriptions: BTreeMap::new(),
             failures: Vec::new(),
             invalidated_views: Vec::new(),
+            emptied_views: Vec::new(),
             skip_count: 0,
         }
     }
@@ -249,6 +251,7 @@ impl Fixture {
                 self.subscriptions.get_mut(&view).unwrap().skip_records(previous, version, &self.database);
                 self.skip_count += 1;
             }
+            ViewEvent::Emptied { .. } => self.emptied_views.push(view),
             ViewEvent::DeltaSlice(slice) => self.subscriptions.get_mut(&view).unwrap().slices.push(slice.clone()),
             ViewEvent::Changed { version, previous_checksum, delta } => {
                 let subscription = self.subscriptions.get_mut(&view).unwrap();

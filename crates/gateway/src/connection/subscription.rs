@@ -146,7 +146,9 @@ impl Subscription {
     pub fn find_error(&self, upstream: &Upstream, version: Version) -> Option<ClientError> {
         if let Some(guard) = self.guard.filter(|&guard| !(self.is_active && upstream.is_cursor_idle(guard))) {
             if let Some(failure) = upstream.get_failure(guard) {
-                let message = format!("the guard of query {:?} failed", self.query.name);
+                let outcome =
+                    if failure.error.code == error_code::FORBIDDEN { &failure.error.message } else { "failed" };
+                let message = format!("the guard of query {:?} {outcome}", self.query.name);
                 return Some(ClientError::new(&failure.error.code, message));
             }
             let mut is_denied = upstream.read_changes(guard, version).1.map(|change| change.row_count == 0);

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
+use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{Batch, BatchPart, EndCause, ResetReason, ViewEvent};
 
-use super::cursor::{CursorState, Failure};
+use super::cursor::{Cursor, CursorRole, CursorState, Failure};
 use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
@@ -87,6 +88,7 @@ impl Upstream {
                 self.views[key].opening.as_mut().expect("a link lists only open views").lane = lane;
                 self.attach_cursors(key, request_id, version, kind, change);
             }
+            ViewEvent::Emptied { version, .. } => self.deny_access(key, version),
             ViewEvent::Withheld { .. } => {
                 let frontier = self.get_view_frontier(&self.views[key]);
                 self.links[link_key].withheld_views.insert(view, frontier);
@@ -237,6 +239,20 @@ impl Upstream {
         }
         self.close_view(key);
         detached_cursors.into_iter().for_each(|id| self.resume_cursor(id));
+    }
+
+    /// Ends at `version` the active subscriptions that the view guards.
+    fn deny_access(&mut self, key: ViewKey, version: Version) {
+        let failure = Arc::new(Failure { version, error: ClientError::new(error_code::FORBIDDEN, "returns no row") });
+        for id in self.views[key].cursors.clone() {
+            let Cursor { role, start, state, connection, .. } = &self.cursors[id];
+            let is_below = matches!(state, CursorState::Attached { version: consumed, .. } if *consumed < version);
+            if *role == CursorRole::Guard && start.is_active && is_below {
+                self.woken_connections.push(*connection);
+                self.detach_cursor(id);
+                self.cursors[id].state = CursorState::Failed(failure.clone());
+            }
+        }
     }
 
     fn fail_view(&mut self, key: ViewKey, failure: Failure) {

@@ -197,3 +197,14 @@ fn serve_a_guard_as_a_query_only_if_it_selects_no_stored_value() {
     assert_eq!(cluster.run_query("is_member", 0).unwrap_err().code, "unknown_query");
     cluster.assert_current(client);
 }
+
+#[test]
+fn end_a_subscription_whose_access_returns_within_one_record() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0), ("is_member", 0)]);
+    let version = cluster.commit_change(1);
+    cluster.network.links.values_mut().for_each(|link| link.report_empty_result("is_member", version));
+    cluster.run_for_ms(5);
+    assert_forbidden(&cluster, client, 1);
+    cluster.assert_current(client);
+}

@@ -80,7 +80,12 @@ impl Rules<'_> {
         let is_justified = self.history.list_records_from(minimum_version).any(|record| {
             let (database, deployment) = (self.history.get_database(record), record.deployment);
             match code {
-                error_code::FORBIDDEN => !view.is_allowed(database, deployment),
+                error_code::FORBIDDEN => {
+                    let previous_version = record.previous.map(|id| self.history.records[id].point.version);
+                    let commits = self.history.list_commit_ancestors(record.commit).map(|(_, commit)| commit);
+                    let databases = commits.take_while(|it| Some(it.version) > previous_version).map(|it| &it.database);
+                    databases.chain([database]).any(|database| !view.is_allowed(database, deployment))
+                }
                 error_code::UNKNOWN_QUERY => view.get_definition(deployment).is_none(),
                 "query_failed" => view.evaluate_query(database, deployment).is_none(),
                 _ => false,

@@ -93,6 +93,11 @@ impl Link {
         }
     }
 
+    pub fn report_empty_result(&mut self, query_name: &str, version: Version) {
+        let views = self.views.iter().filter(|(_, view)| view.query.name == query_name);
+        self.events.extend(views.map(|(&view, _)| ViewEvent::Emptied { view, version }));
+    }
+
     pub fn serve_requests(
         &mut self,
         engine: &Engine,

@@ -1,0 +1,21 @@
+# O17: a revocation within one record is missed
+
+**Found** by an independent model that recorded histories. Two pipelined transactions deleted a member's row and inserted it
+again, and the subscription continued. Nothing leaked.
+
+**Cause.** A plan processed a record as a whole, and the two commits cancelled out in the guard's result.
+
+**Fix.** The plan of a guard feeds a record one commit at a time, and skips the commits that touch no key that it watches.
+Between two commits it adds up each view's row count, and reports one that is 0. The gateway then ends the active
+subscriptions of that guard at the record's version. Results and versions are unchanged.
+
+**Rejected.** Ending the record in the writer after each change to a table that a guard reads. Guards read busy tables, so
+that would have ended group commit.
+
+**Tests.** `report_exactly_the_guards_that_lose_their_rows_within_a_record`, against a dataflow with one record per commit,
+and `end_a_subscription_whose_access_returns_within_one_record`. The simulation now justifies `forbidden` by any commit, and
+not only by the end of a record.
+
+**Cost.** One pass through a guard's operators per relevant commit instead of per record, and one more event on the engine's
+link. A revocation can still be missed where a subscription passes several records in one step: offline, in a skip or in a
+failover.
