@@ -142,11 +142,14 @@ impl Connection {
         }
         let cursors = group.subscriptions.iter().chain(&self.active_subscriptions).flat_map(Subscription::list_cursors);
         let mut version =
-            range.lower.max(active.lower).max(group.guard_version).max(self.version.unwrap_or(Version::INITIAL));
+            range.lower.max(active.lower).max(group.lowest_version).max(self.version.unwrap_or(Version::INITIAL));
         if let Some(minimum_version) = group.minimum_version.filter(|&minimum_version| minimum_version > version) {
             // The client's version need not be the end of a record. A failed view has no frontier.
             let upper = services.upstream.lower_below_gaps(cursors.clone(), range.upper);
             version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(upper) };
+            if version == upper {
+                group.lowest_version = version;
+            }
         }
         let version = services.skip_discarded(services.upstream.raise_above_gaps(cursors, version));
         // If every view has failed, there is no frontier and no result.

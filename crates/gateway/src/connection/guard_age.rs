@@ -32,7 +32,7 @@ impl Connection {
         let version = services.upstream.lower_below_gaps(cursors, upper);
         group.is_guard_outdated = services.is_guard_outdated(version);
         if !group.is_guard_outdated {
-            group.guard_version = version;
+            group.lowest_version = version;
             return Ok(true);
         }
         if self.kind == ConnectionKind::Query && services.now >= group.requested_at + QUERY_WAIT_MAX {

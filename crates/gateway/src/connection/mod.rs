@@ -106,8 +106,8 @@ struct PendingGroup {
     minimum_version: Option<Version>,
     /// The highest version of this log that the client has named, in the group's resume tokens or in `describe`.
     resume_version: Option<Version>,
-    /// The group's guards are too old below this version.
-    guard_version: Version,
+    /// A version that was chosen above the first results. It stays fixed while the merges for it are prepared.
+    lowest_version: Version,
     /// Whether the group's guards were too old at every readable version, when that was last checked.
     is_guard_outdated: bool,
     requested_at: Instant,
@@ -127,7 +127,7 @@ impl PendingGroup {
             is_awaiting_admission: false,
             minimum_version,
             resume_version: None,
-            guard_version: Version::INITIAL,
+            lowest_version: Version::INITIAL,
             is_guard_outdated: false,
             requested_at: now,
             catch_up: None,

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use livejoin_gateway::GatewayConfig;
-use livejoin_protocol::client::StaleCause;
+use livejoin_progress::Version;
+use livejoin_protocol::client::{ClientMessage, LogVersion, StaleCause};
 use livejoin_protocol::view::EndCause;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Table};
 
 const COMMIT_INTERVAL_MS: u64 = 50;
 
@@ -54,4 +55,21 @@ fn answer_a_subscribe_whose_view_has_a_constant_lag() {
             assert_eq!(cluster.clients[clients[1]].version, Some(cluster.log.get_head().version));
         }
     }
+}
+
+#[test]
+fn answer_above_a_previous_version_while_a_large_result_keeps_changing() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[]);
+    let previous = Some(LogVersion { log_tag: cluster.log.tag, version: Version::new(1, 100) });
+    cluster.send_message(client, ClientMessage::Describe { previous });
+    cluster.subscribe_views(client, &[("items", 0)]);
+    cluster.polls_once_per_ms = true;
+    let mut rows = Vec::from_iter((0..3000).map(|key| (key, [1_000_000, 1_000_000])));
+    for value in 0..20 {
+        rows[0].1[0] = value;
+        cluster.commit_rows(Table::Items, 0, &rows);
+        cluster.run_for_ms(1);
+    }
+    cluster.assert_current(client);
 }

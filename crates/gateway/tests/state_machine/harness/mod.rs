@@ -112,6 +112,8 @@ pub struct Cluster {
     pub members: Vec<Member>,
     /// Edits batches until it returns true.
     pub batch_editor: Option<BatchEditor>,
+    /// Whether input arrives between any two polls, as it does if they are slow.
+    pub polls_once_per_ms: bool,
     /// The gateway is polled only at its deadline or after input, so that a lost wake-up is noticed.
     poll_deadline: Instant,
 }
@@ -145,6 +147,7 @@ impl Cluster {
             clients: Vec::new(),
             members: (0..ENGINE_COUNT).map(create_member).collect(),
             batch_editor: None,
+            polls_once_per_ms: false,
             poll_deadline: now,
         };
         assert!(cluster.gateway.check_admission().is_err());
@@ -187,6 +190,9 @@ impl Cluster {
             self.network.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.serve_link(id));
             while self.poll_deadline <= self.network.get_time() {
                 self.poll_deadline = self.call_gateway(|gateway, network| gateway.poll(network));
+                if self.polls_once_per_ms {
+                    break;
+                }
             }
         }
     }
