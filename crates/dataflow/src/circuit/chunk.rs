@@ -125,6 +125,7 @@ impl<'a> Chunk<'a> {
         while is_input_complete && queue.may_have_deferred_output && !self.is_full() {
             queue.may_have_deferred_output = operator.flush(&mut self.context);
             self.work += usize::from(queue.may_have_deferred_output);
+            self.work += mem::take(&mut self.context.buffers.computed_bytes) / BYTES_PER_WORK;
         }
     }
 }

@@ -105,6 +105,13 @@ impl RowOrder {
         self.0.iter().all(|column| column.value.as_column().is_some_and(|location| location.is_unchanged(old, new)))
     }
 
+    /// Returns the size of the sorted columns, without encoding them.
+    #[inline]
+    pub fn estimate_key_bytes(&self, tuple: &[Source]) -> usize {
+        let locations = self.0.iter().filter_map(|column| column.value.as_column());
+        locations.map(|location| location.read(tuple).as_bytes().len()).sum()
+    }
+
     pub fn list_locations(&self) -> Vec<Location> {
         let mut locations = Vec::new();
         self.0.iter().for_each(|column| column.value.visit_columns(&mut |location, _| locations.push(*location)));
@@ -124,10 +131,11 @@ impl RowOrder {
         rows: &SortedRows,
         id: RowId,
         tuple: &[Source],
-        Buffers { bytes: key, other_bytes: other_key, .. }: &mut Buffers,
+        Buffers { bytes: key, other_bytes: other_key, computed_bytes, .. }: &mut Buffers,
     ) -> (usize, SortPrefix) {
         rows.prefetch_root();
         let (key_length, prefix) = self.encode_padded_key(tuple, key);
+        *computed_bytes += key_length;
         let index = rows.find_partition_point(|row| {
             // Sort keys are prefix-free, so a key that fits the prefix equals every key with the same prefix.
             if key_length <= PREFIX_BYTES || row.sort_prefix != prefix || row.id == id {

@@ -80,6 +80,34 @@ impl ResultUpdate {
         (self.pass, self.item_count) = if slice.end == length { (next_pass, 0) } else { (self.pass, slice.end) };
         slice
     }
+
+    /// As `take_slice`, but ends the slice early if its sort keys are long. Also returns its work as a number of rows.
+    #[inline]
+    fn take_changes(
+        &mut self,
+        changes: &[RowChange],
+        next_pass: Pass,
+        output: &OutputDefinition,
+    ) -> (Range<usize>, usize) {
+        let (start, mut key_bytes) = (self.item_count, 0);
+        let candidates = changes[..changes.len().saturating_sub(1)].iter().enumerate().skip(start);
+        for (index, change) in candidates.take(output.limits.slice_rows_max) {
+            key_bytes += estimate_key_bytes(change, output);
+            if key_bytes >= output.limits.get_slice_bytes_max() {
+                self.item_count = index + 1;
+                return (start..self.item_count, output.limits.slice_rows_max);
+            }
+        }
+        let slice = self.take_slice(changes.len(), next_pass, output);
+        let work = slice.len();
+        (slice, work)
+    }
+}
+
+/// Returns the size of the sort keys that applying `change` encodes.
+#[inline]
+fn estimate_key_bytes(change: &RowChange, output: &OutputDefinition) -> usize {
+    [&change.old, &change.new].into_iter().flatten().map(|tuple| output.order.estimate_key_bytes(tuple)).sum()
 }
 
 pub(crate) struct ViewResult {
@@ -167,7 +195,12 @@ impl ViewResult {
     ) -> Result<usize, ViewError> {
         if update.pass == Pass::Start {
             self.check_row_count(changes, output)?;
-            if !is_live && changes.len() / SORTED_SLICE_COUNT_MAX < output.limits.slice_rows_max {
+            if !is_live
+                && changes.len() / SORTED_SLICE_COUNT_MAX < output.limits.slice_rows_max
+                && changes.iter().map(|change| estimate_key_bytes(change, output)).sum::<usize>()
+                    / SORTED_SLICE_COUNT_MAX
+                    < output.limits.get_slice_bytes_max()
+            {
                 update.pass = Pass::Finished;
                 return self.load_rows(changes, output, buffers).map(|()| changes.len());
             }
@@ -203,7 +236,7 @@ impl ViewResult {
         output: &OutputDefinition,
         buffers: &mut Buffers,
     ) -> Result<usize, ViewError> {
-        let slice = update.take_slice(changes.len(), Pass::Removals, output);
+        let (slice, work) = update.take_changes(changes, Pass::Removals, output);
         if !update.is_prefetched {
             prefetch_results(changes[slice.clone()].iter().map(|change| (&*self, change, output)));
         }
@@ -214,7 +247,7 @@ impl ViewResult {
         if update.pass == Pass::Removals {
             update.delta.removed_indexes.sort_unstable();
         }
-        Ok(slice.len())
+        Ok(work)
     }
 
     #[inline]
@@ -255,7 +288,8 @@ impl ViewResult {
         output: &OutputDefinition,
         buffers: &mut Buffers,
     ) -> Result<usize, ViewError> {
-        let slice = update.take_slice(changes.len(), if is_live { Pass::FinalIndexes } else { Pass::Finished }, output);
+        let (slice, work) =
+            update.take_changes(changes, if is_live { Pass::FinalIndexes } else { Pass::Finished }, output);
         for change in &changes[slice.clone()] {
             let Some(tuple) = &change.new else { continue };
             if change.old.is_none() {
@@ -274,7 +308,7 @@ impl ViewResult {
         if update.is_finished() {
             self.update_checksum(output);
         }
-        Ok(slice.len())
+        Ok(work)
     }
 
     /// Corrects the indexes that later insertions have shifted, and completes the delta after the last slice.
@@ -287,7 +321,7 @@ impl ViewResult {
         buffers: &mut Buffers,
     ) -> Result<usize, ViewError> {
         let length = if output.is_ordered && update.delta.indexes.len() > 1 { changes.len() } else { 0 };
-        let slice = update.take_slice(length, Pass::Finished, output);
+        let (slice, work) = update.take_changes(&changes[..length], Pass::Finished, output);
         for change in &changes[slice.clone()] {
             // The index of the last insertion is already final.
             if let Some(tuple) = change.new.as_ref().filter(|_| update.indexed_count + 1 < update.delta.indexes.len()) {
@@ -299,7 +333,7 @@ impl ViewResult {
         if update.is_finished() {
             self.complete_delta(update, output)?;
         }
-        Ok(slice.len())
+        Ok(work)
     }
 
     #[inline]

@@ -1,9 +1,11 @@
 //! Run-time errors and limits end only the views that they affect.
 
 use livejoin_data::EvaluationError;
+use livejoin_progress::{Frontier, Version};
 
 use super::database::get_record_version;
 use super::fixture::{Fixture, compile_application};
+use super::pages::Project;
 use crate::{Limits, ViewError};
 
 const QUOTIENTS: &str = "
@@ -215,4 +217,25 @@ fn keep_two_rows_whose_ids_collide() {
         fixture.format_result(view)
     });
     assert!(outcome.is_ok_and(|result| result == "ann; bob"), "K18: two rows with the same 64-bit id are merged");
+}
+
+#[test]
+fn sort_by_a_long_joined_key_in_many_steps() {
+    const ROW_COUNT: i64 = 200;
+    let source = "FROM users u JOIN issues i ON i.team_id = u.team_id";
+    for sql in [
+        format!("SELECT i.id {source} ORDER BY u.name, i.id"),
+        format!("SELECT sum(id) FROM (SELECT i.id {source} ORDER BY u.name, i.id + u.id OFFSET 1) s"),
+        format!("SELECT count(*) OVER (PARTITION BY u.name, i.id) {source}"),
+        format!("SELECT rank() OVER (ORDER BY u.name, i.id) {source} ORDER BY 1"),
+    ] {
+        let mut project = Project::new(&sql, ROW_COUNT);
+        let user = livejoin_data::encode_row([1.into(), 1.into(), "x".repeat(100_000).as_str().into()]);
+        project.load_table("users", 1..2, |_| user.clone());
+        project.open_view(&[]);
+        let frontier = Frontier::after(Version::INITIAL);
+        let has_work = || project.dataflow.step(&|_| frontier, 1, &mut |_, _| {});
+        let step_count = std::iter::repeat_with(has_work).take_while(|has_work| *has_work).count();
+        assert!(step_count >= ROW_COUNT as usize / 2, "{sql}: {step_count} steps");
+    }
 }

@@ -46,7 +46,7 @@ impl Project {
         InputId::Table(self.application.get_schema().find_table(table).unwrap().id)
     }
 
-    fn load_table(&mut self, table: &str, ids: Range<i64>, encode: impl Fn(i64) -> Vec<u8>) {
+    pub fn load_table(&mut self, table: &str, ids: Range<i64>, encode: impl Fn(i64) -> Vec<u8>) {
         for id in ids {
             let (key, row) = (encode_key([id.into()]), encode(id));
             self.dataflow.load_rows(self.get_input(table), [Change { position: 0, key: &key, row: Some(&row) }]);

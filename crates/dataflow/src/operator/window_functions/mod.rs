@@ -48,6 +48,7 @@ impl WindowFunctions {
         let key = &mut context.buffers.bytes;
         key.clear();
         self.definition.partition.iter().for_each(|location| location.read(tuple).append_key(key));
+        context.buffers.computed_bytes += key.len();
         (binding, context.hasher.hash_bytes(key))
     }
 

@@ -132,8 +132,10 @@ impl Partition {
         if std::mem::take(&mut self.are_totals_stale) {
             self.update_totals(window);
         } else if let Some(mark) = self.marks.pop_first() {
+            window.context.buffers.computed_bytes += mark.len();
             self.update_prefixes(&mark, window);
         } else if let Some((first, last)) = self.stale_ranges.pop_first() {
+            window.context.buffers.computed_bytes += first.len();
             self.update_outputs(&first, last, window);
         }
     }
