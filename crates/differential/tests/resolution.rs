@@ -145,3 +145,17 @@ fn treat_the_private_key_of_the_json_library_as_any_other() {
         &format!("json_build_array(json_build_object('{key}', id)) ->> 0"),
     ]);
 }
+
+#[test]
+fn treat_consecutive_subscripts_of_an_array_as_dimensions() {
+    check_expressions(&["(ARRAY['[5]'::jsonb])[1][0]", "((ARRAY['[5]'::jsonb])[1])[0]", "(ARRAY[id])[1][1]"]);
+}
+
+#[test]
+fn accept_names_and_operators_that_the_parser_reads_as_other_dialects_do() {
+    let statements = [
+        "SELECT top - 1 FROM (SELECT id top FROM issues) s",
+        "SELECT semi.id FROM issues semi JOIN issues anti ON anti.id <>-3",
+    ];
+    check_statements(SCHEMA, "", &statements);
+}

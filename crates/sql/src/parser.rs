@@ -76,6 +76,15 @@ fn normalize_tokens(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             Token::Word(word) if is_keyword(token, "interval") && !is_type => {
                 vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
             }
+            // These are keywords only in other dialects.
+            Token::Word(word)
+                if matches!(word.keyword, Keyword::TOP | Keyword::SEMI | Keyword::ANTI)
+                    && !matches!(get_token(1), Token::Number(..)) =>
+            {
+                vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
+            }
+            Token::CustomBinaryOperator(name) if name == "<>-" => vec![Token::Neq, Token::Minus],
+            Token::CustomBinaryOperator(name) if name == "<>+" => vec![Token::Neq, Token::Plus],
             // It would bind `NOT EXISTS (...)` more tightly than a following operator, so `EXISTS` gets parentheses.
             _ if is_not_exists(0) => vec![Token::LParen, token.clone()],
             Token::LParen => {

@@ -1,8 +1,8 @@
 //! Scalar expressions: references, literals, casts, conditionals and function calls.
 
 use livejoin_data::{
-    DataType, TypeError, is_aggregate, resolve_array, resolve_case, resolve_cast, resolve_condition, resolve_function,
-    resolve_operator,
+    DataType, Datum, TypeError, is_aggregate, resolve_array, resolve_case, resolve_cast, resolve_condition,
+    resolve_function, resolve_operator,
 };
 use sqlparser::ast::{
     self, AccessExpr, CastKind, CeilFloorKind, DateTimeField, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr,
@@ -177,11 +177,16 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
             self.bind_expression(root)?
         };
         self.check_chain_length(chain.len())?;
-        for access in chain {
+        let is_array = value.data_type.get_element_type().is_some();
+        for (dimension, access) in chain.iter().enumerate() {
             let AccessExpr::Subscript(Subscript::Index { index }) = access else {
                 bail!(self.binder.location, "array slices and fields of composite values are not supported");
             };
             let index = self.bind_expression(index)?;
+            if is_array && dimension > 0 {
+                // An array has one dimension, so a further subscript selects nothing, also from a jsonb element.
+                value = Scalar::new_literal(Datum::Null, value.data_type.into_array());
+            }
             value = self.check_resolved(resolve_operator("[]", vec![value, index]))?;
         }
         Ok(value)
