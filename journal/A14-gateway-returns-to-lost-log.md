@@ -13,4 +13,5 @@ writer. So an operator can still abandon a restore and return to the old directo
 
 **Test.** `backup::keep_a_gateway_from_returning_to_a_lost_log` among the operations tests.
 
-**Cost.** Results wait for an engine of the current log.
+**Cost.** Results wait for an engine of the current log. A starting gateway requires the contact too, since it cannot tell a replaced
+log from an unavailable one. So it does not become ready during an outage of the log.

@@ -286,6 +286,11 @@ impl<Transport: ClientTransport> Gateway<Transport> {
 
     fn handle_context(&mut self, environment: &mut dyn Environment, link: LinkId, context: LogContext) {
         self.read_clocks(environment);
+        // That log may have been replaced since the engine lost its contact.
+        if self.context.is_none() && !context.is_following_log {
+            tracing::info!("waiting for an engine that is in contact with its log");
+            return self.services.upstream.abandon_link(environment, link);
+        }
         if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
             let outcome = if self.services.upstream.is_log_followed(self.services.now) {
                 Err("other engines still follow the log in use")

@@ -241,5 +241,14 @@ fn keep_a_gateway_from_returning_to_a_lost_log() {
             count_refusals() >= initial_count + 2
         };
         wait_until("the gateway refuses the engine of the lost log", has_refused_twice).await;
+
+        cluster.stop_node("gateway-0", Signal::KILL).await;
+        cluster.spawn_node("gateway-0");
+        let has_refused_at_start = async || {
+            let response = cluster.create_request(Method::GET, "gateway-0", "/readyz").send().await;
+            assert!(!response.is_ok_and(|response| response.status().is_success()), "the gateway serves the lost log");
+            cluster.read_logs().contains("waiting for an engine that is in contact with its log")
+        };
+        wait_until("the restarted gateway refuses that engine", has_refused_at_start).await;
     });
 }
