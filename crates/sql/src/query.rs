@@ -38,7 +38,7 @@ pub struct Query {
     /// Comments, formatting, the case of keywords and unrelated schema changes do not affect it.
     pub fingerprint: u64,
     /// A hash of what the plan depends on and the fingerprint omits, since it changes no result: table ids, routings,
-    /// `NOT NULL`, type modifiers and enum labels. When only this changes, engines build the views again, and no client is reset.
+    /// and PostgreSQL's `NOT NULL`, type modifiers and enum labels. When only this changes, engines build the views again, and no client is reset.
     pub plan_revision: u64,
     /// In the order of the encoded parameter row.
     pub parameters: Vec<Parameter>,
@@ -141,8 +141,12 @@ impl Query {
             hasher.update(&(field.len() as u64).to_le_bytes());
             hasher.update(field.as_bytes());
         };
-        let format_type =
-            |data_type: &DataType| serde_json::to_string(&data_type.remove_constraints()).expect("a type has no map");
+        // A deployed constraint changes a query. One that a migration in PostgreSQL changes resets no client.
+        let includes_constraints = !schema.settings.is_from_database;
+        let format_type = |data_type: &DataType| {
+            let data_type = if includes_constraints { data_type.clone() } else { data_type.remove_constraints() };
+            serde_json::to_string(&data_type).expect("a type has no map")
+        };
         add_field(&self.name);
         add_field(&self.partition_count.to_string());
         // A gateway keeps a view's partition for as long as the fingerprint exists.
@@ -168,7 +172,8 @@ impl Query {
             add_field(&format!("{} {:?} {:?}", original_id.0, table.primary_key, table.partition_column));
             for index in indexes {
                 let column = &table.columns[index];
-                add_field(&format!("{index} {}", format_type(&column.data_type)));
+                let is_nullable = !includes_constraints || column.is_nullable;
+                add_field(&format!("{index} {} {is_nullable}", format_type(&column.data_type)));
                 if column.collation.is_some() || column.foreign_type.is_some() {
                     add_field(&format!("{:?} {:?}", column.collation, column.foreign_type));
                 }

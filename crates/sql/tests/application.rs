@@ -1,5 +1,7 @@
 //! Parameters, routing, fingerprints, encoding and limits.
 
+use std::sync::Arc;
+
 use expect_test::expect;
 use livejoin_data::{Datum, InputId, StreamId, TableId, encode_row};
 use livejoin_sql::{Application, ApplicationSource, CompileError, DecodeError, JsonObject};
@@ -83,6 +85,13 @@ fn refuse_invalid_arguments() {
     .assert_eq(&messages.join("\n"));
 }
 
+/// Compiles `application` again, as if its schema had been read from PostgreSQL.
+fn compile_for_database(application: &Application) -> Application {
+    let mut schema = application.get_schema().clone();
+    Arc::make_mut(&mut Arc::make_mut(&mut schema).settings).is_from_database = true;
+    Application::compile_queries(schema, application.get_queries_sql()).unwrap()
+}
+
 #[test]
 fn change_the_plan_revision_only_with_the_types_that_a_query_uses() {
     let schema_sql = "CREATE TYPE level AS ENUM ('low');
@@ -93,11 +102,25 @@ fn change_the_plan_revision_only_with_the_types_that_a_query_uses() {
     let original = compile_files(schema_sql, queries_sql, None).unwrap();
     let new_schema_sql = schema_sql.replace("'low'", "'low', 'high'").replace("level);", "level, rank integer);");
     let changed = compile_files(&new_schema_sql, queries_sql, Some(&original)).unwrap();
+    let [original, changed] = [&original, &changed].map(compile_for_database);
     let keeps_plan = |name| {
         let query = original.get_query(name).unwrap();
         changed.get_query_by_fingerprint(query.fingerprint).unwrap().plan_revision == query.plan_revision
     };
     assert_eq!(["reads", "casts", "ignores"].map(keeps_plan), [false, false, true]);
+}
+
+#[test]
+fn change_the_fingerprint_with_a_deployed_constraint_and_not_with_a_migrated_one() {
+    let create_schema = |definition| format!("CREATE TABLE labels (team_id bigint PRIMARY KEY, name {definition});");
+    let queries_sql = "-- name: labels\nSELECT name FROM labels;";
+    let original = compile_files(&create_schema("varchar(8) NOT NULL"), queries_sql, None).unwrap();
+    let get_fingerprint = |application: &Application| application.get_query("labels").unwrap().fingerprint;
+    for definition in ["varchar(9) NOT NULL", "varchar(8)"] {
+        let changed = compile_files(&create_schema(definition), queries_sql, Some(&original)).unwrap();
+        assert_ne!(get_fingerprint(&original), get_fingerprint(&changed), "{definition}");
+        assert_eq!(get_fingerprint(&compile_for_database(&original)), get_fingerprint(&compile_for_database(&changed)));
+    }
 }
 
 #[test]
