@@ -284,6 +284,7 @@ impl LogServer {
         }
         self.writers.acknowledge_parts(environment, &self.replica);
         self.run_consensus(environment)?;
+        self.writers.discard_abandoned_parts(&mut self.replica);
         if self.has_handed_over()
             && let Some(clean_stop) = self.plan_clean_stop()
         {

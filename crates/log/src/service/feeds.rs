@@ -197,6 +197,8 @@ impl Feeds {
         for (_, reader) in &mut self.readers {
             if let Feed::Open { is_live, .. } = &mut reader.feed {
                 *is_live = false;
+                // The feed reads them from the log again, or ends if the snapshot has replaced them.
+                reader.records.clear();
             }
         }
         self.is_dirty = true;
@@ -434,5 +436,22 @@ impl Reader {
         }
         *is_live = *sent == head && !is_congested;
         Some(RecordRange { previous, records: std::mem::take(&mut self.records), through: *sent })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discard_the_unsent_records_of_a_live_feed_at_a_snapshot() {
+        let mut feeds = Feeds::default();
+        let key = feeds.register_reader(LinkId(1));
+        feeds.readers[key].feed = Feed::Open { sent: RecordPoint::ORIGIN, is_live: true };
+        let (previous, version) = (RecordPoint::ORIGIN, Version::new(2, 0));
+        let record = Record { writer_epoch: 1, previous, version, unix_time_us: 0, body: RecordBody::Fork };
+        feeds.readers[key].records.push(filter_record(&record, RecordBody::Fork));
+        feeds.handle_snapshot_installed();
+        assert_eq!(feeds.readers[key].records, []);
     }
 }

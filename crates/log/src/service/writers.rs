@@ -52,6 +52,8 @@ pub struct Writers {
     deferred_requests: Vec<(LinkId, WriterRequest)>,
     /// Each batch with the sequence at which its parts are durable.
     unsent_acknowledgements: VecDeque<(Sequence, LinkId, StoredBatch)>,
+    /// The newest epoch whose parts this process has stored.
+    stored_epoch: u64,
     /// The leader that the active writer was last told of.
     announced_leader_index: Option<usize>,
     /// Renewed when the active writer is heard, and when this server starts.
@@ -89,6 +91,7 @@ impl Writers {
             leader: None,
             deferred_requests: Vec::new(),
             unsent_acknowledgements: VecDeque::new(),
+            stored_epoch: 0,
             announced_leader_index: None,
             lease_expires_at: None,
         }
@@ -169,8 +172,8 @@ impl Writers {
                 }
                 Some(WriterResponse::Fenced { epoch: current_epoch })
             }
-            WriterRequest::StoreParts { batch_id, batches, .. } => {
-                return self.store_parts(replica, link, batch_id, batches);
+            WriterRequest::StoreParts { epoch, batch_id, batches } => {
+                return self.store_parts(replica, link, epoch, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
             WriterRequest::RenewLease { .. } | WriterRequest::ExpectLog(_) => None,
@@ -224,7 +227,7 @@ impl Writers {
         }
     }
 
-    fn store_parts(&mut self, replica: &mut Replica, link: LinkId, batch_id: u64, batches: Vec<PartBatch>) {
+    fn store_parts(&mut self, replica: &mut Replica, link: LinkId, epoch: u64, batch_id: u64, batches: Vec<PartBatch>) {
         let mut digest = 0;
         for part in batches.iter().flat_map(PartBatch::iterate_parts) {
             if !replica.config.stores_stream(part.stream) || !is_well_formed(&part) {
@@ -243,12 +246,31 @@ impl Writers {
         }
         let record_index = batches.first().map(PartBatch::get_record_index);
         let record_index = record_index.filter(|index| batches.iter().all(|batch| batch.get_record_index() == *index));
+        self.stored_epoch = self.stored_epoch.max(epoch);
         for batch in batches {
             replica.metrics.received_part_bytes.inc_by(batch.get_byte_count() as u64);
             replica.record_event(Event::PartBatch(batch));
         }
         let batch = StoredBatch { id: batch_id, content: record_index.map(|index| (index, digest)) };
         self.unsent_acknowledgements.push_back((replica.storage.journal.queued_sequence, link, batch));
+    }
+
+    /// Deletes the pending parts if they are large and all belong to fenced epochs, whose records are all applied. The next
+    /// record would delete them too, but they may leave no space for its parts.
+    pub fn discard_abandoned_parts(&mut self, replica: &mut Replica) {
+        // From then on, no proposal counts the parts that an earlier process has stored.
+        if !replica.confirmations.is_caught_up() {
+            return;
+        }
+        let (log, epoch) = (replica.get_log(), replica.get_state().writer_epoch);
+        let is_fenced = self.stored_epoch < epoch;
+        // The inline parts of an unapplied entry are pending too.
+        if is_fenced
+            && log.get_applied_id() == log.get_last_id()
+            && replica.storage.parts.get_pending_bytes() >= replica.config.flush_bytes
+        {
+            replica.record_event(Event::PendingPartsAbandoned);
+        }
     }
 
     /// Closes the links whose dropped parts would now fit, since a writer sends parts again only on a new link.

@@ -63,6 +63,8 @@ pub enum Event {
     Registry(VoterRegistry),
     /// The last event of a process.
     Stopped(CleanStop),
+    /// Deletes all pending parts, which no record can name any longer.
+    PendingPartsAbandoned,
 }
 
 pub fn format_journal_file_name(number: u64) -> String {

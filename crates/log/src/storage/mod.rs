@@ -115,6 +115,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
             parts.skip_records(head_index, snapshot.state.head.index, config);
             log.install_snapshot(*snapshot);
         }
+        Event::PendingPartsAbandoned => _ = parts.take_pending_parts(u64::MAX - 1),
         Event::Epochs(epochs) => log.restore_epochs(epochs),
         Event::SkippedEntries(range) => _ = log.prepend_entries(range, usize::MAX),
         Event::Parts(list) => list.into_iter().for_each(|(id, changes)| parts.add_part(id, changes, head_index)),
@@ -285,8 +286,7 @@ impl Storage {
         ScanContext { timelines, scratch: self.scratch_spaces.create_space(), step_bytes }
     }
 
-    /// Stops listing `id` as missing if its stream's snapshot covers it. No event is needed: repair repeats this after
-    /// a restart.
+    /// Stops listing `id` as missing if its stream's snapshot covers it. No event is needed: a start repeats this.
     pub fn remove_merged_missing_part(&mut self, id: PartId) {
         if self.blocks.streams.get(&id.stream).is_some_and(|blocks| id.record_index <= blocks.get_snapshot_index()) {
             self.parts.remove_missing_part(id);

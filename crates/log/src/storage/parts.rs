@@ -149,7 +149,7 @@ impl PartStore {
         self.open_gaps(after_index, through_index, config);
     }
 
-    fn take_pending_parts(&mut self, through_index: u64) -> BTreeMap<PartId, Bytes> {
+    pub(super) fn take_pending_parts(&mut self, through_index: u64) -> BTreeMap<PartId, Bytes> {
         let later_parts = self.inventory.pending.split_off(&get_first_id_after(through_index));
         let parts = std::mem::replace(&mut self.inventory.pending, later_parts);
         self.pending_bytes -= count_part_bytes(parts.values());

@@ -17,7 +17,7 @@ use super::identity::Identity;
 use super::journal::{
     Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name, remove_spare_file,
 };
-use super::parts::PartStore;
+use super::parts::{PartStore, get_first_id_after};
 use super::quarantine::{Quarantine, QuarantineGeneration, is_directory_new};
 use super::record_file::restore_records;
 use super::scratch::SCRATCH_FILE_PREFIX;
@@ -99,6 +99,8 @@ pub fn open_storage(
         }
         storage.record_event(&mut log, Event::FilesChanged { added: None, removed: lost_numbers });
     }
+    let missing_ids: Vec<_> = storage.parts.list_missing_parts(get_first_id_after(0)).collect();
+    missing_ids.into_iter().for_each(|id| storage.remove_merged_missing_part(id));
     storage.update_file_list(None);
     Ok((storage, log))
 }

@@ -121,3 +121,21 @@ fn delay_commits_while_a_running_server_has_a_full_list_of_missing_parts() {
         cluster.verify_convergence();
     }
 }
+
+/// No peer may be left to say that such a part has expired.
+#[test]
+fn miss_no_part_after_a_restart_that_a_copied_snapshot_covers() {
+    for seed in get_seeds() {
+        let mut cluster = Cluster::start(seed, 5);
+        cluster.wait_until_ready();
+        cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
+        cluster.wait_for_commits(600);
+        cluster.stop_writers();
+        cluster.network.heal_partitions();
+        cluster.run_for(5000);
+        cluster.wait_until_ready();
+        cluster.crash_server(3);
+        cluster.start_server(3).unwrap();
+        assert_eq!(get_status_count(&mut cluster, 3, "missing_part_count"), 0, "seed {seed}");
+    }
+}

@@ -224,7 +224,11 @@ fn delay_commits_only_until_a_second_replica_of_each_shard_has_caught_up() {
 #[test]
 fn rejoin_after_a_restart_with_a_full_buffer_of_parts() {
     const BUFFERED_BYTES_MAX: usize = 100_000;
-    let mut cluster = Cluster::start_with_config(1, 3, |config| config.buffered_bytes_max = BUFFERED_BYTES_MAX);
+    let mut cluster = Cluster::start_with_config(1, 3, |config| {
+        config.buffered_bytes_max = BUFFERED_BYTES_MAX;
+        config.retention = Duration::from_secs(360);
+        config.record_bytes_max = 64 << 20;
+    });
     cluster.writers.iter_mut().for_each(|writer| writer.inline_probability = 0.0);
     cluster.wait_for_commits(20);
     let index = (cluster.find_leader().unwrap() + 1) % 3;
@@ -239,6 +243,29 @@ fn rejoin_after_a_restart_with_a_full_buffer_of_parts() {
     cluster.wait_until_ready();
     cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
     cluster.verify_convergence();
+}
+
+#[test]
+fn commit_in_a_new_epoch_after_abandoned_parts_have_filled_all_buffers() {
+    const BUFFERED_BYTES_MAX: usize = 100_000;
+    for has_restart in [false, true] {
+        let mut cluster = Cluster::start_with_config(1, 3, |config| config.buffered_bytes_max = BUFFERED_BYTES_MAX);
+        cluster.wait_for_commits(20);
+        cluster.stop_writers();
+        let index = cluster.writers.iter().position(|writer| writer.active.is_some()).unwrap();
+        let node = cluster.get_writer_node(index);
+        cluster.writers[index].abandon_large_part(&mut cluster.network.get_endpoint(node), BUFFERED_BYTES_MAX);
+        cluster.paused_nodes.insert(node);
+        cluster.run_for(500);
+        assert!(cluster.hosts.iter().all(|host| host.metrics.buffered_bytes.get() >= BUFFERED_BYTES_MAX as i64));
+        for server in (0..3).filter(|_| has_restart) {
+            cluster.crash_server(server);
+            cluster.start_server(server).unwrap();
+        }
+        cluster.paused_nodes.clear();
+        cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+        cluster.verify_convergence();
+    }
 }
 
 #[test]

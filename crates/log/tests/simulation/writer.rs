@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use livejoin_cluster::{Environment, LinkId};
+use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::attestation::{Attestation, UpstreamState};
@@ -13,7 +14,7 @@ use livejoin_protocol::record::{LogTopology, Part, REPLICA_COUNT, RecordBody, Re
 use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterRequest, WriterResponse};
 use rand::Rng;
 
-use crate::model::{Model, Proposal};
+use crate::model::{Model, Proposal, get_stream};
 use livejoin_test_network::Endpoint;
 
 const TAKEOVER_STEP_COUNT: u64 = 400;
@@ -100,6 +101,19 @@ impl Writer {
         let server = (self.leader_index + endpoint.network.random.random_range(1..REPLICA_COUNT)) % voter_count;
         let epoch = self.active.map(|(epoch, _)| epoch);
         self.send_request(endpoint, server, WriterRequest::ReplaceLeader { epoch, leader_index: self.leader_index });
+    }
+
+    /// Sends every server a part of the next record, and ends the epoch without that record.
+    pub fn abandon_large_part(&mut self, endpoint: &mut Endpoint, row_bytes: usize) {
+        let (epoch, tail) = self.active.unwrap();
+        let (position, mut changes) = (tail.version.position + 1, Vec::new());
+        append_change(&mut changes, Change { position, key: &[0], row: Some(&vec![0; row_bytes]) });
+        let part = Part { record_index: tail.index + 1, stream: get_stream(0), changes: changes.into() };
+        for server in 0..self.topology.servers.len() {
+            let batches = vec![PartBatch::from_parts(part.record_index, [&part])];
+            self.send_request(endpoint, server, WriterRequest::StoreParts { epoch, batch_id: 0, batches });
+        }
+        self.give_up_epoch();
     }
 
     pub fn has_unappended_parts(&self) -> bool {
