@@ -13,7 +13,8 @@ a flush, and the output of a merge.
 - Each journal write measures the free space, and each `Pong` reports what exceeds a reserve. The leader refuses records while some shard
   has no write quorum with space. Between two reports it assumes that its peers use as much as it does.
 - A server drops parts that do not fit, and closes the writer's link once they would, which makes the writer send them again.
-- A server that is low on space flushes without waiting for a commit, and deletes its spare journal.
+- A server that is low on space flushes without waiting for a commit, deletes its spare journal and trimmed record files, and
+  relocates every sparse file.
 - A compaction whose next file does not fit is abandoned and tried again later, instead of ending the process.
 
 All of these only withhold an acknowledgement or postpone a rewrite, so none can lose a commit.

@@ -11,7 +11,7 @@ use super::format_2::{self, ShardGap};
 use super::frame::{FILE_SEED, decode_frame, encode_frame, parse_header};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
-use super::record_file::{RECORD_FILE_PREFIX, write_record_file};
+use super::record_file::{remove_trimmed_record_files, write_record_file};
 use super::watermark::{JournalPosition, Watermark};
 use crate::consensus::{EntryRange, RecordLog};
 use crate::{FileSystem, LogError};
@@ -120,7 +120,7 @@ impl Flush {
         write_record_file(file_system, &self.applied_entries, self.checkpoint.journal_salt)?;
         self.checkpoint.write(file_system)?;
         recycle_journal_files(file_system, self.checkpoint.journal_number)?;
-        remove_files(file_system, RECORD_FILE_PREFIX, |last_index| last_index <= self.trimmed_entry_index)?;
+        remove_trimmed_record_files(file_system, self.trimmed_entry_index)?;
         Ok(file)
     }
 }

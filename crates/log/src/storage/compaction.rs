@@ -82,7 +82,7 @@ impl Storage {
         if !is_urgent && let Some(merge) = self.plan_merge(state) {
             return Some(merge);
         }
-        self.plan_relocation(is_urgent || (is_due && !self.can_merge(state)))
+        self.plan_relocation(is_urgent || ((is_due || self.is_space_low()) && !self.can_merge(state)))
     }
 
     /// Returns whether a stream remains to be examined.

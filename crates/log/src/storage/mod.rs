@@ -244,6 +244,10 @@ impl Storage {
         self.get_available_bytes() >= 2 * byte_count as u64 + self.config.get_job_bytes()
     }
 
+    fn is_space_low(&self) -> bool {
+        !self.has_space_for_parts(self.config.flush_bytes / 2)
+    }
+
     /// Returns whether parts arrive faster than they are flushed, so that acknowledgements should wait.
     pub fn is_flush_behind(&self) -> bool {
         self.flush.is_some() && self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes
@@ -453,7 +457,9 @@ impl Storage {
             return;
         }
         let durable_sequence = self.journal.durable_sequence;
-        if let Some((_, flush)) = self.prepared_flush.take_if(|(sequence, _)| *sequence <= durable_sequence) {
+        if let Some((_, flush)) =
+            self.prepared_flush.take_if(|(sequence, _)| *sequence <= durable_sequence && !self.space.is_probing())
+        {
             self.flush = Some(self.submit_job(Lane::Maintenance, |file_system| flush.run(file_system)));
         }
         // A checkpoint repeats the pending parts, so they do not count toward the next one.
@@ -462,9 +468,11 @@ impl Storage {
             && self.flush.is_none()
             && self.space.free_bytes >= self.get_flush_reserve_bytes();
         let mut is_flush_due = journal_bytes >= self.next_flush_bytes;
-        let is_space_low = !self.has_space_for_parts(self.config.flush_bytes / 2);
+        let is_space_low = self.is_space_low();
         if is_space_low {
-            self.space.start_probe(&*self.disk, now);
+            // A flush removes record files too, so only one of the two may at a time.
+            let is_flushing = self.prepared_flush.is_some() || self.flush.is_some();
+            self.space.start_probe(&*self.disk, if is_flushing { 0 } else { log.get_base_id().index }, now);
         }
         // Only flushed parts can be merged or leave memory, and no commit may come to cause the write that starts a flush.
         let is_flush_urgent = self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes

@@ -24,6 +24,10 @@ pub fn write_record_file(file_system: &dyn FileSystem, range: &EntryRange, salt:
     file_system.write_file(&name, &[&frame]).map_err(LogError::wrap_io("write", &name))
 }
 
+pub fn remove_trimmed_record_files(file_system: &dyn FileSystem, trimmed_entry_index: u64) -> Result<(), LogError> {
+    remove_files(file_system, RECORD_FILE_PREFIX, |last_index| last_index <= trimmed_entry_index)
+}
+
 fn read_record_file(file_system: &dyn FileSystem, name: &str, salt: u64) -> Result<EntryRange, LogError> {
     let bytes = file_system.read_file(name, 0, u64::MAX).map_err(LogError::wrap_io("read", name))?;
     Ok(decode_frame(name, &bytes, 0, salt)?.0)

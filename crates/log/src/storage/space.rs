@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::journal::remove_spare_file;
+use super::record_file::remove_trimmed_record_files;
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError};
 
@@ -20,17 +21,23 @@ pub fn measure_free_bytes(file_system: &dyn FileSystem) -> Result<u64, LogError>
 }
 
 impl DiskSpace {
+    pub fn is_probing(&self) -> bool {
+        self.probe.is_some()
+    }
+
     pub fn finish_probe(&mut self) -> Result<(), LogError> {
         self.free_bytes = JobHandle::take_result(&mut self.probe).transpose()?.unwrap_or(self.free_bytes);
         Ok(())
     }
 
-    /// Removes the spare journal file and measures again, unless that was done within `PROBE_INTERVAL`.
-    pub fn start_probe(&mut self, disk: &dyn Disk, now: Instant) {
+    /// Removes the spare journal file and the record files up to `trimmed_entry_index`, and measures again,
+    /// unless that was done within `PROBE_INTERVAL`.
+    pub fn start_probe(&mut self, disk: &dyn Disk, trimmed_entry_index: u64, now: Instant) {
         if self.probe.is_none() && self.next_probe_at.is_none_or(|time| time <= now) {
             self.next_probe_at = Some(now + PROBE_INTERVAL);
-            self.probe = Some(JobHandle::submit(disk, Lane::Maintenance, |file_system| {
+            self.probe = Some(JobHandle::submit(disk, Lane::Maintenance, move |file_system| {
                 remove_spare_file(file_system)?;
+                remove_trimmed_record_files(file_system, trimmed_entry_index)?;
                 measure_free_bytes(file_system)
             }));
         }
