@@ -80,3 +80,11 @@ fn unpublish_a_table_that_loses_its_primary_key_or_its_last_query() {
     }
     script.check_results();
 }
+
+#[test]
+#[should_panic(expected = "K12: the slot keeps WAL without limit")]
+fn limit_the_wal_of_the_slot_on_a_server_with_default_settings() {
+    let mut script = Script::start(SCHEMA_SQL, "SELECT id FROM items ORDER BY id", &[]);
+    let limit_count = query_integer(&mut script.client, "SELECT count(safe_wal_size) FROM pg_replication_slots");
+    assert_eq!(limit_count, 1, "K12: the slot keeps WAL without limit while no source runs");
+}
