@@ -10,8 +10,10 @@ as a cursor, which resolves its names, and only fetched under that path. Qualify
 reopens the hole.
 
 Two statements need the role's path themselves: the event trigger's installation, and the temporary view that shows which overloads a query
-uses. PostgreSQL only parses that view. Parsing can still run the `CHECK` of a domain inside an array or row literal of the application's query.
+uses. PostgreSQL only parses that view. The first fix missed that parsing runs a domain's `CHECK` if an overload makes a literal an array of that
+domain, so the view now has NULL in place of such literals. As for `pg_dump`, the planner can still evaluate the immutable functions in
+the indexes and constraints of a table that is copied.
 
-**Test.** `call_no_function_or_operator_of_the_search_path`.
+**Tests.** `call_no_function_or_operator_of_the_search_path` and `run_no_check_of_a_domain_while_testing_overloads`.
 
 **Cost.** Two `set_config` calls per table in each catalog check.

@@ -8,16 +8,49 @@ use crate::query::Query;
 use crate::query_file::split_queries;
 use crate::tokens::quote_identifier;
 
+/// The keywords that an operand can follow.
+#[rustfmt::skip]
+const OPERAND_KEYWORDS: &[&str] = &[
+    "all", "and", "between", "both", "by", "case", "distinct", "else", "escape", "for", "from", "having", "ilike", "in",
+    "leading", "like", "not", "on", "or", "placing", "select", "symmetric", "then", "trailing", "when", "where",
+];
+
 impl Application {
     /// Returns the statement of each query of `list_queries`, with a NULL of its type in place of each parameter.
+    ///
+    /// An untyped NULL replaces each literal that could be an array, a row or a range. It selects the same overloads, and
+    /// keeps PostgreSQL from running the `CHECK` of a domain, which any role can define, on the literal's elements.
     pub fn list_statements(&self) -> Vec<String> {
         let texts = split_queries(self.get_queries_sql()).expect("the queries have been compiled");
         let statements = self.list_queries().iter().map(|query| {
             let text = texts.iter().find(|text| text.name == query.name).expect("a query has a text");
-            let tokens = text.tokens.iter().map(|token| format_token(&token.token, query, self.get_schema()));
+            let tokens = text.tokens.iter().enumerate().map(|(index, token)| {
+                if is_container_literal(&token.token) && index > 0 && !may_end_type_name(&text.tokens[index - 1].token)
+                {
+                    return "NULL".to_owned();
+                }
+                format_token(&token.token, query, self.get_schema())
+            });
             tokens.collect::<Vec<_>>().join(" ")
         });
         statements.collect()
+    }
+}
+
+fn is_container_literal(token: &Token) -> bool {
+    let text = match token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => text,
+        Token::DollarQuotedString(text) => &text.value,
+        _ => return false,
+    };
+    text.trim_start().starts_with(['{', '(', '['])
+}
+
+/// Returns whether a literal after `token` can be one like `jsonb '{}'`.
+fn may_end_type_name(token: &Token) -> bool {
+    match token {
+        Token::Word(word) => !OPERAND_KEYWORDS.iter().any(|keyword| word.value.eq_ignore_ascii_case(keyword)),
+        token => *token == Token::RParen,
     }
 }
 

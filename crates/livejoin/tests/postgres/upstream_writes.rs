@@ -1,9 +1,9 @@
-//! Following a database neither blocks its writes nor weakens their durability.
+//! Following a database neither blocks its writes, weakens their durability, nor runs its functions.
 
 use crate::cluster::create_application;
 use crate::database::{Database, query_flush_lsn, query_integer, query_text};
 use crate::script::Script;
-use crate::setup::run_check;
+use crate::setup::{check_refusal, run_check};
 
 const SCHEMA_SQL: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)";
 const SLOT_LSN_SQL: &str = "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = 'livejoin'";
@@ -46,6 +46,18 @@ fn never_stand_in_for_a_synchronous_standby() {
     });
     cluster.wait_until("later commits return", || inserts.is_finished());
     cluster.wait_until("the slot advances", || query_integer(client, SLOT_LSN_SQL) > lsn);
+}
+
+#[test]
+fn run_no_check_of_a_domain_while_testing_overloads() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, tags text[]);
+        CREATE FUNCTION check_value(text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RAISE 'the check ran'; END $$;
+        CREATE DOMAIN checked AS text CHECK (check_value(VALUE));
+        CREATE FUNCTION contains(text[], checked[]) RETURNS boolean RETURN true;
+        CREATE OPERATOR @> (FUNCTION = contains, LEFTARG = text[], RIGHTARG = checked[])",
+    );
+    check_refusal("SELECT id FROM items WHERE tags @> '{a}'", &database.server.get_url(), "uses the user-defined");
 }
 
 #[test]
