@@ -108,6 +108,10 @@ impl Rules<'_> {
         };
         let is_contained = version >= minimum_version && self.history.find_records(version).iter().any(is_consistent);
         assert!(is_contained, "version order: {version} lacks {minimum_version}");
+        assert!(
+            !self.history.lacks_upstream_commit(version, minimum_version),
+            "version order: PostgreSQL has lost {minimum_version} before {version}"
+        );
     }
 
     pub fn check_rewound(&self, version: Version) {

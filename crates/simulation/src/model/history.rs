@@ -165,6 +165,16 @@ impl History {
         Some(snapshot.list_ancestors().find(|commit| replaced_commits.contains(&Rc::as_ptr(commit)))?.end_lsn)
     }
 
+    /// Returns whether the record at `version` is known to lack the server's newest commit at `earlier_version`.
+    pub fn lacks_upstream_commit(&self, version: Version, earlier_version: Version) -> bool {
+        let find_commit = |version| {
+            let id = self.find_records(version).first().filter(|_| !self.has_lost_records)?;
+            self.commits[self.records[*id].commit].upstream_commit.as_ref()
+        };
+        let commits = find_commit(version).zip(find_commit(earlier_version));
+        commits.is_some_and(|(newest, earlier)| !newest.list_ancestors().any(|commit| Rc::ptr_eq(commit, earlier)))
+    }
+
     /// Goes back to the records of a backup. The later indexes will belong to other records.
     pub fn restore_chain(&mut self, chain: Vec<RecordId>) {
         self.applied_times.truncate(chain.len());
