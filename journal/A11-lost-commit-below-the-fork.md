@@ -10,6 +10,9 @@ reload was not even compared with the former server.
 that deploy, results still include the commit. The checkpoint keeps the former server during a reload. If PostgreSQL has restarted and the slot
 proves nothing, all earlier versions count as lost.
 
-**Test.** `report_a_lost_commit_below_the_snapshot_as_rewound`.
+The simulation now checks that an answer includes the server's commit at its `minimum_version`. One of its 200 seeds showed that the first fix
+missed the versions between the fork and the snapshot, which still have the lost rows. So in this case the log forks again before the deploy.
+
+**Tests.** `report_a_lost_commit_below_the_snapshot_as_rewound` and `keep_every_guarantee_with_a_postgres_source`.
 
 **Cost.** One optional field in the stored application, and `rewound` for surviving commits after a restart that also lost the slot.

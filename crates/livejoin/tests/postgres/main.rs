@@ -25,6 +25,7 @@ mod snapshots;
 mod standby;
 mod stored_rows;
 mod time_zones;
+mod types;
 mod unreadable_values;
 mod upstream_writes;
 mod url_target;

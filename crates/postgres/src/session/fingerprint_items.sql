@@ -14,6 +14,7 @@
     UNION ALL SELECT conrelid, xmax, oid::text FROM pg_constraint WHERE conrelid = ANY(:relation_ids) AND contype = 'p'
     UNION ALL SELECT inhparent, xmax, concat_ws(' ', inhrelid, xmin) FROM pg_inherits WHERE inhparent = ANY(:relation_ids)
     UNION ALL SELECT enumtypid, xmax, concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY(:enum_ids)
+    UNION ALL SELECT oid, xmax, concat_ws(' ', oid, typname, typnamespace) FROM pg_type WHERE oid = ANY(:enum_ids)
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_publication WHERE pubname = :publication
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_event_trigger WHERE evtname = :event_trigger
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE proname = :event_trigger

@@ -6,6 +6,7 @@
 //! 3. One deploy, at the snapshot's LSN, switches every query to the new tables, and so resets every subscription.
 //! 4. Later records delete the old tables' rows from the log: see `cleanup`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Change, Schema, StreamId};
@@ -142,21 +143,33 @@ impl Ingest<'_> {
         }
     }
 
+    /// Returns the `Schema::upstream_forks` of the snapshot at `lsn`.
+    fn record_lost_commits(&mut self, lsn: u64) -> BTreeMap<u32, u64> {
+        let mut upstream_forks = self.get_deployed_schema().upstream_forks;
+        let (server_start_us, unix_time_us) = (self.active.server_start_us, self.environment.get_unix_time_us());
+        let Some(surviving_position) = self.active.origin.history.finish_reload(server_start_us, lsn, unix_time_us)
+        else {
+            return upstream_forks;
+        };
+        // The versions since such a fork show lost commits too, so the snapshot cannot share their timeline.
+        let last_fork = self.writer.get_committed_state().timelines.get_forks().last();
+        if last_fork.is_some_and(|fork| fork.position > surviving_position) {
+            let Version { timeline, position } = self.writer.get_version();
+            self.writer.add_fork(self.environment, Version::new(timeline + 1, position));
+        }
+        upstream_forks.insert(self.writer.get_version().timeline, surviving_position);
+        upstream_forks
+    }
+
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
+        let upstream_forks = self.record_lost_commits(lsn);
         let Version { timeline, position: staged_position } = self.writer.get_version();
         let position = lsn.max(staged_position + 1);
         let lsn_offset = position - lsn;
         tracing::info!(timeline, position, lsn_offset, lsn = format_lsn(lsn), "the snapshot is complete");
         let staged_schema = self.replica.get_router().get_schema().clone();
-        let mut schema = Schema { complete_position: position, ..Schema::clone(&staged_schema) };
-        let (server_start_us, unix_time_us) = (self.active.server_start_us, self.environment.get_unix_time_us());
-        let surviving_position = self.active.origin.history.finish_reload(server_start_us, lsn, unix_time_us);
-        schema.upstream_forks = self.get_deployed_schema().upstream_forks;
-        if let Some(position) = surviving_position {
-            let fork_position = schema.upstream_forks.entry(timeline).or_insert(position);
-            *fork_position = position.min(*fork_position);
-        }
+        let mut schema = Schema { complete_position: position, upstream_forks, ..Schema::clone(&staged_schema) };
         for table in &mut schema.tables {
             let unreplicated = mapping.find_table(&table.name).filter(|it| it.problem.is_some());
             let revision = self.active.origin.revisions.get(&table.id);
