@@ -482,3 +482,12 @@ fn accept_every_default_that_postgres_accepts() {
         assert!(compile_column(definition).is_err(), "{definition}");
     }
 }
+
+#[test]
+fn keep_type_modifiers_through_subscripts_and_array_subqueries() {
+    let statement =
+        "SELECT (ARRAY[title::varchar(5)])[1] AS a, ARRAY(SELECT title::varchar(5) FROM issues) FROM issues";
+    let application = compile_statement(statement).unwrap();
+    let types = application.get_query("q").unwrap().columns.iter().map(|column| column.data_type.to_string());
+    assert_eq!(Vec::from_iter(types), ["character varying(5)", "character varying(5)[]"]);
+}

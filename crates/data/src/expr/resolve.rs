@@ -48,7 +48,13 @@ pub fn resolve_operator<C>(name: &str, mut arguments: Vec<Expr<C>>) -> Resolved<
             Function::IsDistinctFrom
         }
         _ => {
-            let (function, instance) = select_operator(name, list_types(&arguments))?;
+            let (function, mut instance) = select_operator(name, list_types(&arguments))?;
+            // Unlike a function, a subscript keeps the modifiers of the element type.
+            if name == "[]"
+                && let Some(element_type) = arguments[0].data_type.get_element_type()
+            {
+                instance.result_type = element_type.clone();
+            }
             return create_call(function, instance, arguments);
         }
     };

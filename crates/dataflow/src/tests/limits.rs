@@ -239,3 +239,15 @@ fn sort_by_a_long_joined_key_in_many_steps() {
         assert!(step_count >= ROW_COUNT as usize / 2, "{sql}: {step_count} steps");
     }
 }
+
+#[test]
+#[should_panic(expected = "X1: a union evaluates its select list before an outer condition")]
+fn ignore_an_invalid_value_in_a_union_row_that_a_subquery_excludes() {
+    let mut fixture = Fixture::from_query(
+        "SELECT number FROM (SELECT team_id, title::int AS number FROM issues UNION ALL SELECT 1, 1) s
+         WHERE (SELECT max(id) FROM users u WHERE u.team_id = s.team_id) = :user",
+    );
+    fixture.subscribe("main", "user=7");
+    fixture.commit("put users 7 1 ann; put issues 1 2 1 7 open 1 secret");
+    assert!(fixture.failures.is_empty(), "X1: a union evaluates its select list before an outer condition");
+}

@@ -116,6 +116,7 @@ impl ExpressionBinder<'_, '_> {
         let location = self.binder.location;
         let query = self.binder.bind_query(query, self.scope)?;
         let element = self.binder.variables.build_reference(self.get_only_column(&query)?);
+        let array_type = element.data_type.clone().into_array();
         let collation = self
             .binder
             .collations
@@ -129,7 +130,8 @@ impl ExpressionBinder<'_, '_> {
             vec![Aggregate { output, function, argument, is_distinct: false, filter: None, collation, order }];
         self.add_subquery(Item::Reduce(Reduce { input: query.block, group_key: Vec::new(), aggregates }).into());
         let operands = vec![self.binder.variables.build_reference(output), Scalar::new_string("{}")];
-        resolve_function("coalesce", operands).map_err(attach_location(location))
+        let array = resolve_function("coalesce", operands).map_err(attach_location(location))?;
+        Ok(Scalar { data_type: array_type, ..array })
     }
 
     /// Binds `operand operator ANY (query)`, or `ALL` if `is_all`, in three-valued logic.
