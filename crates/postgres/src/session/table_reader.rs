@@ -118,6 +118,7 @@ mod tests {
             let mut connection = Connection::open_for_queries(&server.get_url().parse()?, "test").await?;
             let catalog = Catalog::read(&mut connection, &"test".parse().unwrap(), &source).await?;
             let mapping = Mapping::build(catalog, &source, &Schema::default())?;
+            connection.execute("BEGIN").await?;
             let mut reader = TableReader::open(&mut connection, &mapping.tables[0]).await?;
             let mut row_count = 0;
             while let Some(rows) = reader.fetch_rows(&mut connection).await? {
