@@ -14,3 +14,4 @@ middle of up to three other faults.
 **Runs.** After the changes to replication and recovery for L5, L9, L11, L12, H19 and H20, seven random schedules of the log's simulation ran
 with seeds 100 to 3,099 each, and 20,900 runs passed. They span three builds. The one failure was
 [a bug in a restart](restart-misses-merged-parts.md), and an earlier attempt had found [one in feeds](feed-records-beyond-their-range.md).
+The whole cluster's simulation passed 1,000 seeds.
