@@ -292,7 +292,7 @@ impl Replica {
         let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
         let Some(mut reader) = reader else { return false };
         reader.close_links(environment);
-        self.application.iter().for_each(|application| self.router.set_schema(application.get_schema(), &self.store));
+        self.application.iter().for_each(|application| self.router.inherit_schema(application.get_schema(), &self.store));
         true
     }
 

@@ -178,7 +178,7 @@ impl Model {
             self.coverage.overflow_count += 1;
             self.undo_log.restore_position(&mut self.store, position - 1);
             self.router.reset_routings();
-            self.router.set_schema(&schema, &self.store);
+            self.router.inherit_schema(&schema, &self.store);
         } else {
             self.history.push(commit.rows);
         }
@@ -204,7 +204,7 @@ impl Model {
         self.store.build_child_indexes(usize::MAX);
         self.router = Router::new(self.random.random());
         self.router.set_fan_out_limits(self.limits);
-        self.router.set_schema(&self.get_schema(), &self.store);
+        self.router.inherit_schema(&self.get_schema(), &self.store);
     }
 
     fn list_rows(&self, table: TableId) -> Vec<Vec<u8>> {
@@ -306,4 +306,25 @@ fn keep_routings_exact_across_commits_deploys_rewinds_and_failovers() {
     println!("{coverage:?}");
     assert!(coverage.checked_row_count > 100_000 && coverage.checked_fan_out_row_count > 20_000);
     assert!(coverage.rejection_count > 20 && coverage.overflow_count > 10);
+}
+
+#[test]
+fn keep_no_stale_row_if_a_failover_precedes_the_removal_of_a_rejected_routing() {
+    for seed in 0..48 {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, Coverage::default());
+        model.deploy_application(&model.application.clone());
+        for _ in 0..200 {
+            if model.random.random_bool(0.1) {
+                let target = compile_application(&mut model.random, Some(&model.application));
+                model.deploy_application(&target);
+            }
+            model.change_limits();
+            model.commit_transaction();
+            if model.router.is_fan_out_change_due(&model.store) {
+                model.replace_writer();
+            }
+            model.check_routings();
+        }
+    }
 }

@@ -144,6 +144,16 @@ impl Router {
         }
     }
 
+    /// As `set_schema`, at the start of an epoch. The previous writer may have committed an overflow of a fan-out routing
+    /// that no query read, and ended before it removed that. A backfill deletes no stale row, so all such routings are
+    /// built again under new ids.
+    pub fn inherit_schema(&mut self, schema: &Arc<Schema>, store: &RowStore) {
+        let unread_routings =
+            schema.routings.iter().filter(|it| it.route.has_fan_out() && it.complete_columns.is_empty());
+        unread_routings.for_each(|routing| self.selection.reject_routing(routing));
+        self.set_schema(schema, store);
+    }
+
     /// Continues with the routings of `schema`, between two commits. A backfill whose columns are the same goes on.
     ///
     /// `store` must have the built child indexes of each routing that has rows in the log.

@@ -34,11 +34,16 @@ impl FanOutSelection {
             if !self.is_routing_rejected(routing) {
                 let table = schema.get_table(routing.id).map(|table| &table.name);
                 tracing::warn!(table, "the rows of a routing are too widely referenced; replicating its table instead");
-                self.rejected_routings.insert(routing.id);
+                self.reject_routing(routing);
                 self.retry_row_counts.insert(routing.route.clone(), 2 * store.get_row_count(routing.route.table) + 1);
-                self.has_rejected_routing = true;
             }
         }
+    }
+
+    /// Rejects the fan-out `routing`, but not its route.
+    pub fn reject_routing(&mut self, routing: &Routing) {
+        self.rejected_routings.insert(routing.id);
+        self.has_rejected_routing = true;
     }
 
     /// Rejects `routing`, and keeps its route replicated for a while.
