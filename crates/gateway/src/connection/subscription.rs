@@ -84,7 +84,9 @@ impl Subscription {
         let upstream = &mut services.upstream;
         let old_view = upstream.get_view_spec(self.result);
         if *old_view != binding.view {
-            let is_same_result = ViewSpec { is_waiting: binding.view.is_waiting, ..old_view.clone() } == binding.view;
+            // The other fields choose where and when the result is computed.
+            let is_same_result = old_view.query_fingerprint == binding.view.query_fingerprint
+                && old_view.parameters == binding.view.parameters;
             let mut start = upstream.close_cursor(self.result);
             // The token of a pending subscription may be from the new view already, so the engine judges it.
             if self.is_active && !is_same_result {
