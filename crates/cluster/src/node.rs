@@ -1,6 +1,6 @@
 //! The interface that lets the real runtime and the simulation drive the same state machines.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use livejoin_protocol::{Address, Message};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,17 @@ pub trait Environment {
     /// Sets what is sent about every 100 ms, on separate links, while a long call of the node does work. An environment
     /// whose time stands still during a call sends nothing.
     fn set_keepalive(&mut self, _keepalive: Option<Keepalive>) {}
+
+    /// Returns when `link` last received bytes of a message that they did not complete. A silence timeout must count
+    /// them, or it closes a slow link within every large message. An environment that transfers messages at once has none.
+    fn get_partial_receive_time(&self, _link: LinkId) -> Option<Instant> {
+        None
+    }
+
+    /// Returns whether `get_partial_receive_time` is less than `period` ago.
+    fn is_receiving(&self, link: LinkId, period: Duration) -> bool {
+        self.get_partial_receive_time(link).is_some_and(|time| self.get_time() < time + period)
+    }
 
     /// Returns the bytes queued on `link`. Once it has asked, the node is polled whenever this link's queue drains.
     fn get_queued_bytes(&self, link: LinkId) -> usize;

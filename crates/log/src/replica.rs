@@ -3,7 +3,7 @@
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::attestation::AttestationRelay;
 use livejoin_protocol::record::LogId;
-use livejoin_protocol::replication::{Gap, RepairProgress, VoterRegistry};
+use livejoin_protocol::replication::{Gap, RepairProgress, ReplicationMessage, VoterRegistry};
 use livejoin_protocol::writer::PartHolder;
 
 use crate::consensus::{Confirmations, Consensus, DurableHead, Peers, RecordLog, ReplicatedState, Waiter};
@@ -57,7 +57,18 @@ impl Replica {
 
     pub fn maintain_links(&mut self, environment: &mut dyn Environment) {
         let (log_id, registry) = (self.get_log_id(), self.get_announced_registry());
-        self.peers.maintain_links(environment, &self.config, log_id, registry);
+        for link in self.peers.maintain_links(environment, &self.config, log_id, registry) {
+            self.send_pong(environment, link);
+        }
+    }
+
+    pub fn send_pong(&self, environment: &mut dyn Environment, link: LinkId) {
+        let pong = ReplicationMessage::Pong {
+            progress: self.get_repair_progress(),
+            incarnation: self.peers.own_incarnation,
+            available_bytes: self.storage.get_available_bytes(),
+        };
+        environment.send_message(link, pong.into());
     }
 
     /// Adds `registry` to that of this voter, and excludes the processes that it supersedes from Raft.

@@ -183,10 +183,7 @@ impl LogServer {
                 if let Some(registry) = registry.filter(|_| is_same_log) {
                     replica.merge_registry(registry);
                 }
-                let (progress, incarnation) = (replica.get_repair_progress(), replica.peers.own_incarnation);
-                let available_bytes = replica.storage.get_available_bytes();
-                environment
-                    .send_message(link, ReplicationMessage::Pong { progress, incarnation, available_bytes }.into());
+                replica.send_pong(environment, link);
             }
             ReplicationMessage::Raft { .. } | ReplicationMessage::EntryDurable(_)
                 if replica.peers.get_incarnation(sender).is_none() => {}
@@ -336,6 +333,7 @@ impl LogServer {
         replica.trim_entries();
         self.repair.handle_tick(replica);
         writers.request_dropped_parts(replica);
+        writers.answer_partial_requests(environment, replica);
         writers.update_leadership(environment, replica);
         let horizon =
             self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());

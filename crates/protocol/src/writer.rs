@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use livejoin_data::TableId;
 use livejoin_progress::Version;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,10 @@ pub enum WriterRequest {
     /// Names the log of this link's later requests, because epoch numbers recur in other logs. A server of another log
     /// ignores those requests. Answered by `Identity`, once per link.
     ExpectLog(LogId),
+    /// Lets the server free the rows of `tables` once its present head has expired. Neither the application whose
+    /// encoding has the XXH3 hash `application_checksum` nor any later one has them. A server with another application
+    /// ignores it, and a restart forgets it, so the writer repeats it. It has no answer.
+    DropTables { application_checksum: u64, tables: Vec<TableId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -397,10 +397,8 @@ impl LogReader {
     /// Abandons silent servers, and unhealthy ones that the reader depends on while another is healthy.
     fn check_servers(&mut self, environment: &mut dyn Environment) {
         self.servers.update_health(environment, self.prefers_throughput);
-        let server_indexes = 0..self.servers.get_count();
-        let has_alternative = server_indexes.clone().any(|index| self.servers.is_healthy(index));
-        for index in server_indexes {
-            let is_replaceable = has_alternative && !self.servers.is_healthy(index) && self.uses_server(index);
+        for index in 0..self.servers.get_count() {
+            let is_replaceable = self.servers.is_replaceable(environment, index) && self.uses_server(index);
             if is_replaceable || self.servers.is_silent(index, environment.get_time()) {
                 self.abandon_server(environment, index);
             }

@@ -175,6 +175,10 @@ impl Servers {
                 environment.send_message(id, ReaderRequest::PushParts { streams: Vec::new(), after_index: 0 }.into());
                 server.live_link = Some(Link { id, heard_at: now });
             }
+            for link in server.live_link.iter_mut().chain(&mut server.load_link) {
+                link.heard_at =
+                    environment.get_partial_receive_time(link.id).into_iter().fold(link.heard_at, Instant::max);
+            }
             server.avoided_until.take_if(|time| *time <= now);
             let load_duration = server.load_started_at.filter(|_| prefers_throughput).map(|time| now - time);
             server.silence_extension = load_duration.unwrap_or_default() / LOAD_DURATION_DIVISOR;
@@ -198,6 +202,17 @@ impl Servers {
 
     pub fn is_silent(&self, index: usize, now: Instant) -> bool {
         self.servers[index].is_silent(now)
+    }
+
+    /// Returns whether the server is unhealthy, and another one may do better.
+    ///
+    /// A server also falls behind while a large message delays its reports. If the reader's own network is the cause,
+    /// every server does, and each change discards that message. So it is not left for one that was recently left.
+    pub fn is_replaceable(&self, environment: &dyn Environment, index: usize) -> bool {
+        let Server { live_link, is_healthy, .. } = self.servers[index];
+        let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.id, LAG_TIMEOUT));
+        let is_alternative = |other: &Server| other.is_healthy && (other.avoided_until.is_none() || !is_receiving());
+        !is_healthy && self.servers.iter().any(is_alternative)
     }
 
     pub fn is_healthy(&self, index: usize) -> bool {

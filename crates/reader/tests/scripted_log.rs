@@ -19,6 +19,8 @@ struct Network {
     link_count: u64,
     open_links: BTreeMap<LinkId, Address>,
     requests: Vec<(LinkId, ReaderRequest)>,
+    /// The links on which bytes of an incomplete message keep arriving.
+    receiving_links: Vec<LinkId>,
 }
 
 impl Environment for Network {
@@ -43,6 +45,10 @@ impl Environment for Network {
 
     fn close_link(&mut self, link: LinkId) {
         self.open_links.remove(&link);
+    }
+
+    fn get_partial_receive_time(&self, link: LinkId) -> Option<Instant> {
+        self.receiving_links.contains(&link).then_some(self.now)
     }
 
     fn get_queued_bytes(&self, _: LinkId) -> usize {
@@ -73,7 +79,13 @@ impl Script {
         let servers: Vec<_> = ADDRESSES.map(String::from).into();
         let metrics = ReaderMetrics::default();
         let config = ReaderConfig { log_servers: servers.clone(), seed: 0, pending_bytes_max };
-        let network = Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
+        let network = Network {
+            now: Instant::now(),
+            link_count: 0,
+            open_links: BTreeMap::new(),
+            requests: Vec::new(),
+            receiving_links: Vec::new(),
+        };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
         let mut script =
             Self { reader: LogReader::new(config, metrics.clone()), metrics, network, head, leader_link: None };
@@ -559,8 +571,13 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
         let log_servers = ["a:1", "b:1"].map(String::from).into();
         let config = ReaderConfig { log_servers, seed: 0, pending_bytes_max: 1 << 20 };
         let mut reader = LogReader::new(config, ReaderMetrics::default());
-        let mut network =
-            Network { now: Instant::now(), link_count: 0, open_links: BTreeMap::new(), requests: Vec::new() };
+        let mut network = Network {
+            now: Instant::now(),
+            link_count: 0,
+            open_links: BTreeMap::new(),
+            requests: Vec::new(),
+            receiving_links: Vec::new(),
+        };
         reader.poll(&mut network);
         network.requests.clear();
         let mut report_health = |network: &mut Network, link: LinkId, is_in_contact: bool| {
@@ -585,4 +602,35 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
         report_health(&mut network, LinkId(2), is_follower_in_contact);
         assert!(matches!(network.requests[..], [(link, ReaderRequest::OpenFeed { .. })] if link == expected_link));
     }
+}
+
+#[test]
+fn keep_a_link_for_as_long_as_a_message_is_arriving() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    for receiving_links in [vec![FEED], vec![FEED], vec![]] {
+        let is_receiving = !receiving_links.is_empty();
+        script.network.receiving_links = receiving_links;
+        script.network.now += Duration::from_secs(5);
+        script.reader.poll(&mut script.network);
+        assert_eq!(script.network.open_links.contains_key(&FEED), is_receiving);
+    }
+}
+
+#[test]
+fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.network.receiving_links.push(FEED);
+    for _ in 0..80 {
+        script.network.now += Duration::from_millis(100);
+        script.head.index += 1;
+        for link in script.network.open_links.keys().copied().collect::<Vec<_>>() {
+            if !script.network.receiving_links.contains(&link) {
+                script.send_batch(link, None, Vec::new());
+            }
+        }
+        let requests = script.network.requests.drain(..);
+        let feed_requests = requests.filter(|(_, request)| matches!(request, ReaderRequest::OpenFeed { .. }));
+        script.network.receiving_links.extend(feed_requests.map(|(link, _)| link));
+    }
+    assert_eq!(script.metrics.source_changes.get(), 2);
 }

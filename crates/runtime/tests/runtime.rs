@@ -292,3 +292,16 @@ fn close_links_before_dropping_the_node_at_exit() {
         server.wait_until(|node| !node.closed_links.is_empty()).await;
     });
 }
+
+#[test]
+fn report_the_time_of_a_read_within_a_message() {
+    run_link_test(None, async |server, client| {
+        let start_time = Instant::now();
+        // One read takes at most 256 KiB.
+        let link = client.send_messages(&server, &[build_message(1, 1 << 20)]);
+        let get_time = || client.handle.call(|_, environment| environment.get_partial_receive_time(link));
+        assert_eq!(get_time(), None);
+        client.wait_until(|node| !node.received.is_empty()).await;
+        assert!(get_time() >= Some(start_time));
+    });
+}

@@ -4,7 +4,8 @@
 //! reorder a frame, which the codec's sequence check must then detect. A blocked direction holds its frames, as TCP does.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
@@ -19,6 +20,9 @@ const START_UNIX_TIME_US: u64 = 1_800_000_000_000_000;
 
 /// The longest time until a node notices a lost last frame, or a peer that lost power.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A frame up to this size arrives at once, as one TCP segment does.
+const SEGMENT_BYTES: usize = 1460;
 
 const DELAY_MIN: Duration = Duration::from_micros(50);
 const LONG_DELAY_MAX: Duration = Duration::from_millis(150);
@@ -63,6 +67,8 @@ struct Channel {
     encoder: FrameEncoder,
     decoder: FrameDecoder,
     last_arrival: Duration,
+    /// The periods in which `LinkLimits` make a frame arrive gradually.
+    transfer_periods: VecDeque<Range<Duration>>,
     queued_bytes: usize,
     /// Whether the sender has asked for `queued_bytes`.
     is_watched: Cell<bool>,
@@ -237,6 +243,7 @@ impl Network {
         for (link, channel) in &mut self.channels {
             if is_limited[channel.sender] || is_limited[channel.recipient] {
                 channel.last_arrival = channel.last_arrival.min(self.now);
+                channel.transfer_periods.clear();
                 let inbox = &mut self.ports[channel.recipient].inbox;
                 let delayed: Vec<_> = inbox.extract_if((self.now, 0).., |_, (other, _)| other == link).collect();
                 inbox.extend(delayed.into_iter().map(|((_, number), packet)| ((self.now, number), packet)));
@@ -302,6 +309,10 @@ impl Network {
         if let Some(limits) = self.ports[channel.sender].link_limits.or(self.ports[channel.recipient].link_limits) {
             let transfer_time = Duration::from_secs(frame.len() as u64) / limits.bytes_per_second;
             channel.last_arrival = channel.last_arrival.max(earliest_arrival + limits.extra_delay) + transfer_time;
+            if frame.len() > SEGMENT_BYTES {
+                while channel.transfer_periods.pop_front_if(|period| period.end <= self.now).is_some() {}
+                channel.transfer_periods.push_back(channel.last_arrival - transfer_time..channel.last_arrival);
+            }
         }
         let Channel { sender, recipient, last_arrival: arrival, .. } = *channel;
         self.add_to_trace(&frame);
@@ -361,6 +372,13 @@ impl Environment for Endpoint<'_> {
 
     fn close_link(&mut self, link: LinkId) {
         self.network.close_end(link, Duration::ZERO);
+    }
+
+    fn get_partial_receive_time(&self, link: LinkId) -> Option<Instant> {
+        let channel = self.network.channels.get(&link)?;
+        let is_blocked = self.network.blocked.contains(&(channel.sender, self.node));
+        let is_transferring = channel.transfer_periods.iter().any(|period| period.contains(&self.network.now));
+        (is_transferring && !is_blocked).then(|| self.get_time())
     }
 
     fn get_queued_bytes(&self, link: LinkId) -> usize {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
@@ -32,6 +32,8 @@ pub const SYSTEM_PARTITION_COUNT: u32 = 256;
 
 /// A replica is current while its feed has at most this many records left to deliver.
 const CURRENT_RECORD_LAG_MAX: u64 = 100;
+/// A replica is not current while it lacks a part whose record it has known for this long.
+const CURRENT_PART_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// The rows that one step adds to child indexes: about a millisecond of work.
 const INDEXED_ROW_COUNT_MAX: usize = 8192;
@@ -45,6 +47,8 @@ pub struct Replica {
     application: Option<Arc<Application>>,
     /// Set while the log's application cannot be decoded. The replica is then never loaded.
     is_application_unreadable: bool,
+    /// Whether a part exceeded `CURRENT_PART_DELAY_MAX` at the last poll.
+    has_overdue_part: bool,
     unloaded_streams: BTreeSet<StreamId>,
     /// Has no routings while the replica follows the log.
     router: Router,
@@ -76,6 +80,7 @@ impl Replica {
             reader_metrics,
             application: None,
             is_application_unreadable: false,
+            has_overdue_part: false,
             unloaded_streams: BTreeSet::new(),
             workers: None,
             undo_log: None,
@@ -280,6 +285,7 @@ impl Replica {
     /// Returns whether the replica is loaded and close to the head of a server that is in contact with the leader.
     pub fn is_current(&self) -> bool {
         self.is_loaded()
+            && !self.has_overdue_part
             && self.reader.as_ref().is_some_and(|reader| {
                 reader.get_current_feed().is_some()
                     && reader.get_undelivered_record_count().is_some_and(|count| count <= CURRENT_RECORD_LAG_MAX)
@@ -292,7 +298,9 @@ impl Replica {
         let reader = self.reader.take_if(|reader| is_at_head && reader.get_stalled_inputs().next().is_none());
         let Some(mut reader) = reader else { return false };
         reader.close_links(environment);
-        self.application.iter().for_each(|application| self.router.inherit_schema(application.get_schema(), &self.store));
+        self.application
+            .iter()
+            .for_each(|application| self.router.inherit_schema(application.get_schema(), &self.store));
         true
     }
 
@@ -379,6 +387,8 @@ impl Replica {
             return None;
         }
         let deadline = reader.poll(environment);
+        let now = environment.get_time();
+        self.has_overdue_part = reader.get_stalled_inputs().any(|input| input.since + CURRENT_PART_DELAY_MAX <= now);
         self.apply_events();
         Some(if self.build_child_indexes() { environment.get_time() } else { deadline })
     }

@@ -171,7 +171,8 @@ impl Upstream {
             let is_lagging = now >= link.heard_at + LAG_TIMEOUT
                 || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT)
                 || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
-            if now >= link.heard_at + if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT } {
+            let silence_timeout = if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT };
+            if now >= link.heard_at + silence_timeout && !environment.is_receiving(link_id, silence_timeout) {
                 self.abandon_link(environment, link_id);
             } else if is_lagging {
                 self.set_health(&address, Health::Lagging, now);

@@ -475,3 +475,32 @@ fn apply_no_earlier_frontier_to_a_view_that_has_just_opened() {
     cluster.assert_current(client);
     assert_eq!((cluster.metrics.frontier_violations.get(), cluster.metrics.fetches.get()), (0, 1));
 }
+
+#[test]
+fn keep_a_link_for_as_long_as_a_message_is_arriving() {
+    let mut cluster = Cluster::start();
+    cluster.add_client(&[("items", 0)]);
+    let link_ids: Vec<_> = cluster.network.links.keys().copied().collect();
+    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = true);
+    for is_receiving in [true, false] {
+        cluster.network.is_receiving = is_receiving;
+        cluster.run_for_ms(6000);
+        assert!(link_ids.iter().all(|id| cluster.network.links.contains_key(id) == is_receiving));
+    }
+}
+
+#[test]
+fn switch_to_a_routing_and_back_without_a_reset() {
+    let mut cluster = Cluster::start();
+    let queries = QUERIES.replace("list_id = :list_id ORDER BY rank", "rank = :list_id ORDER BY rank");
+    cluster.log.deploy_queries(&queries);
+    cluster.run_for_ms(5);
+    let client = cluster.add_client(&[("items", 0)]);
+    for is_routed in [true, false] {
+        _ = if is_routed { cluster.log.complete_routings() } else { cluster.log.deploy_queries(&queries) };
+        cluster.commit_change(0);
+        cluster.run_for_ms(50);
+        cluster.assert_current(client);
+        assert!(cluster.clients[client].resets.is_empty(), "{:?}", cluster.clients[client].resets);
+    }
+}

@@ -50,18 +50,25 @@ impl Peers {
         Self { peers: config.topology.servers.iter().map(|_| Peer::default()).collect(), own_incarnation }
     }
 
-    /// `log_id` and `registry` are those of `ReplicationMessage::Ping`.
+    /// `log_id` and `registry` are those of `ReplicationMessage::Ping`. Returns the inbound links that need an unrequested
+    /// `Pong`, because the peer's pings may be queued behind a message that is still arriving.
     pub fn maintain_links(
         &mut self,
         environment: &mut dyn Environment,
         config: &LogConfig,
         log_id: Option<LogId>,
         registry: Option<VoterRegistry>,
-    ) {
+    ) -> Vec<LinkId> {
         let now = environment.get_time();
+        let mut receiving_links = Vec::new();
         for (server_index, peer) in self.peers.iter_mut().enumerate() {
             if server_index == config.server_index || peer.due_at.is_some_and(|time| now < time) {
                 continue;
+            }
+            let is_receiving = |link: &LinkId| environment.is_receiving(*link, PING_INTERVAL);
+            receiving_links.extend(peer.inbound_link.filter(is_receiving));
+            if peer.outbound_link.as_ref().is_some_and(is_receiving) {
+                peer.unanswered_ping_count = 0;
             }
             if let Some(link) = peer.outbound_link.take_if(|_| peer.unanswered_ping_count >= UNANSWERED_PING_COUNT_MAX)
             {
@@ -79,6 +86,7 @@ impl Peers {
             peer.unanswered_ping_count += 1;
             peer.due_at = Some(now + PING_INTERVAL);
         }
+        receiving_links
     }
 
     /// Returns whether another process than `incarnation` answers at the address of `server_index`.

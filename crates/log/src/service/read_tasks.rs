@@ -1,6 +1,7 @@
 //! The requests that read stored data, and the fetch of single parts. Each request is cut into steps of about
 //! `LogConfig::get_job_bytes`, however large its streams are.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use livejoin_protocol::replication::ReplicationMessage;
 
 use super::{CopyTask, LoadTask};
 use crate::replica::Replica;
-use crate::storage::JobError;
+use crate::storage::{JobError, StreamHistory};
 use crate::{FileSystem, Lane};
 
 pub const MESSAGE_BYTES_TARGET: usize = 1 << 20;
@@ -115,7 +116,7 @@ impl FetchTask {
                 parts.find_verified_part(id).or_else(|| parts.find_unverified_part(id).filter(|_| is_for_peer));
             let may_be_on_disk = (1..=head_index).contains(&id.record_index) && !parts.is_part_missing(id);
             if changes.is_none() && may_be_on_disk {
-                // Its size is unknown. An estimate of a 64th of the largest keeps both steps and messages few.
+                // Its size is unknown. The estimate bounds the blocks of a step, and `FetchJob` bounds its messages.
                 byte_count += PART_BYTES_TARGET / 64;
                 disk_ids.push(id);
             } else {
@@ -134,15 +135,47 @@ impl FetchTask {
             let (after_index, through_index) = (ids[0].record_index - 1, ids[ids.len() - 1].record_index);
             (ids.to_vec(), replica.storage.get_history(ids[0].stream, after_index, through_index))
         };
-        let groups: Vec<_> = disk_ids.chunk_by(|left, right| left.stream == right.stream).map(get_history).collect();
-        let job: ReadJob = Box::new(move |file_system| {
-            for (ids, history) in groups {
-                for (id, changes) in ids.iter().zip(history.find_parts(file_system, &ids)?) {
-                    result.add_outcome(*id, changes.as_ref(), id.record_index <= history.get_snapshot_index());
-                }
+        let groups = disk_ids.chunk_by(|left, right| left.stream == right.stream).map(get_history).collect();
+        let job = FetchJob { groups, read_parts: VecDeque::new(), is_for_peer, is_last };
+        Step::Run { job: job.into_read_job(result), failure }
+    }
+}
+
+/// Reads the parts of one step from disk, and yields one message per run.
+struct FetchJob {
+    /// By stream: the ids that have not been found yet, and the sources that have not been read.
+    groups: VecDeque<(Vec<PartId>, StreamHistory)>,
+    /// The unsent parts of the last source.
+    read_parts: VecDeque<Part>,
+    is_for_peer: bool,
+    /// Whether its ids are the last ones of the request.
+    is_last: bool,
+}
+
+impl FetchJob {
+    /// `result` is the start of the next message.
+    fn into_read_job(self, result: FetchResult) -> ReadJob {
+        Box::new(move |file_system| self.fill_message(file_system, result))
+    }
+
+    fn fill_message(mut self, file_system: &dyn FileSystem, mut result: FetchResult) -> Result<JobOutput, JobError> {
+        let mut byte_count: usize = result.parts.iter().map(|part| part.changes.len()).sum();
+        while let Some((ids, history)) = self.groups.front_mut() {
+            if let Some(part) = self.read_parts.pop_front_if(|_| byte_count < MESSAGE_BYTES_TARGET) {
+                byte_count += part.changes.len();
+                result.parts.push(part);
+            } else if !self.read_parts.is_empty() {
+                break;
+            } else if let Some(parts) = history.take_next_parts(file_system, ids)? {
+                self.read_parts = parts.into();
+            } else {
+                ids.iter()
+                    .for_each(|id| result.add_outcome(*id, None, id.record_index <= history.get_snapshot_index()));
+                self.groups.pop_front();
             }
-            Ok(JobOutput { messages: vec![result.build_message(is_for_peer, is_last)], continuation: None })
-        });
-        Step::Run { job, failure }
+        }
+        let is_complete = self.groups.is_empty();
+        let messages = vec![result.build_message(self.is_for_peer, self.is_last && is_complete)];
+        Ok(JobOutput { messages, continuation: (!is_complete).then(|| self.into_read_job(FetchResult::default())) })
     }
 }

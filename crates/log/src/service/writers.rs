@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
-use livejoin_data::ChangeReader;
+use livejoin_data::{ChangeReader, TableId};
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogId, Part, PartEntry, Record, RecordBody, RecordPoint};
 use livejoin_protocol::replication::ReplicationMessage;
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest, WriterResponse};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, PartSource, RETRY_RESPONSE};
@@ -29,6 +30,8 @@ struct WriterLink {
     /// From `WriterRequest::ExpectLog`.
     expected_log_id: Option<LogId>,
     is_identity_sent: bool,
+    /// When its latest whole request arrived.
+    heard_at: Option<Instant>,
     /// The epoch of its latest request, until that epoch is fenced.
     epoch: Option<u64>,
     /// Whether it has sent records to this leader.
@@ -66,6 +69,16 @@ fn request_orphan_removal(environment: &mut dyn Environment, replica: &Replica, 
     if replica.storage.parts.get_pending_bytes() > IDLE_PENDING_BYTES_MAX {
         let version = replica.get_state().head.version;
         environment.send_message(link, WriterResponse::AdvanceRequested { version }.into());
+    }
+}
+
+fn drop_tables(replica: &mut Replica, application_checksum: u64, tables: &[TableId]) {
+    let state = replica.get_state();
+    if tables.iter().any(|table| !replica.storage.dropped_tables.contains_table(*table))
+        && state.application.as_deref().map(xxh3_64) == Some(application_checksum)
+    {
+        let head_index = state.head.index;
+        tables.iter().for_each(|table| replica.storage.dropped_tables.add_table(*table, head_index));
     }
 }
 
@@ -124,6 +137,9 @@ impl Writers {
             WriterRequest::RenewLease { log_id: writer_log_id, epoch } => {
                 return self.renew_lease(log_id == Some(*writer_log_id) && *epoch == current_epoch, now);
             }
+            WriterRequest::DropTables { application_checksum, tables } => {
+                return drop_tables(replica, *application_checksum, tables);
+            }
             WriterRequest::AcquireEpoch { .. } => None,
             WriterRequest::ReplaceLeader { epoch, .. } => *epoch,
             WriterRequest::Append { record, .. }
@@ -137,7 +153,9 @@ impl Writers {
         if epoch.is_some_and(|epoch| epoch < current_epoch) {
             return environment.send_message(link, WriterResponse::Fenced { epoch: current_epoch }.into());
         }
-        self.links.entry(link).or_default().epoch = epoch;
+        let writer = self.links.entry(link).or_default();
+        writer.epoch = epoch;
+        writer.heard_at = Some(now);
         if epoch == Some(current_epoch) {
             self.lease_expires_at = Some(now + WRITER_LEASE);
         }
@@ -176,7 +194,7 @@ impl Writers {
                 return self.store_parts(replica, link, epoch, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
-            WriterRequest::RenewLease { .. } | WriterRequest::ExpectLog(_) => None,
+            WriterRequest::RenewLease { .. } | WriterRequest::ExpectLog(_) | WriterRequest::DropTables { .. } => None,
             request if self.leader.is_none() => {
                 if replica.consensus.is_leader() && self.deferred_requests.len() < DEFERRED_REQUEST_COUNT_MAX {
                     return self.deferred_requests.push((link, request));
@@ -210,6 +228,19 @@ impl Writers {
             writer.is_identity_sent = true;
             writer.epoch.take_if(|_| identity.log_id != log_id);
             environment.send_message(link, WriterResponse::Identity(identity).into());
+        }
+    }
+
+    /// Treats the bytes of a request that is still arriving as a heartbeat, since the real ones are queued behind it.
+    pub fn answer_partial_requests(&mut self, environment: &mut dyn Environment, replica: &Replica) {
+        let Some(leader_index) = replica.consensus.get_leader_index() else { return };
+        let epoch = Some(replica.get_state().writer_epoch);
+        for (&link, writer) in &self.links {
+            let is_request_partial = environment.get_partial_receive_time(link) > writer.heard_at;
+            if writer.epoch == epoch && is_request_partial && environment.is_receiving(link, HEARTBEAT_INTERVAL) {
+                self.lease_expires_at = Some(environment.get_time() + WRITER_LEASE);
+                environment.send_message(link, WriterResponse::LeaderChanged { leader_index }.into());
+            }
         }
     }
 

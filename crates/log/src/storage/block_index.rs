@@ -18,11 +18,24 @@ pub struct StreamBlocks {
     /// All segments in order, or none.
     pub snapshot: Vec<Block>,
     pub part_blocks: Vec<Block>,
-    /// The stored size of the expired `part_blocks` in which a merge has found too little garbage. Lost at a restart.
+    pub examination: Examination,
+}
+
+/// What the last merge of a stream has measured. Lost at a restart, after which the first expired change repeats it.
+#[derive(Clone, Copy, Default)]
+pub struct Examination {
+    /// The stored size of the expired `part_blocks` in which it has found too little garbage.
     pub dense_bytes: u64,
+    /// More changes than this in expired `part_blocks` may have replaced a third of the rows' bytes.
+    pub change_count_max: u64,
 }
 
 impl StreamBlocks {
+    /// Returns whether the stream has a row in its snapshot, or a part.
+    pub fn has_changes(&self) -> bool {
+        !self.part_blocks.is_empty() || self.snapshot.iter().any(|block| block.header.counts.put_count > 0)
+    }
+
     /// Returns the last record that the snapshot covers, or 0.
     pub fn get_snapshot_index(&self) -> u64 {
         self.snapshot.first().map_or(0, |block| block.header.get_record_range().1)
@@ -94,7 +107,7 @@ impl BlockIndex {
             self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
             let blocks = self.streams.entry(stream).or_default();
             blocks.snapshot = segments;
-            blocks.dense_bytes = 0;
+            blocks.examination = Examination::default();
         }
     }
 

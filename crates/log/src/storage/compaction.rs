@@ -1,19 +1,20 @@
 //! Chooses and runs the rewrites that bound disk use.
 //!
 //! A merge replaces a stream's snapshot and its parts below the horizon by a new snapshot. It waits until those parts
-//! amount to half of what the stream must keep (its snapshot and its newer parts), or delete a third of its rows. It so
-//! rewrites a busy stream about twice per retention period, and never touches an idle one. A merge that finds little
-//! garbage in few blocks, as after a bulk load, writes nothing.
+//! amount to half of what the stream must keep (its snapshot and its newer parts), delete a third of its rows, or have
+//! enough changes to replace a third of its bytes. It so rewrites a busy stream about twice per retention period, and
+//! never touches an idle one. A merge that finds little garbage in few blocks, as after a bulk load, writes nothing.
+//! The streams of a dropped table get empty snapshots once the horizon has passed the drop.
 //! A relocation copies the live blocks of the emptiest files once a fifth of all bytes is dead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::StreamId;
+use livejoin_data::{StreamId, TableId};
 
 use super::Storage;
-use super::block_index::{FileUsage, StreamBlocks};
+use super::block_index::{Examination, FileUsage, StreamBlocks};
 use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
-use super::merge::{Merge, MergeOutput, MergeTarget};
+use super::merge::{Merge, MergeOutput, MergeTarget, build_empty_snapshots};
 use super::space::measure_free_bytes;
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
@@ -26,6 +27,7 @@ const RELOCATED_FILE_COUNT_MAX: usize = 4;
 
 pub enum Compaction {
     Merge(Box<Merge>),
+    Clear { streams: Vec<StreamId>, target: MergeTarget },
     Relocate { blocks: Vec<Block>, file_numbers: Vec<u64> },
 }
 
@@ -34,8 +36,8 @@ pub struct CompactionOutput {
     pub file: Option<DataFile>,
     /// The files whose live blocks `file` holds.
     pub replaced_numbers: Vec<u64>,
-    /// The streams that were not worth merging, with their new `StreamBlocks::dense_bytes`.
-    pub dense_streams: Vec<(StreamId, u64)>,
+    /// They hold once `file` has been added.
+    pub examinations: Vec<(StreamId, Examination)>,
     /// The rest of a merge that needs another job.
     pub continuation: Option<Compaction>,
     /// Whether the compaction was abandoned because its next file did not fit.
@@ -52,10 +54,11 @@ impl Compaction {
     ) -> Result<CompactionOutput, JobError> {
         let (builder, output) = match self {
             Self::Merge(mut merge) => {
-                let MergeOutput { builder, dense_streams } = merge.run_job(file_system)?;
+                let MergeOutput { builder, examinations } = merge.run_job(file_system)?;
                 let continuation = (!merge.is_complete()).then_some(Self::Merge(merge));
-                (builder, CompactionOutput { dense_streams, continuation, ..CompactionOutput::default() })
+                (builder, CompactionOutput { examinations, continuation, ..CompactionOutput::default() })
             }
+            Self::Clear { streams, target } => (build_empty_snapshots(&streams, target), CompactionOutput::default()),
             Self::Relocate { blocks, file_numbers } => {
                 let mut builder = DataFileBuilder::default();
                 blocks.iter().try_for_each(|block| builder.copy_block(file_system, block))?;
@@ -73,12 +76,44 @@ impl Compaction {
 /// The streams with parts in a file that the horizon has passed.
 pub type MergeCandidates = BTreeSet<StreamId>;
 
+/// What `WriterRequest::DropTables` has reported since the start.
+#[derive(Default)]
+pub struct DroppedTables {
+    /// By table: a record at or after the deploy that dropped it.
+    record_indexes: BTreeMap<TableId, u64>,
+    /// When the horizon reaches one of these, the streams of all dropped tables become merge candidates.
+    unexamined_indexes: BTreeSet<u64>,
+    /// The input of the next `Compaction::Clear`.
+    due_streams: BTreeSet<StreamId>,
+}
+
+impl DroppedTables {
+    /// Notes that no version from the record at `head_index` on has `table`, or ever will.
+    pub fn add_table(&mut self, table: TableId, head_index: u64) {
+        self.record_indexes.entry(table).or_insert_with(|| {
+            self.unexamined_indexes.insert(head_index);
+            head_index
+        });
+    }
+
+    pub fn contains_table(&self, table: TableId) -> bool {
+        self.record_indexes.contains_key(&table)
+    }
+
+    fn is_expired(&self, table: TableId, state: &ReplicatedState) -> bool {
+        self.record_indexes.get(&table).is_some_and(|index| *index <= state.horizon.index)
+    }
+}
+
 impl Storage {
     /// Merges go first, since they kill blocks that a relocation would copy, unless a third of all bytes is dead.
     pub(super) fn plan_compaction(&mut self, state: &ReplicatedState) -> Option<Compaction> {
         let (dead_bytes, size_bytes) = (self.blocks.get_dead_bytes(), self.blocks.get_size_bytes());
         let is_wasteful = |divisor| dead_bytes > size_bytes / divisor + self.config.get_job_bytes();
         let (is_urgent, is_due) = (is_wasteful(3), is_wasteful(5));
+        if let Some(clearing) = self.plan_clearing(state) {
+            return Some(clearing);
+        }
         if !is_urgent && let Some(merge) = self.plan_merge(state) {
             return Some(merge);
         }
@@ -88,6 +123,24 @@ impl Storage {
     /// Returns whether a stream remains to be examined.
     pub(super) fn can_merge(&self, state: &ReplicatedState) -> bool {
         !self.merge_candidates.is_empty() && self.parts.are_shards_complete_through(state.horizon.index)
+    }
+
+    fn plan_clearing(&mut self, state: &ReplicatedState) -> Option<Compaction> {
+        let dropped_tables = &mut self.dropped_tables;
+        if dropped_tables.unexamined_indexes.extract_if(..=state.horizon.index, |_| true).count() > 0 {
+            let streams = self.blocks.streams.keys();
+            self.merge_candidates.extend(streams.filter(|stream| dropped_tables.is_expired(stream.table, state)));
+        }
+        if dropped_tables.due_streams.is_empty() || !self.parts.are_shards_complete_through(state.horizon.index) {
+            return None;
+        }
+        let streams = std::mem::take(&mut dropped_tables.due_streams).into_iter().collect();
+        Some(Compaction::Clear { streams, target: self.create_merge_target(state) })
+    }
+
+    fn create_merge_target(&self, state: &ReplicatedState) -> MergeTarget {
+        let snapshot_id = self.incarnation.wrapping_add(self.next_file_number);
+        MergeTarget { horizon: state.horizon, snapshot_id, segment_bytes: self.config.get_block_bytes() }
     }
 
     fn plan_merge(&mut self, state: &ReplicatedState) -> Option<Compaction> {
@@ -105,7 +158,15 @@ impl Storage {
             let Some(stream) = self.merge_candidates.pop_first() else { break };
             // A merge would drop the rows of a lost block for good.
             let is_intact = self.parts.get_gaps().iter().all(|gap| gap.stream != Some(stream));
-            if is_intact && is_merge_due(&self.blocks.streams[&stream], horizon.index) {
+            let blocks = &self.blocks.streams[&stream];
+            if self.dropped_tables.is_expired(stream.table, state) {
+                if blocks.get_snapshot_index() >= horizon.index {
+                    // Only a newer snapshot supersedes this one.
+                    self.dropped_tables.unexamined_indexes.extend(blocks.has_changes().then_some(horizon.index + 1));
+                } else if blocks.has_changes() {
+                    self.dropped_tables.due_streams.insert(stream);
+                }
+            } else if is_intact && is_merge_due(blocks, horizon.index) {
                 let history = self.get_history(stream, 0, horizon.index);
                 input_bytes += history.get_stored_bytes();
                 histories.push(history);
@@ -117,8 +178,7 @@ impl Storage {
         if histories.is_empty() {
             return None;
         }
-        let snapshot_id = self.incarnation.wrapping_add(self.next_file_number);
-        let target = MergeTarget { horizon, snapshot_id, segment_bytes: self.config.get_block_bytes() };
+        let target = self.create_merge_target(state);
         Some(Compaction::Merge(Merge::new(histories, self.create_scan_context(state), target).into()))
     }
 
@@ -152,6 +212,7 @@ pub(super) struct StreamUsage {
     pub expired_bytes: u64,
     expired_block_count: u64,
     expired_delete_count: u64,
+    pub expired_change_count: u64,
 }
 
 impl StreamUsage {
@@ -163,6 +224,8 @@ impl StreamUsage {
             if matches!(header.content, BlockContent::Parts { last_index, .. } if last_index <= horizon_index) {
                 usage.expired_bytes += header.stored_bytes;
                 usage.expired_block_count += 1;
+                usage.expired_change_count +=
+                    u64::from(header.counts.put_count) + u64::from(header.counts.delete_count);
                 usage.expired_delete_count += u64::from(header.counts.delete_count);
             }
         }
@@ -181,7 +244,11 @@ impl StreamUsage {
 
 fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
     let usage = StreamUsage::measure(&blocks.snapshot, &blocks.part_blocks, horizon_index);
-    let unexamined_bytes = usage.expired_bytes.saturating_sub(blocks.dense_bytes);
+    let Examination { dense_bytes, change_count_max } = blocks.examination;
+    let unexamined_bytes = usage.expired_bytes.saturating_sub(dense_bytes);
     let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
-    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2 || usage.has_many_deletes()
+    let examined_bytes = dense_bytes + blocks.snapshot.iter().map(|block| block.header.stored_bytes).sum::<u64>();
+    // A small change can replace a large row. That matters only if the examined rows are most of the stream.
+    let may_have_shrunk = usage.expired_change_count > change_count_max && examined_bytes > usage.total_bytes / 2;
+    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2 || usage.has_many_deletes() || may_have_shrunk
 }

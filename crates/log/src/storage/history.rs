@@ -1,9 +1,8 @@
 //! The snapshot and the parts of one stream, as a disk job captures them.
 
-use bytes::Bytes;
 use livejoin_data::{Change, ChangeReader, StreamId};
 use livejoin_progress::{TimelineHistory, Version};
-use livejoin_protocol::record::PartId;
+use livejoin_protocol::record::{Part, PartId};
 
 use super::data_file::{Block, JobError, SnapshotHeader, StoredPart};
 use super::parts::find_part;
@@ -60,21 +59,34 @@ impl StreamHistory {
         Ok(())
     }
 
-    /// Returns the changes of each of `ids`. Reads one block at a time, and only those that may hold one of them.
-    pub fn find_parts(&self, file_system: &dyn FileSystem, ids: &[PartId]) -> Result<Vec<Option<Bytes>>, JobError> {
-        let mut results: Vec<_> = ids.iter().map(|id| find_part(&self.memory_parts, *id).cloned()).collect();
-        for block in &self.part_blocks {
+    /// Removes the blocks up to the first one that may hold one of `ids`, and returns that one.
+    fn take_candidate_block(&mut self, ids: &[PartId]) -> Option<Block> {
+        let index = self.part_blocks.iter().position(|block| {
             let (after_index, through_index) = block.header.get_record_range();
-            let is_candidate = |(id, result): &(&PartId, &mut Option<Bytes>)| {
-                result.is_none() && after_index < id.record_index && id.record_index <= through_index
-            };
-            let mut candidates = ids.iter().zip(&mut results).filter(is_candidate).peekable();
-            if candidates.peek().is_some() {
-                let parts = block.read_parts(file_system)?;
-                candidates.for_each(|(id, result)| *result = find_part(&parts, *id).cloned());
-            }
-        }
-        Ok(results)
+            ids.iter().any(|id| after_index < id.record_index && id.record_index <= through_index)
+        })?;
+        self.part_blocks.drain(..=index).next_back()
+    }
+
+    /// Removes the next source that may hold some of `ids`, and moves those that it holds from `ids` to the result.
+    /// Returns `None` once there is no such source.
+    pub fn take_next_parts(
+        &mut self,
+        file_system: &dyn FileSystem,
+        ids: &mut Vec<PartId>,
+    ) -> Result<Option<Vec<Part>>, JobError> {
+        let stored_parts = match self.take_candidate_block(ids) {
+            Some(block) => block.read_parts(file_system)?,
+            None if self.memory_parts.is_empty() => return Ok(None),
+            None => std::mem::take(&mut self.memory_parts),
+        };
+        let mut parts = Vec::new();
+        ids.retain(|&id| {
+            let Some(changes) = find_part(&stored_parts, id) else { return true };
+            parts.push(Part { record_index: id.record_index, stream: id.stream, changes: changes.clone() });
+            false
+        });
+        Ok(Some(parts))
     }
 
     /// Returns the changes of `part` that follow the snapshot and that `as_of` contains.

@@ -5,9 +5,11 @@ use std::collections::VecDeque;
 use livejoin_data::{Change, StreamId, append_change};
 use livejoin_protocol::record::RecordPoint;
 
+use super::block_index::Examination;
 use super::compaction::StreamUsage;
 use super::data_file::{BlockContent, ChangeCounts, DataFileBuilder, JobError, SnapshotHeader};
 use super::history::StreamHistory;
+use super::row_sizes::RowSizes;
 use super::scans::{RowScan, ScanContext, ScanStep};
 use crate::FileSystem;
 
@@ -32,16 +34,18 @@ pub struct MergeTarget {
 #[derive(Default)]
 pub struct MergeOutput {
     pub builder: DataFileBuilder,
-    /// The streams that were not worth merging, with their new `StreamBlocks::dense_bytes`.
-    pub dense_streams: Vec<(StreamId, u64)>,
+    /// The streams that are done, whether or not they were worth merging.
+    pub examinations: Vec<(StreamId, Examination)>,
 }
 
 struct StreamMerge {
     stream: StreamId,
     scan: RowScan,
     usage: StreamUsage,
-    /// The size of the rows so far, during a first pass that decides whether to write them.
-    measured_bytes: Option<usize>,
+    /// Whether this is a first pass, which decides whether to write the rows.
+    is_measuring: bool,
+    /// Of the current pass.
+    row_sizes: RowSizes,
     /// Full segments wait here until the end of the step, when the scan's `last_change_position` can be read.
     segments: Vec<Segment>,
     written_segment_count: u32,
@@ -88,7 +92,8 @@ impl StreamMerge {
         Ok(Self {
             stream: history.stream,
             scan: RowScan::new(history, horizon.version, step)?,
-            measured_bytes: usage.is_compact().then_some(0),
+            is_measuring: usage.is_compact(),
+            row_sizes: RowSizes::default(),
             usage,
             segments: vec![Segment::default()],
             written_segment_count: 0,
@@ -102,25 +107,37 @@ impl StreamMerge {
         target: MergeTarget,
         output: &mut MergeOutput,
     ) -> Result<bool, JobError> {
-        if let Some(measured_bytes) = &mut self.measured_bytes {
+        if self.is_measuring {
             let mut encoded_row = Vec::new();
             self.scan.visit_rows(step, |row| {
                 append_change(&mut encoded_row, row);
-                *measured_bytes += encoded_row.drain(..).len();
+                self.row_sizes.add_row(encoded_row.drain(..).len());
             })?;
             if !self.scan.is_complete() {
                 return Ok(false);
             }
-            if *measured_bytes > self.scan.input_bytes / 8 * 7 {
-                output.dense_streams.push((self.stream, self.usage.expired_bytes));
+            if self.row_sizes.get_total_bytes() > self.scan.input_bytes as u64 / 8 * 7 {
+                let change_count_max = self.usage.expired_change_count + self.count_tolerated_changes();
+                let examination = Examination { dense_bytes: self.usage.expired_bytes, change_count_max };
+                output.examinations.push((self.stream, examination));
                 return Ok(true);
             }
-            self.measured_bytes = None;
+            self.is_measuring = false;
+            self.row_sizes = RowSizes::default();
             self.scan.restart_rows();
         }
-        self.scan.visit_rows(step, |row| add_row(&mut self.segments, row, target.segment_bytes))?;
+        self.scan
+            .visit_rows(step, |row| self.row_sizes.add_row(add_row(&mut self.segments, row, target.segment_bytes)))?;
         self.write_segments(target, &mut output.builder);
+        if self.scan.is_complete() {
+            let examination = Examination { dense_bytes: 0, change_count_max: self.count_tolerated_changes() };
+            output.examinations.push((self.stream, examination));
+        }
         Ok(self.scan.is_complete())
+    }
+
+    fn count_tolerated_changes(&self) -> u64 {
+        self.row_sizes.count_largest_rows(self.row_sizes.get_total_bytes() / 3)
     }
 
     /// Keeps the last segment open until the scan is complete.
@@ -142,11 +159,66 @@ impl StreamMerge {
     }
 }
 
-fn add_row(segments: &mut Vec<Segment>, row: Change<'_>, segment_bytes: usize) {
+/// Returns the encoded size of `row`.
+fn add_row(segments: &mut Vec<Segment>, row: Change<'_>, segment_bytes: usize) -> usize {
     if segments.last().is_none_or(|segment| segment.rows.len() >= segment_bytes) {
         segments.push(Segment::default());
     }
     let segment = segments.last_mut().expect("a segment is open");
+    let previous_bytes = segment.rows.len();
     append_change(&mut segment.rows, row);
     segment.counts.add_change(row);
+    segment.rows.len() - previous_bytes
+}
+
+/// Returns snapshots without rows, which supersede everything that `streams` hold up to the horizon.
+pub fn build_empty_snapshots(streams: &[StreamId], target: MergeTarget) -> DataFileBuilder {
+    let header = SnapshotHeader {
+        id: target.snapshot_id,
+        record_index: target.horizon.index,
+        version: target.horizon.version,
+        last_change_position: target.horizon.version.position,
+        segment_index: 0,
+        is_last_segment: true,
+    };
+    let mut builder = DataFileBuilder::default();
+    for &stream in streams {
+        builder.add_block(stream, BlockContent::SnapshotSegment(header), ChangeCounts::default(), &[]);
+    }
+    builder
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use livejoin_data::{PartitionId, TableId};
+    use livejoin_progress::Version;
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::storage::StoredPart;
+    use crate::storage::scratch::ScratchSpaces;
+
+    #[test]
+    fn rewrite_a_stream_whose_blocks_a_repair_has_duplicated() {
+        let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
+        let (mut row, mut changes) = (vec![0; 100_000], Vec::new());
+        StdRng::seed_from_u64(1).fill(&mut row[..]);
+        append_change(&mut changes, Change { position: 1, key: b"key", row: Some(&row) });
+        let parts = [StoredPart { record_index: 1, ordinal: 0, timeline: 1, checksum: 0, changes: changes.into() }];
+        for copy_count in [1, 2] {
+            let (disk, mut builder) = (MemoryDisk::default(), DataFileBuilder::default());
+            (0..copy_count).for_each(|_| builder.add_parts(stream, &parts));
+            let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
+            let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
+            let scratch = ScratchSpaces::default().create_space();
+            let context = ScanContext { timelines: Default::default(), scratch, step_bytes: 1 << 20 };
+            let horizon = RecordPoint { index: 1, version: Version::new(1, 1), hash: 0 };
+            let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };
+            let output = Merge::new(vec![history], context, target).run_job(&disk).ok().unwrap();
+            assert_eq!(output.builder.is_empty(), copy_count == 1);
+        }
+    }
 }

@@ -18,6 +18,7 @@ mod parts;
 mod quarantine;
 mod record_file;
 mod replay;
+mod row_sizes;
 mod scans;
 mod scratch;
 mod scrubber;
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use block_index::BlockIndex;
 use checkpoint::{Checkpoint, Flush};
-use compaction::{Compaction, CompactionOutput, MergeCandidates};
+use compaction::{Compaction, CompactionOutput, DroppedTables, MergeCandidates};
 use data_file::format_data_file_name;
 pub use data_file::{Block, DataFile, DataFileBuilder, JobError, StoredPart, is_image_intact, split_parts};
 pub use frame::encode_value;
@@ -87,6 +88,7 @@ pub struct Storage {
     flush_behind_since: Option<Instant>,
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
     merge_candidates: MergeCandidates,
+    pub dropped_tables: DroppedTables,
     /// When to try the merges again that ran out of space.
     merge_retry_at: Option<Instant>,
     space: DiskSpace,
@@ -175,6 +177,7 @@ impl Storage {
             flush_behind_since: None,
             compaction: None,
             merge_candidates: MergeCandidates::new(),
+            dropped_tables: Default::default(),
             merge_retry_at: None,
             space,
             flushing_bytes: 0,
@@ -429,7 +432,7 @@ impl Storage {
     }
 
     fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
-        let CompactionOutput { file, replaced_numbers, dense_streams, continuation, is_out_of_space } = output;
+        let CompactionOutput { file, replaced_numbers, examinations, continuation, is_out_of_space } = output;
         if is_out_of_space && self.merge_retry_at.is_none() {
             tracing::warn!(
                 free_bytes = self.space.free_bytes,
@@ -438,13 +441,13 @@ impl Storage {
             self.merge_retry_at = Some(now + MERGE_RETRY_INTERVAL);
         }
         self.metrics.compaction_jobs.inc();
-        for (stream, dense_bytes) in dense_streams {
-            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.dense_bytes = dense_bytes);
-        }
         replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
         if let Some(file) = file {
             self.metrics.compacted_bytes.inc_by(file.get_size_bytes());
             self.add_data_file(&file);
+        }
+        for (stream, examination) in examinations {
+            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination = examination);
         }
         if let Some(compaction) = continuation {
             self.start_compaction(compaction);

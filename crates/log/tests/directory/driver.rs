@@ -15,7 +15,7 @@ use livejoin_protocol::record::{Part, PartEntry, Record, RecordBody, RecordPoint
 use livejoin_protocol::writer::{PartHolder, WriterRequest, WriterResponse};
 use livejoin_protocol::{Address, Message};
 
-const CLIENT_LINK: LinkId = LinkId(0);
+pub const CLIENT_LINK: LinkId = LinkId(0);
 
 /// Keeps the messages of `CLIENT_LINK`, and drops those of other links.
 #[derive(Default)]
@@ -93,7 +93,7 @@ impl Driver {
         }
     }
 
-    fn receive_response(&mut self) -> Message {
+    pub fn receive_response(&mut self) -> Message {
         loop {
             match self.outbox.0.pop_front() {
                 Some(Message::ReaderResponse(ReaderResponse::Batch(_) | ReaderResponse::Identity(_))) => {}

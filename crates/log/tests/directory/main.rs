@@ -1,6 +1,8 @@
 //! One log server on a real directory.
 
+mod disk_use;
 mod driver;
+mod fetches;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -18,4 +18,5 @@ mod model;
 mod reader;
 mod replaced_voters;
 mod scenarios;
+mod slow_links;
 mod writer;

@@ -4,14 +4,18 @@
 //! record is committed, and only then does it change the replica. Nothing but transactions therefore needs undoing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use livejoin_cluster::Environment;
+use livejoin_data::TableId;
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogState;
 use livejoin_sql::Application;
 
 use super::Primary;
 use crate::{ApiError, Outcome, Reply, Request};
+
+const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
@@ -139,6 +143,23 @@ impl<Caller> Primary<Caller> {
         tracing::info!(%version, "deploying an application");
         self.get_active_mut().barrier = Some(Barrier::Deploy(Arc::new(application)));
         version
+    }
+
+    /// Lets the log free the tables and routings that deploys have removed. Their ids never return: a deploy takes new
+    /// ones from `Schema::next_table_id`, and a fork keeps the application.
+    pub(super) fn report_dropped_tables(&mut self, environment: &mut dyn Environment) {
+        let (now, active) = (environment.get_time(), self.get_active_mut());
+        // Without a barrier, the replica's application is the committed one.
+        if now < active.next_drop_report_at || active.barrier.is_some() {
+            return;
+        }
+        active.next_drop_report_at = now + DROP_REPORT_INTERVAL;
+        let Some(schema) = self.node.replica.get_application().map(|application| application.get_schema()) else {
+            return;
+        };
+        let is_dropped = |id: &TableId| schema.get_table(*id).is_none() && schema.get_routing(*id).is_none();
+        let tables = (1..schema.next_table_id.0).map(TableId).filter(is_dropped).collect();
+        self.node.writer.report_dropped_tables(environment, tables);
     }
 
     fn start_rewind(&mut self, environment: &dyn Environment, target: Version) -> Outcome {

@@ -88,6 +88,7 @@ struct Active {
     is_advance_requested: bool,
     /// Whether the log has made no progress for `PrimaryConfig::quorum_timeout`.
     is_stalled: bool,
+    next_drop_report_at: Instant,
 }
 
 /// `Caller` identifies a request in its response.
@@ -207,6 +208,7 @@ impl<Caller> Primary<Caller> {
                         barrier: None,
                         is_advance_requested: false,
                         is_stalled: false,
+                        next_drop_report_at: environment.get_time(),
                     });
                 }
                 NodeEvent::Deactivated { cause } => {
@@ -271,6 +273,7 @@ impl<Caller> Node for Primary<Caller> {
             // The primary is its own upstream, in which a commit exists once the log has committed it.
             let version = self.node.writer.get_committed_state().head.version;
             self.node.writer.set_upstream_progress(UpstreamProgress::Reached { version, observed_at: now });
+            self.report_dropped_tables(environment);
         }
         let writer_deadline = self.node.writer.poll(environment);
         self.is_ready = self.compute_readiness(now);

@@ -1,7 +1,11 @@
+use std::time::Duration;
+
+use livejoin_log::{FileSystem, MemoryDisk};
 use livejoin_primary::{Format, Precondition, Request, Transaction};
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
 use livejoin_writer::FanOutLimits;
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
 use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
@@ -178,4 +182,33 @@ fn deploy_a_fan_out_route_to_a_table_that_the_current_queries_replicate() {
     cluster.wait_until(|cluster| {
         cluster.primaries[0].get_schema().unwrap().routings.iter().any(|routing| !routing.needs_backfill())
     });
+}
+
+#[test]
+fn free_the_rows_of_a_dropped_table_after_the_retention() {
+    let mut cluster = Cluster::start(8);
+    let schema_sql = format!("{SCHEMA_SQL} CREATE TABLE imports (id bigint PRIMARY KEY, body text);");
+    cluster.execute_request(create_deploy(&schema_sql, &[])).unwrap();
+    cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    let body = Alphanumeric.sample_string(&mut cluster.random, 1_000_000);
+    for id in 0..40 {
+        cluster
+            .commit_operations(&[json!({"op": "insert", "table": "imports", "row": {"id": id, "body": body}})])
+            .unwrap();
+    }
+    cluster.execute_request(create_deploy(SCHEMA_SQL, &["imports"])).unwrap();
+    let count_large_disks = |cluster: &Cluster| {
+        let is_large = |disk: &&MemoryDisk| {
+            let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("data-"));
+            names.any(|name| disk.read_file(&name, 0, u64::MAX).unwrap().len() > 1_000_000)
+        };
+        cluster.disks.iter().filter(is_large).count()
+    };
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(count_large_disks(&cluster), 3);
+    cluster.restart_server(0);
+    cluster.run_for(Duration::from_secs(400));
+    assert_eq!(count_large_disks(&cluster), 0);
+    cluster.restart_primaries();
+    assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2]]));
 }

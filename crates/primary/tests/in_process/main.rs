@@ -7,5 +7,6 @@ mod faults;
 mod log_identity;
 mod rewinds;
 mod routings;
+mod slow_links;
 mod stalls;
 mod transactions;

@@ -13,7 +13,7 @@ use tokio::task::spawn_local;
 use super::block_on_local;
 use super::driver::READ_BUFFER_BYTES;
 use crate::metrics::RuntimeMetrics;
-use crate::transport::{Authenticator, Link, LinkError, Purpose};
+use crate::transport::{Authenticator, Link, LinkError, PartialReceiveTime, Purpose};
 
 /// A link is not read while the messages of this many reads wait for the node.
 const QUEUED_READ_COUNT_MAX: usize = 4;
@@ -62,10 +62,15 @@ impl LinkThreads {
     }
 
     /// Starts to connect. Dropping the receiver closes the link.
-    pub fn open_link(&self, link_id: LinkId, address: &Address) -> (Outbox, mpsc::Receiver<LinkInput>) {
+    pub fn open_link(
+        &self,
+        link_id: LinkId,
+        address: &Address,
+        partial_receive_time: PartialReceiveTime,
+    ) -> (Outbox, mpsc::Receiver<LinkInput>) {
         let ((sender, output), (input, receiver)) = (mpsc::unbounded_channel(), mpsc::channel(QUEUED_READ_COUNT_MAX));
         let task_sender = &self.task_senders[link_id.0 as usize % self.task_senders.len()];
-        _ = task_sender.send(LinkTask { address: address.clone(), output, input });
+        _ = task_sender.send(LinkTask { address: address.clone(), output, input, partial_receive_time });
         (Outbox { messages: Vec::new(), sender }, receiver)
     }
 }
@@ -74,12 +79,15 @@ struct LinkTask {
     address: Address,
     output: mpsc::UnboundedReceiver<Vec<Message>>,
     input: mpsc::Sender<LinkInput>,
+    partial_receive_time: PartialReceiveTime,
 }
 
 impl LinkTask {
     async fn run(self, authenticator: Authenticator, metrics: RuntimeMetrics) {
-        let Self { address, mut output, input } = self;
-        let link = std::cell::RefCell::new(Link::default());
+        let Self { address, mut output, input, partial_receive_time } = self;
+        let mut link = Link::default();
+        link.partial_receive_time = partial_receive_time;
+        let link = std::cell::RefCell::new(link);
         let write_messages = poll_fn(|context| poll_output(context, &mut output, &mut link.borrow_mut(), &metrics));
         let read_messages = async {
             let connection = authenticator.connect_to(&address, Purpose::Link).await?;

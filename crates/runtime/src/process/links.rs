@@ -134,7 +134,8 @@ impl Environment for LinkTable {
         let opened_link = match &self.link_threads {
             None => OpenedLink::Local(address.clone()),
             Some(link_threads) => {
-                let (outbox, input) = link_threads.open_link(link_id, address);
+                let partial_receive_time = self.links[&link_id].partial_receive_time.clone();
+                let (outbox, input) = link_threads.open_link(link_id, address, partial_receive_time);
                 self.outboxes.insert(link_id, outbox);
                 OpenedLink::Threaded(input)
             }
@@ -167,6 +168,10 @@ impl Environment for LinkTable {
             let result = KeepaliveThread::start(keepalive, &self.authenticator, &self.metrics);
             result.inspect_err(|error| tracing::warn!(%error, "cannot start the keepalive thread")).ok()
         });
+    }
+
+    fn get_partial_receive_time(&self, link_id: LinkId) -> Option<Instant> {
+        self.links.get(&link_id)?.partial_receive_time.get_time()
     }
 
     fn get_queued_bytes(&self, link_id: LinkId) -> usize {

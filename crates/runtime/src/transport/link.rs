@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Instant;
 
 use livejoin_protocol::Message;
 use livejoin_protocol::frame::{DecodedFrame, FrameDecoder, FrameEncoder, FrameError};
@@ -32,6 +34,20 @@ pub(crate) enum LinkError {
     QueueOverflow { queued_bytes: usize },
 }
 
+/// When a read last ended within a frame. A link thread shares it with the node's thread.
+#[derive(Clone, Default)]
+pub(crate) struct PartialReceiveTime(Arc<Mutex<Option<Instant>>>);
+
+impl PartialReceiveTime {
+    pub fn get_time(&self) -> Option<Instant> {
+        *self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn record_read(&self) {
+        *self.0.lock().expect("no holder of the lock panics") = Some(Instant::now());
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Link {
     pub peer_address: String,
@@ -48,6 +64,7 @@ pub(crate) struct Link {
     queued: Vec<u8>,
     decoder: FrameDecoder,
     incomplete_frame: Vec<u8>,
+    pub partial_receive_time: PartialReceiveTime,
 }
 
 impl Link {
@@ -119,6 +136,9 @@ impl Link {
             if decoded_bytes > 0 {
                 self.incomplete_frame = self.incomplete_frame[decoded_bytes..].to_vec();
             }
+        }
+        if !self.incomplete_frame.is_empty() {
+            self.partial_receive_time.record_read();
         }
         Poll::Ready(Ok(received.len()))
     }

@@ -19,11 +19,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_cluster::{Environment, Keepalive, LinkId};
-use livejoin_data::{Change, StreamId};
+use livejoin_data::{Change, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::record::{LogId, LogIdentity, LogState, REPLICA_COUNT, RecordBody, is_log_corroborated};
 use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, RefusalCause, WRITER_LEASE, WriterRequest, WriterResponse};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::attestor::Attestor;
 pub use self::attestor::UpstreamProgress;
@@ -470,6 +471,16 @@ impl LogWriter {
         let version = self.get_version();
         assert!(fork.timeline > version.timeline && fork.position <= version.position, "fork {fork} of {version}");
         self.get_session_mut().add_control_record(environment, fork, RecordBody::Fork);
+    }
+
+    /// Sends [`WriterRequest::DropTables`] for the committed application. No later one may have any of `tables`.
+    pub fn report_dropped_tables(&self, environment: &mut dyn Environment, tables: Vec<TableId>) {
+        let application = self.get_committed_state().application.as_ref();
+        let Some(application) = application.filter(|_| !tables.is_empty()) else { return };
+        let request = WriterRequest::DropTables { application_checksum: xxh3_64(application), tables };
+        for link in self.servers.iter().filter_map(|server| server.link) {
+            environment.send_message(link, request.clone().into());
+        }
     }
 
     /// Returns an id for `is_confirmed`.

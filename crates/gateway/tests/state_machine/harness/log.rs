@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use livejoin_data::Schema;
+use livejoin_data::{Routing, Schema};
 use livejoin_progress::{TimelineHistory, Version};
 use livejoin_protocol::change::{ChangeWriter, ColumnNames};
 use livejoin_protocol::view::{Handle, ResultChange};
@@ -114,6 +114,22 @@ impl Log {
 
     pub fn deploy_queries(&mut self, queries: &str) -> Version {
         self.deploy_application(queries.to_owned(), self.get_head().waiting_table)
+    }
+
+    /// Deploys the same queries with all the routings that they require.
+    pub fn complete_routings(&mut self) -> Version {
+        let (application, context_index) = (self.get_head().application.clone(), self.records.len());
+        let mut schema = Schema::clone(application.get_schema());
+        for (route, columns) in application.list_required_routings() {
+            let (id, complete_columns) = (schema.next_table_id, columns.clone());
+            schema.routings.push(Routing { id, route, columns, complete_columns, complete_position: 0 });
+            schema.next_table_id.0 += 1;
+        }
+        assert!(!schema.routings.is_empty());
+        self.append_record(|record| {
+            record.application = Rc::new(application.replace_schema(schema));
+            record.context_index = context_index;
+        })
     }
 
     pub fn set_waiting_table(&mut self, table: Option<Table>) -> Version {

@@ -32,6 +32,8 @@ pub struct Network {
     pub elapsed: Duration,
     pub links: BTreeMap<LinkId, Link>,
     link_count: u64,
+    /// Whether bytes of an incomplete message keep arriving on every link.
+    pub is_receiving: bool,
 }
 
 impl Environment for Network {
@@ -56,6 +58,10 @@ impl Environment for Network {
 
     fn close_link(&mut self, link: LinkId) {
         self.links.remove(&link);
+    }
+
+    fn get_partial_receive_time(&self, _link: LinkId) -> Option<Instant> {
+        self.is_receiving.then(|| self.get_time())
     }
 
     fn get_queued_bytes(&self, _link: LinkId) -> usize {
@@ -140,7 +146,13 @@ impl Cluster {
         let mut cluster = Self {
             gateway: Gateway::new(config, authenticator, metrics.clone(), Transport::default(), 0, now),
             metrics,
-            network: Network { started_at: now, elapsed: Duration::ZERO, links: BTreeMap::new(), link_count: 0 },
+            network: Network {
+                started_at: now,
+                elapsed: Duration::ZERO,
+                links: BTreeMap::new(),
+                link_count: 0,
+                is_receiving: false,
+            },
             log: Log::new(1),
             upstream: Upstream::Reached,
             engines: (0..ENGINE_COUNT).map(|_| Engine::default()).collect(),
