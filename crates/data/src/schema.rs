@@ -43,6 +43,9 @@ pub struct Schema {
     /// fork is higher if the log could not go back that far.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub upstream_forks: BTreeMap<u32, u64>,
+    /// By the name of a query that would otherwise compile: why its result could differ from the upstream database's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub query_refusals: BTreeMap<String, String>,
 }
 
 /// A table or column that is not stored. Only a query or write that names it is refused.
@@ -111,6 +114,7 @@ impl Default for Schema {
             names: None,
             complete_position: 0,
             upstream_forks: BTreeMap::new(),
+            query_refusals: BTreeMap::new(),
         }
     }
 }

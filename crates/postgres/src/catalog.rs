@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{DataType, EnumType, Names, ObjectName};
+use livejoin_data::{DataType, EnumType, Names, ObjectName, Schema};
 use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 
@@ -13,10 +13,11 @@ use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::Generation;
+use crate::mapping::Mapping;
 use crate::settings::{UpstreamSettings, read_settings};
 use crate::setup::SlotName;
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Catalog {
     pub database: String,
     /// Every commit that the catalog reflects ends at or below this LSN.
@@ -135,10 +136,31 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 }
 
 impl Catalog {
+    /// Waits for locked tables only if a query of `source` reads a generated column of one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
+        let catalog = Self::query_catalog(connection, publication, source, true).await?;
+        let is_incomplete = |column: &CatalogColumn| column.generation.as_ref().is_some_and(|it| !it.is_complete());
+        if !catalog.tables.iter().flat_map(|table| &table.columns).any(is_incomplete) {
+            return Ok(catalog);
+        }
+        let mapping = Mapping::build_partial(catalog.clone(), source, &Schema::default())?;
+        if mapping.tables.iter().any(|it| it.problem.is_some() && it.upstream.columns.iter().any(is_incomplete)) {
+            return Self::query_catalog(connection, publication, source, false).await;
+        }
+        Ok(catalog)
+    }
+
+    /// With `skips_locked`, the result lacks the generation expressions of exclusively locked tables.
+    async fn query_catalog(
+        connection: &mut Connection,
+        publication: &SlotName,
+        source: &ApplicationSource,
+        skips_locked: bool,
+    ) -> Result<Self> {
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
-        let sql =
-            expand_sql(include_str!("catalog.sql"), publication).replace(":qualified_names", &quote_literal(&names));
+        let sql = expand_sql(include_str!("catalog.sql"), publication)
+            .replace(":skips_locked", &skips_locked.to_string())
+            .replace(":qualified_names", &quote_literal(&names));
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         mark_reused_names(connection, &mut catalog.tables).await?;
         mark_former_labels(connection, &mut catalog.tables).await?;

@@ -15,6 +15,10 @@ WITH publication AS (
     SELECT DISTINCT ON (relname) c.oid FROM :search_path path
     JOIN pg_namespace n ON nspname = path.name JOIN pg_class c ON relnamespace = n.oid
     WHERE has_schema_privilege(n.oid, 'USAGE') IS NOT FALSE ORDER BY relname, rank
+), locked (oid) AS (
+    -- `pg_get_expr` would wait for these.
+    SELECT relation FROM pg_locks WHERE :skips_locked AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 ), event_trigger (revision) AS (
     :event_trigger_revision
 )
@@ -101,7 +105,8 @@ SELECT json_build_object(
                 FROM pg_attribute a
                 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.attgenerated <> ''
                 CROSS JOIN LATERAL (
-                    SELECT array_agg(DISTINCT pg_get_expr(adbin, adrelid)) AS expressions,
+                    SELECT array_agg(DISTINCT
+                            CASE WHEN adrelid NOT IN (TABLE locked) THEN pg_get_expr(adbin, adrelid) END) AS expressions,
                         string_agg(oid::text, ' ' ORDER BY oid) AS revision
                     FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
                     WHERE d.oid IS NOT NULL AND adrelid = ANY(tree.partition_ids) AND attname = a.attname) copies

@@ -42,6 +42,7 @@ pub async fn check_database(
     let mut problems = Problems::default();
     let slot = problems.take_value(check_server(&mut connection, slot_name).await).flatten();
     problems.take_value(Connection::open_for_replication(url, APPLICATION_NAME).await);
+    problems.take_value(check_function_privileges(&mut connection).await);
     let catalog = Catalog::read(&mut connection, slot_name, source).await;
     let mapping = problems.take_value(catalog.and_then(|it| Mapping::build_partial(it, source, &Schema::default())));
     if let Some(mapping) = &mapping {
@@ -70,6 +71,18 @@ pub async fn check_database(
         row_counts,
         warnings,
     })
+}
+
+/// Covers the administration functions that a source calls and the other checks do not.
+async fn check_function_privileges(connection: &mut Connection) -> Result<()> {
+    let sql = "SELECT string_agg(oid::regprocedure::text, ', ') FROM pg_proc
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND NOT has_function_privilege(oid, 'EXECUTE')
+            AND 'bytea'::regtype <> ALL(proargtypes::oid[])
+            AND proname IN ('pg_logical_emit_message', 'pg_drop_replication_slot', 'pg_terminate_backend',
+                'pg_current_wal_flush_lsn', 'pg_current_snapshot', 'pg_xact_status', 'pg_blocking_pids',
+                'pg_relation_size', 'pg_relation_filenode')";
+    let Some(names) = connection.execute(sql).await?.get_value(0, 0) else { return Ok(()) };
+    Err(SourceError::Setup(format!("the role lacks a privilege; run GRANT EXECUTE ON FUNCTION {names} TO ...")))
 }
 
 /// Includes the tables that only lack a privilege, so that the printed statement is complete.

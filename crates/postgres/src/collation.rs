@@ -19,7 +19,7 @@ const NAME_TYPE_ID: u32 = 19;
 const CHARACTER_TYPE_ID: u32 = 1042;
 
 /// What the database's text semantics depend on.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct TextCatalog {
     pub collations: Collations,
     casts: Casts,
@@ -35,7 +35,7 @@ struct Description {
     casts: Casts,
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 struct Casts {
     /// The types whose cast to `text` is a function, and so can differ from their text form.
     text_cast_type_ids: BTreeSet<u32>,
@@ -51,6 +51,8 @@ struct CatalogCollation {
     qualified_name: String,
     provider: char,
     is_deterministic: bool,
+    /// Otherwise the role cannot name the collation in a probe.
+    is_schema_usable: bool,
     collate: Option<String>,
     ctype: Option<String>,
     locale: Option<String>,
@@ -123,6 +125,9 @@ impl CatalogCollation {
     /// A `Builtin` provider is returned with empty tables.
     fn select_provider(&self, encoding: Option<&str>) -> CollationProvider {
         let provider = match (self.provider, self.locale.as_deref()) {
+            _ if !self.is_schema_usable => CollationProvider::Unsupported {
+                cause: "its schema is not accessible; run GRANT USAGE ON SCHEMA ... TO ...".to_owned(),
+            },
             _ if self.has_rules => CollationProvider::Unsupported { cause: "ICU rules are not supported".to_owned() },
             ('c', _) => CollationProvider::from_libc_locales(
                 self.collate.clone().unwrap_or_default(),

@@ -16,11 +16,12 @@ const ORDER_SUFFIXES: [&str; 5] = ["_lt", "_le", "_gt", "_ge", "MINMAXEXPR"];
 /// A generation expression, as `generation.sql` describes it.
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Generation {
-    expression: String,
+    /// `None` if the table was locked, as for `partition_expressions`.
+    expression: Option<String>,
     /// Otherwise PostgreSQL computes the value when it is read.
     pub is_stored: bool,
     /// From PostgreSQL 16 on, they can differ from `expression`.
-    partition_expressions: Vec<String>,
+    partition_expressions: Vec<Option<String>>,
     calls: Vec<Call>,
 }
 
@@ -35,14 +36,22 @@ struct Call {
 
 impl Generation {
     pub fn get_expression(&self) -> &str {
-        &self.expression
+        self.expression.as_deref().unwrap_or_default()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.expression.is_some() && self.partition_expressions.iter().all(Option::is_some)
     }
 
     /// Returns why PostgreSQL's value could differ from ours, which uses built-in functions and collation `C`.
     /// The binder refuses what depends on the encoding.
     fn find_problem(&self) -> Option<String> {
-        let Self { expression, partition_expressions, calls, .. } = self;
-        if let Some(other) = partition_expressions.iter().find(|other| *other != expression) {
+        if !self.is_complete() {
+            return Some("another session has locked the table".to_owned());
+        }
+        let Self { partition_expressions, calls, .. } = self;
+        let expression = self.get_expression();
+        if let Some(other) = partition_expressions.iter().flatten().find(|other| *other != expression) {
             return Some(format!("a partition has another expression, {other}, than {expression}"));
         }
         calls.iter().find_map(|call| {
@@ -68,7 +77,7 @@ pub(crate) fn compile_generation_expression(
     generation: &Generation,
 ) -> Result<Expr<usize>, String> {
     generation.find_problem().map_or(Ok(()), Err)?;
-    let sql = &generation.expression;
+    let sql = generation.get_expression();
     let query_sql = format!("-- name: generated\nSELECT {sql} AS value FROM {};", upstream.qualified_name);
     let application = Application::compile_queries(schema.clone(), &query_sql).map_err(|error| error.to_string())?;
     let plan = &application.list_queries()[0].plan;

@@ -2,7 +2,7 @@
 --
 -- Only the stored node tree has the function and the collation that PostgreSQL resolved for each call.
 json_build_object(
-    'expression', pg_get_expr(d.adbin, d.adrelid),
+    'expression', CASE WHEN d.adrelid NOT IN (TABLE locked) THEN pg_get_expr(d.adbin, d.adrelid) END,
     'is_stored', a.attgenerated = 's',
     'partition_expressions', coalesce(copies.expressions, '{}'),
     'calls', ARRAY(

@@ -21,6 +21,7 @@ use crate::indexed_columns::list_key_columns;
 use crate::interval_modifier::IntervalModifier;
 use crate::settings::UpstreamSettings;
 
+#[derive(Clone)]
 pub(crate) struct Mapping {
     pub application: Arc<Application>,
     /// The tables that queries read.
@@ -124,6 +125,15 @@ impl Mapping {
     pub fn compile_application(&self, schema: Schema) -> Application {
         Application::compile_each_query(Arc::new(schema), self.application.get_queries_sql())
             .expect("the queries were split before")
+    }
+
+    /// Sets `Schema::query_refusals`. The tables of those queries stay replicated.
+    pub fn refuse_queries(self: Arc<Self>, query_refusals: BTreeMap<String, String>) -> Arc<Self> {
+        if query_refusals.is_empty() {
+            return self;
+        }
+        let schema = Schema { query_refusals, ..Schema::clone(self.application.get_schema()) };
+        Arc::new(Self { application: Arc::new(self.compile_application(schema)), ..Self::clone(&self) })
     }
 
     pub fn find_table(&self, name: &str) -> Option<&Arc<TableMapping>> {
@@ -303,6 +313,7 @@ fn build_schema(
         settings: catalog.settings.settings.clone(),
         complete_position: 0,
         upstream_forks: BTreeMap::new(),
+        query_refusals: BTreeMap::new(),
     })
 }
 

@@ -13,6 +13,9 @@ use crate::connection::quote_identifier;
 use crate::error::{Reload, SourceError};
 use crate::mapping::TableMapping;
 
+/// Leaves room for its key and its neighbors in one frame of 128 MiB.
+const ROW_BYTES_MAX: usize = 120 << 20;
+
 /// One value as PostgreSQL sent it.
 #[derive(Clone, Copy)]
 pub(crate) enum Cell<'a> {
@@ -92,6 +95,12 @@ impl TableMapping {
         }
         let mut row = Vec::with_capacity(capacity);
         values.iter().for_each(|value| value.append_to(&mut row, append_datum));
+        if row.len() > ROW_BYTES_MAX {
+            let (name, byte_count) = (&self.table.name, row.len());
+            return Err(Reload::new(format!(
+                "a row of \"{name}\" has {byte_count} bytes; the limit is {ROW_BYTES_MAX}"
+            )));
+        }
         Ok(row)
     }
 

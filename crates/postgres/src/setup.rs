@@ -16,6 +16,7 @@ const SERVER_VERSION_MIN: i32 = 150_000;
 /// that DDL.
 const LOCK_TIMEOUT_MS: u32 = 200;
 pub(crate) const LOCK_NOT_AVAILABLE: &str = "55P03";
+const DUPLICATE_OBJECT: &str = "42710";
 const NAME_BYTES_MAX: usize = 63;
 
 /// The name of the replication slot and of the publication. It needs no escaping in SQL.
@@ -167,6 +168,10 @@ async fn extend_publication(
     };
     let result = connection.execute(&format!("SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS}; {sql}")).await;
     result.map(drop).map_err(|error| {
+        // `tables` were read before an earlier attempt published them.
+        if error.get_sql_state() == Some(DUPLICATE_OBJECT) {
+            return SourceError::CatalogChanged;
+        }
         if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) {
             return SourceError::Setup(format!("another session has locked a table, so this must be retried: {sql};"));
         }

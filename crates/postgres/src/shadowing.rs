@@ -4,10 +4,13 @@
 //! view, in a transaction that is rolled back, and `pg_depend` lists what the view uses. Most databases have no
 //! candidate, and need no view.
 
+use std::collections::BTreeMap;
+
 use livejoin_sql::Application;
 
 use crate::connection::{Connection, wrap_in_role_path};
 use crate::error::{Result, SourceError};
+use crate::setup::LOCK_NOT_AVAILABLE;
 
 pub(crate) const CANDIDATES_SQL: &str = include_str!("shadowing.sql");
 
@@ -27,20 +30,43 @@ const USED_OBJECTS_SQL: &str = "
 const AMBIGUOUS_FUNCTION: &str = "42725";
 const INSUFFICIENT_PRIVILEGE: &str = "42501";
 
+#[derive(Default)]
+pub(crate) struct ShadowingReport {
+    /// By the name of the query.
+    pub refusals: BTreeMap<String, String>,
+    /// The queries that were not tested, because `lock_timeout` expired, each with that error.
+    pub lock_errors: BTreeMap<String, SourceError>,
+}
+
 /// Fails with one line per query that uses such an object. `connection` must not be in a transaction.
 pub(crate) async fn check_queries(connection: &mut Connection, application: &Application) -> Result<()> {
+    let ShadowingReport { refusals, mut lock_errors } = inspect_queries(connection, application).await?;
+    if let Some((_, error)) = lock_errors.pop_first() {
+        return Err(error);
+    }
+    let lines = Vec::from_iter(refusals.iter().map(|(name, problem)| format!("query \"{name}\": {problem}")));
+    if lines.is_empty() { Ok(()) } else { Err(SourceError::Setup(lines.join("\n"))) }
+}
+
+/// `connection` must not be in a transaction.
+pub(crate) async fn inspect_queries(connection: &mut Connection, application: &Application) -> Result<ShadowingReport> {
+    let mut report = ShadowingReport::default();
     let count_sql = format!("SELECT count(*) FROM ({CANDIDATES_SQL}) candidate");
     if connection.query_json_on_role_path::<u64>(&count_sql).await? == 0 {
-        return Ok(());
+        return Ok(report);
     }
-    let mut problems = Vec::new();
     for (query, statement) in application.list_queries().iter().zip(application.list_statements()) {
         connection.execute("BEGIN").await?;
         let problem = find_problem(connection, &statement).await;
         connection.execute("ROLLBACK").await?;
-        problems.extend(problem?.map(|problem| format!("query \"{}\": {problem}", query.name)));
+        match problem {
+            Err(error) if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) => {
+                report.lock_errors.insert(query.name.clone(), error);
+            }
+            problem => report.refusals.extend(problem?.map(|problem| (query.name.clone(), problem))),
+        }
     }
-    if problems.is_empty() { Ok(()) } else { Err(SourceError::Setup(problems.join("\n"))) }
+    Ok(report)
 }
 
 async fn find_problem(connection: &mut Connection, statement: &str) -> Result<Option<String>> {

@@ -292,7 +292,13 @@ fn parse_partitioning(config_toml: &str, file: &SchemaFile) -> Result<Partitioni
 /// Returns one result per text. A query whose guard does not compile has the guard's error.
 fn compile_query_texts(schema: &Schema, texts: &[QueryText]) -> Vec<Result<Query>> {
     let user_types = collect_enum_types(schema);
-    let queries: Vec<Result<Query>> = texts.iter().map(|text| Query::compile(schema, &user_types, text)).collect();
+    let compile_text = |text: &QueryText| {
+        if let Some(cause) = schema.query_refusals.get(&text.name) {
+            bail!(text.location, "{cause}");
+        }
+        Query::compile(schema, &user_types, text)
+    };
+    let queries: Vec<Result<Query>> = texts.iter().map(compile_text).collect();
     let attach_guard = |(text, query): (&QueryText, &Result<Query>)| {
         let query = query.clone()?;
         let Some((name, location)) = &text.guard else { return Ok(query) };

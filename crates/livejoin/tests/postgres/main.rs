@@ -22,6 +22,7 @@ mod setup;
 mod shop;
 mod snapshot_races;
 mod snapshots;
+mod stalls;
 mod standby;
 mod stored_rows;
 mod time_zones;

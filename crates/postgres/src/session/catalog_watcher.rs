@@ -157,12 +157,21 @@ pub(super) async fn compile_sources(
     let guard = SchemaGuard::read(connection, &tables, &config.slot_name, table_states).await?;
     connection.execute("COMMIT").await?;
 
-    shadowing::check_queries(connection, &current.application).await?;
+    if sources.is_first_deploy {
+        shadowing::check_queries(connection, &current.application).await?;
+    }
     if let Some((_, result @ Ok(_))) = &mut target {
         let mapping = result.clone().expect("the pattern has matched");
         *result = separate_refusal(shadowing::check_queries(connection, &mapping.application).await.map(|()| mapping))?;
     }
-    Ok((CompiledSources { current, target }, guard))
+    // A query of a locked table keeps its previous verdict until the catalog is read again.
+    connection.execute("SET lock_timeout = 1").await?;
+    let mut report = shadowing::inspect_queries(connection, &current.application).await?;
+    connection.execute("SET lock_timeout = 0").await?;
+    let kept_refusals = previous.query_refusals.clone().into_iter();
+    report.refusals.extend(kept_refusals.filter(|(name, _)| report.lock_errors.contains_key(name)));
+    let current = current.refuse_queries(report.refusals);
+    Ok((CompiledSources { current, target, has_untested_query: !report.lock_errors.is_empty() }, guard))
 }
 
 /// Separates the errors of the files, which fail a deploy, from those of the connection, which end the session.

@@ -20,8 +20,9 @@
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_proc WHERE proname = :event_trigger
     -- The rows that decide whether another relation shadows a table.
     UNION ALL SELECT 0, xmax, concat_ws(' ', oid, xmin) FROM pg_namespace WHERE nspname = ANY(:preceding_schemas)
-    UNION ALL SELECT 0, '0', c.oid::text FROM pg_namespace n JOIN pg_class c ON c.relnamespace = n.oid
-        WHERE nspname = ANY(:preceding_schemas) AND relname = ANY(:table_names)
+    UNION ALL SELECT 0, '0', unnest(ARRAY(
+            SELECT oid::text FROM pg_class WHERE relnamespace = n.oid AND relname = ANY(:table_names)))
+        FROM pg_namespace n WHERE nspname = ANY(:preceding_schemas)
     -- The first item already depends on these rows, which are listed for their `xmax`.
     UNION ALL SELECT c.oid, n.xmax, NULL FROM pg_namespace n JOIN pg_class c ON c.relnamespace = n.oid
         WHERE n.xmax <> '0' AND c.oid = ANY(:relation_ids)

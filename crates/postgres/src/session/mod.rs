@@ -40,7 +40,8 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A failed snapshot is repeated after this multiple of its duration, which bounds the load on PostgreSQL.
 const SNAPSHOT_RETRY_FACTOR: u32 = 2;
-const TERMINATE_TIMEOUT_MS: u32 = 5000;
+const TERMINATE_TIMEOUT_MS: u32 = 200;
+const TERMINATE_ATTEMPT_COUNT: u32 = 25;
 
 pub(crate) struct SessionConfig {
     pub url: PostgresUrl,
@@ -110,8 +111,25 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     target.check_equal(&Target::read(&mut replication).await?)?;
     let server_start_us = target.server_start_us;
     link.call(move |ingest| ingest.mark_connected(Some(server_start_us))).await?;
-    let mut session = Session { link, config, control, replication };
-    session.release_slot(slot.as_ref(), &application_name).await?;
+    let pid_sql = "SELECT pg_backend_pid()";
+    let backend_pids = [control.query_json(pid_sql).await?, replication.query_json(pid_sql).await?];
+    let session = Session { link, config, control, replication };
+    tokio::select! {
+        result = replicate_tables(session, slot, &application_name, &target, retry) => result,
+        result = target.watch_backends(&config.url, backend_pids) => result,
+    }
+}
+
+/// Reloads if it must, and follows the stream.
+async fn replicate_tables(
+    mut session: Session<'_>,
+    slot: Option<Slot>,
+    application_name: &str,
+    target: &Target,
+    retry: &mut Retry,
+) -> Result<Infallible> {
+    let Session { link, config, .. } = session;
+    session.release_slot(slot.as_ref(), application_name).await?;
 
     let (schema, resume_point) = link.call(|ingest| (ingest.get_deployed_schema(), ingest.get_resume_point())).await?;
     let table_states = resume_point.as_ref().map(|point| point.snapshot.table_states.clone()).unwrap_or_default();
@@ -144,19 +162,19 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
                 session.load_snapshot(&sources, &mapping, server, slot.is_some(), started_at).await?;
-            (CompiledSources { current, target: None }, guard, None)
+            (CompiledSources { current, target: None, has_untested_query: compiled.has_untested_query }, guard, None)
         }
     };
     let start = match &proof {
         Some(proof) => StreamStart::Anchor(proof.anchor.start_lsn),
         None => StreamStart::NewSlot(link.call(|ingest| ingest.get_snapshot_lsn()).await?),
     };
-    let mut watcher = CatalogWatcher::new(guard, &compiled, &target);
+    let mut watcher = CatalogWatcher::new(guard, &compiled, target);
     let settings = watcher.settings.subscribe();
     let needed_relation_ids = watcher.needed_relation_ids.subscribe();
     link.call(move |ingest| ingest.start_stream(compiled, server, proof)).await?;
     let stream_lock = Mutex::new(());
-    let backfills = Backfills { link, config, target: &target, stream_lock: &stream_lock };
+    let backfills = Backfills { link, config, target, stream_lock: &stream_lock };
     tokio::select! {
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
         result = backfills.copy_missing_tables() => result,
@@ -201,6 +219,15 @@ impl Session<'_> {
                 self.config.slot_name.as_str()
             )));
         }
-        self.control.execute(&format!("SELECT pg_terminate_backend({pid}, {TERMINATE_TIMEOUT_MS})")).await.map(drop)
+        // A backend whose socket is full blocks again on the message of its termination, until a further signal.
+        let sql = format!(
+            "SELECT pg_terminate_backend({pid}, {TERMINATE_TIMEOUT_MS}) FROM pg_replication_slots WHERE active_pid = {pid}"
+        );
+        for _ in 0..TERMINATE_ATTEMPT_COUNT {
+            if self.control.execute(&sql).await?.get_row_count() == 0 {
+                break;
+            }
+        }
+        Ok(())
     }
 }

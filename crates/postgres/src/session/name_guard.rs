@@ -6,7 +6,7 @@
 //! two differ if a row is in progress or dead, and also if statistics are off or the planner used no index. Only then are
 //! the locks read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::connection::{Connection, quote_literal};
@@ -32,7 +32,8 @@ const WRITERS_SQL: &str = "SELECT coalesce(json_agg(DISTINCT full_xid), '[]') FR
 pub(super) struct NameGuard {
     /// An SQL array of the schemas that precede that of a table, and `pg_catalog`.
     schema_names: String,
-    /// An SQL array of the tables' names, and `pg_class`. With that, a scan that counts correctly counts at least 1.
+    /// An SQL expression over `nspname`: the names of the tables that this schema precedes. `pg_catalog` also has
+    /// `pg_class`. With that, a scan that counts correctly counts at least 1.
     relation_names: String,
 }
 
@@ -40,13 +41,17 @@ impl NameGuard {
     pub async fn read(connection: &mut Connection, tables: &[Arc<TableMapping>]) -> Result<Self> {
         let path_sql = format!("SELECT json_agg(name ORDER BY rank) FROM\n{} path", include_str!("../search_path.sql"));
         let search_path: Vec<String> = connection.query_json(&path_sql).await?;
-        let mut schema_names = BTreeSet::from(["pg_catalog"]);
-        let mut relation_names = BTreeSet::from(["pg_class"]);
+        let mut names = BTreeMap::from([("pg_catalog", BTreeSet::from(["pg_class"]))]);
         for table in tables.iter().map(|mapping| &mapping.upstream.sql_name).filter(|table| table.is_visible) {
-            schema_names.extend(search_path.iter().map(String::as_str).take_while(|name| *name != table.schema));
-            relation_names.insert(&table.name);
+            for schema_name in search_path.iter().take_while(|name| **name != table.schema) {
+                names.entry(schema_name).or_default().insert(&table.name);
+            }
         }
-        Ok(Self { schema_names: format_name_array(schema_names), relation_names: format_name_array(relation_names) })
+        let schema_names = format_name_array(names.keys().copied().collect());
+        let format_case =
+            |(schema, tables)| format!("WHEN {} THEN {}", quote_literal(schema), format_name_array(tables));
+        let cases = Vec::from_iter(names.into_iter().map(format_case)).join(" ");
+        Ok(Self { schema_names, relation_names: format!("CASE nspname {cases} END") })
     }
 
     /// Replaces the placeholders `:preceding_schemas` and `:table_names` in `sql`.

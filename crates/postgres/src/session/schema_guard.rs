@@ -35,6 +35,13 @@ const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long all tables wait for a transaction that has altered one. Most migrations end sooner, and cause no deploy.
 const PENDING_CHANGE_WAIT_MAX: Duration = Duration::from_millis(600);
 
+/// An SQL condition: a transaction that may own `id` is not idle. No view names the parent of a subtransaction, which can
+/// be any older transaction. Without the role pg_read_all_stats, the state of another role's session is NULL.
+const MAY_BE_COMMITTING_SQL: &str = "EXISTS (
+    SELECT FROM (SELECT backend_xid, state FROM pg_stat_activity UNION ALL SELECT transaction, NULL FROM pg_prepared_xacts) owners
+    WHERE coalesce(state, '') NOT LIKE 'idle in transaction%' AND (backend_xid = id::xid
+        OR age(backend_xid) > age(id::xid) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = id::xid)))";
+
 /// The object of the catalog rows that every table depends on.
 const ALL_TABLES_OBJECT_ID: u32 = 0;
 
@@ -163,9 +170,7 @@ impl SchemaGuard {
         let deadline = Instant::now() + PENDING_CHANGE_WAIT_MAX;
         let mut xids: BTreeSet<String> = changes.iter().map(|change| change.xid.clone()).collect();
         loop {
-            // Without the role pg_read_all_stats, the state of another role's session is NULL.
-            let filter = "NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = id::xid AND state = 'idle in transaction')";
-            xids = select_running_xids(connection, &xids, filter).await?;
+            xids = select_running_xids(connection, &xids, MAY_BE_COMMITTING_SQL).await?;
             if xids.is_subset(&self.slow_xids) {
                 return Ok(xids);
             }

@@ -56,7 +56,9 @@ impl Session<'_> {
         let next_table_id = self.link.call(|ingest| ingest.get_deployed_schema().next_table_id).await?;
         let unused_ids = Schema { next_table_id, ..Schema::default() };
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
+        let refusals = mapping.application.get_schema().query_refusals.clone();
         let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict).await?;
+        let mapping = mapping.refuse_queries(refusals);
         let mut guard = SchemaGuard::read(&mut self.replication, &mapping.tables, publication, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
@@ -70,13 +72,17 @@ impl Session<'_> {
         *started_at = Some(Instant::now());
         let mut progress =
             Progress::new(mapping.list_replicable_tables().map(|it| it.upstream.estimated_row_count).sum());
+        let mut check_result = Ok(());
         for table in list_parents_first(&mapping) {
+            // The rollback releases the table's locks. Holding them while waiting for the next table could deadlock.
+            self.replication.execute("SAVEPOINT table_copy").await?;
             self.copy_table(table, &mut guard, &mut progress).await?;
+            let relation_ids = format_id_array(table.upstream.relations.iter().map(|relation| relation.id));
+            check_result = check_result.and(check_copied_tables(&mut self.replication, &relation_ids).await);
+            self.replication.execute("ROLLBACK TO table_copy; RELEASE table_copy").await?;
         }
         progress.bar.finish_and_clear();
-        let relations = mapping.list_replicable_tables().flat_map(|table| &table.upstream.relations);
-        let relation_ids = format_id_array(relations.map(|relation| relation.id));
-        check_copied_tables(&mut self.replication, &relation_ids).await?;
+        check_result?;
         self.replication.execute("COMMIT").await?;
         guard.check_unchanged(&mut self.control).await?;
         let time = self.control.query_text(UNIX_TIME_SQL).await?;

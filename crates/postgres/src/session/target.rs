@@ -52,6 +52,22 @@ impl Target {
         if self == newer { Ok(()) } else { Err(SourceError::TargetChanged(format!("{newer:?} instead of {self:?}"))) }
     }
 
+    /// Fails once the URL's server lacks one of `backend_pids`. A proxy or a hung server can keep their sockets open.
+    pub async fn watch_backends(&self, url: &PostgresUrl, backend_pids: [u32; 2]) -> Result<Infallible> {
+        let sql = format!(
+            "SELECT to_json(ARRAY{backend_pids:?} <@ ARRAY(SELECT pid FROM pg_stat_activity)
+                AND (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint = {})",
+            self.server_start_us
+        );
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            // A failed probe proves nothing.
+            if let Ok(false) = run_probe(url, &sql).await {
+                return Err(std::io::Error::other("the server no longer has a backend of this session").into());
+            }
+        }
+    }
+
     /// Fails once a new connection reaches a server that differs from `self`, or repeatedly reaches none.
     ///
     /// After a failed probe, the open connections may lead to a former primary. So `stream_lock` is held until one succeeds.

@@ -20,12 +20,16 @@ const PENDING_ROW_COUNT_MAX: usize = 50_000;
 pub(crate) struct CompiledSources {
     pub current: Arc<Mapping>,
     pub target: Option<(DeployId, Result<Arc<Mapping>, String>)>,
+    /// Whether a lock kept a query from being tested for overloads.
+    pub has_untested_query: bool,
 }
 
 impl CompiledSources {
-    /// Returns whether a query does not compile, or a table cannot be replicated.
+    /// Returns whether a query does not compile or is untested, or a table cannot be replicated.
     pub fn has_error(&self) -> bool {
-        self.current.find_error().is_some() || self.target.as_ref().is_some_and(|(_, result)| result.is_err())
+        self.has_untested_query
+            || self.current.find_error().is_some()
+            || self.target.as_ref().is_some_and(|(_, result)| result.is_err())
     }
 }
 
