@@ -1,0 +1,13 @@
+# N27: the test for overloads waits for a lock
+
+**Found** by an independent model that tested the PostgreSQL source. With `pg_trgm` installed and one table locked, a takeover
+delivered nothing.
+
+**Cause.** The temporary view of each query locks its tables.
+
+**Fix.** The view waits 1 ms. A query whose table is locked keeps the log's verdict, and is tested again periodically. PostgreSQL
+cannot run it meanwhile either.
+
+**Test.** `reconnect_while_a_table_is_locked_in_a_database_with_overloads`.
+
+**Cost and limits.** A session that starts with a pending deploy still waits, to test the new queries.

@@ -1,0 +1,15 @@
+# N31: one row above 128 MiB stops all tables
+
+**Found** by an independent model that tested the PostgreSQL source. The links to the log closed in a loop, also after the row was
+deleted.
+
+**Cause.** Values were limited, but rows were not, and a row must fit one frame.
+
+**Fix.** A row above 120 MiB discards the copy of its table. Only that table waits, with the cause in `waiting_tables`, and it is
+copied once the row is smaller or gone. Marking single values as unreadable was rejected: an update that shrinks the row omits
+them.
+
+**Test.** `stop_only_the_table_of_a_row_above_the_frame_limit`.
+
+**Cost and limits.** All queries of the table wait, and so does a reload. The margin refuses rows of 120 to 128 MiB, which could
+fit a frame.
