@@ -14,3 +14,5 @@ its clients are still told that their rows are stale.
 `send_a_small_delta_before_the_chunks_of_an_earlier_large_one` and `send_a_large_batch_in_numbered_parts` in `crates/engine`.
 
 **Cost.** None.
+
+**Open.** At 2 Mbit/s a result of 3 MB still does not arrive: each replica in turn counts as lagging, and loses the view.
