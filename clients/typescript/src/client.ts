@@ -150,8 +150,7 @@ export class LiveClient {
 
   /** Returns the version of all results that have rows, except suspended ones. */
   getVersion(): Version | undefined {
-    const { version } = this.#store;
-    return version && this.#store.isBelowHighestVersion(version) ? undefined : version;
+    return this.#store.version;
   }
 
   getConnectionState(): ConnectionState {

@@ -88,12 +88,6 @@ export class ResultStore {
     return ids;
   }
 
-  /** Returns whether `version` is below one that the client has seen in the same log. */
-  isBelowHighestVersion(version: Version): boolean {
-    const highest = this.highestVersion;
-    return highest !== undefined && highest.log_tag === this.logTag && compareVersions(version, highest.version) < 0;
-  }
-
   getResult(query: string, paramsJson: string): QueryResult {
     return this.#subscriptionsByKey.get(formatKey(query, paramsJson))?.result ?? LOADING_RESULT;
   }
@@ -139,9 +133,7 @@ export class ResultStore {
       return { subscription, delta, rowSet: applyDelta(previous, delta) };
     });
     this.version = version;
-    // Only an `unknown_history` reset gives a lower `subscribed`.
-    if (this.logTag !== undefined && (type === "subscribed" || !this.isBelowHighestVersion(version)))
-      this.highestVersion = { log_tag: this.logTag, version };
+    if (this.logTag !== undefined) this.highestVersion = { log_tag: this.logTag, version };
     for (const { subscription, delta, rowSet } of changes) {
       subscription.rowSet = rowSet;
       subscription.hold = subscription.accessRetry = undefined;

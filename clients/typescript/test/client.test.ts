@@ -250,7 +250,7 @@ test("a client without rows continues from its previous version", async () => {
   socket.emitDescription();
   socket.emitUpdate([1, 20]);
   await wait;
-  for (const logTag of [7, 7, 8]) {
+  for (const logTag of [7, 8, 7]) {
     socket.emitEvent("close");
     socket = await acceptSocket();
     expect(await socket.takeMessages()).toContainEqual({
@@ -258,8 +258,6 @@ test("a client without rows continues from its previous version", async () => {
       previous: { log_tag: 7, version: [1, 20] },
     });
     socket.emitDescription({ log_tag: logTag });
-    socket.emitUpdate([1, 15]);
-    expect(client.getVersion()).toEqual(logTag === 7 ? undefined : [1, 15]);
   }
 });
 

@@ -51,11 +51,7 @@ pub struct RestoreOptions {
 }
 
 pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
-    let (describe_file, started_at) = (|| format!("cannot use the backup {}", options.input.display()), Instant::now());
-    let (file, header) = BackupReader::open_file(&options.input).with_context(describe_file)?;
-    let backup_version = header.version;
-    let timeline = choose_timeline(options.timeline, backup_version)?;
-    let (unverified_file, _) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+    let started_at = Instant::now();
     let state = run_job(&options.client, StateJob(create_reader(&options.client))).await?;
     require_empty_log(&state)?;
 
@@ -66,16 +62,10 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
         buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
     });
     writer.set_candidate(true);
-    let forks = [header.timelines.get_forks(), &[Version::new(timeline, backup_version.position)]].concat();
-    let job = RestoreJob {
-        writer,
-        log_id: state.log_id,
-        unverified_file: Some(unverified_file),
-        file,
-        forks,
-        application: Some(header.application),
-    };
+    let mut job = RestoreJob { writer, log_id: state.log_id, backup: None };
+    let backup_version = Backup::open_file(&options).map(|backup| job.backup.insert(backup).version);
     let version = run_job(&options.client, job).await?;
+    let backup_version = backup_version?;
     println!("Restored version {backup_version} as {version} in {:.1?}.", started_at.elapsed());
     Ok(())
 }
@@ -107,6 +97,13 @@ fn require_empty_log(LogState { head, application, .. }: &LogState) -> anyhow::R
 struct RestoreJob {
     writer: LogWriter,
     log_id: LogId,
+    /// `None` if it cannot be opened. The job then only marks the log.
+    backup: Option<Backup>,
+}
+
+/// The part of a backup that remains to be verified and written.
+struct Backup {
+    version: Version,
     /// A second reader of the file, until it has reached the end.
     unverified_file: Option<BackupReader>,
     file: BackupReader,
@@ -115,13 +112,24 @@ struct RestoreJob {
     application: Option<Bytes>,
 }
 
-impl RestoreJob {
-    /// Marks the log, and then verifies the next part of the file. Returns whether more can be done at once.
-    fn continue_verification(&mut self) -> anyhow::Result<bool> {
-        if self.writer.get_version() < MARKER_VERSION {
-            self.writer.add_commit(MARKER_VERSION.position);
-        }
-        let Some(file) = self.unverified_file.as_mut().filter(|_| self.writer.is_flushed()) else { return Ok(false) };
+impl Backup {
+    fn open_file(options: &RestoreOptions) -> anyhow::Result<Self> {
+        let describe_file = || format!("cannot use the backup {}", options.input.display());
+        let (file, header) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+        let (unverified_file, _) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+        let fork = Version::new(choose_timeline(options.timeline, header.version)?, header.version.position);
+        Ok(Self {
+            version: header.version,
+            unverified_file: Some(unverified_file),
+            file,
+            forks: [header.timelines.get_forks(), &[fork]].concat(),
+            application: Some(header.application),
+        })
+    }
+
+    /// Verifies the next part of the file once the marker is committed. Returns whether more can be done at once.
+    fn continue_verification(&mut self, writer: &LogWriter) -> anyhow::Result<bool> {
+        let Some(file) = self.unverified_file.as_mut().filter(|_| writer.is_flushed()) else { return Ok(false) };
         let end_offset = file.get_offset() + POLL_BYTES_MAX as u64;
         while file.get_offset() < end_offset {
             if file.read_chunk()?.is_none() {
@@ -134,31 +142,31 @@ impl RestoreJob {
         Ok(true)
     }
 
-    fn add_forks(&mut self, environment: &dyn Environment) {
+    fn add_forks(&mut self, writer: &mut LogWriter, environment: &dyn Environment) {
         for fork in std::mem::take(&mut self.forks) {
-            if fork.position > self.writer.get_version().position {
-                self.writer.add_commit(fork.position);
+            if fork.position > writer.get_version().position {
+                writer.add_commit(fork.position);
             }
-            self.writer.add_fork(environment, fork);
+            writer.add_fork(environment, fork);
         }
     }
 
     /// Adds one commit per chunk, and then the application. Returns whether more can be added at once.
-    fn add_rows(&mut self, environment: &dyn Environment) -> anyhow::Result<bool> {
+    fn add_rows(&mut self, writer: &mut LogWriter, environment: &dyn Environment) -> anyhow::Result<bool> {
         let mut added_bytes = 0;
-        while self.application.is_some() && self.writer.has_capacity() {
+        while self.application.is_some() && writer.has_capacity() {
             if added_bytes >= POLL_BYTES_MAX {
                 return Ok(true);
             }
-            let position = self.writer.get_version().position + 1;
+            let position = writer.get_version().position + 1;
             if let Some(chunk) = self.file.read_chunk()? {
                 added_bytes += chunk.rows.len();
-                self.writer.add_commit(position);
+                writer.add_commit(position);
                 for change in ChangeReader::new(&chunk.rows) {
-                    self.writer.add_change(chunk.stream, Change { position, ..change });
+                    writer.add_change(chunk.stream, Change { position, ..change });
                 }
             } else if let Some(application) = self.application.take() {
-                self.writer.add_deploy(environment, position, application);
+                writer.add_deploy(environment, position, application);
             }
         }
         Ok(false)
@@ -197,19 +205,27 @@ impl Job for RestoreJob {
         if self.writer.get_epoch().is_none() {
             return Ok(Step::Pending { progress: 0, deadline: self.writer.poll(environment) });
         }
-        let has_more_work = if self.unverified_file.is_some() {
-            self.continue_verification().context("cannot use the backup of --input")?
-        } else {
-            self.add_forks(environment);
-            self.add_rows(environment)?
+        if self.writer.get_version() < MARKER_VERSION {
+            self.writer.add_commit(MARKER_VERSION.position);
+        }
+        let has_more_work = match &mut self.backup {
+            None => false,
+            Some(backup) if backup.unverified_file.is_some() => {
+                backup.continue_verification(&self.writer).context("cannot use the backup of --input")?
+            }
+            Some(backup) => {
+                backup.add_forks(&mut self.writer, environment);
+                backup.add_rows(&mut self.writer, environment)?
+            }
         };
         let head = self.writer.get_committed_state().head;
-        if self.application.is_none() && self.writer.is_flushed() {
+        let unverified_file = self.backup.as_ref().and_then(|backup| backup.unverified_file.as_ref());
+        if self.backup.as_ref().is_none_or(|backup| backup.application.is_none()) && self.writer.is_flushed() {
             return Ok(Step::Finished(head.version));
         }
         let deadline = self.writer.poll(environment);
         Ok(Step::Pending {
-            progress: self.unverified_file.as_ref().map_or(head.index, BackupReader::get_offset),
+            progress: unverified_file.map_or(head.index, BackupReader::get_offset),
             deadline: if has_more_work { environment.get_time() } else { deadline },
         })
     }

@@ -42,7 +42,7 @@ pub enum ClientMessage {
     },
     /// Asks for `ServerMessage::Description`.
     Describe {
-        /// If the gateway follows the same log, no first result is below this version.
+        /// If the gateway follows the same log, no `Subscribed` or `Update` is below this version.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         previous: Option<LogVersion>,
     },

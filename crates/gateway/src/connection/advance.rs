@@ -94,7 +94,8 @@ impl Connection {
                 return Ok(false);
             }
         }
-        self.try_update(services, active, version_limit)
+        let lower = active.lower.max(self.previous_version.unwrap_or(Version::INITIAL));
+        self.try_update(services, ReadableRange { lower, ..active }, version_limit)
     }
 
     fn answer_syncs(&mut self, services: &mut Services) {
@@ -120,13 +121,16 @@ impl Connection {
         if !group.unbound_requests.is_empty() {
             return Ok(false);
         }
-        if let Some(version) = group.minimum_version.filter(|_| self.kind == ConnectionKind::Query) {
+        if let Some(version) = group.minimum_version {
             services.check_not_discarded(version)?;
         }
+        // The engine enforces a token's version itself, and gives a reset if the log has lost it.
+        let previous_version = self.previous_version.filter(|&version| !group.has_token_at(version));
+        let minimum_version = group.minimum_version.or(previous_version);
         let upstream = &mut services.upstream;
         let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
         let has_failure = || cursors.clone().any(|cursor| upstream.get_failure(cursor).is_some());
-        if let Some(version) = group.minimum_version.max(group.resume_version.filter(|_| has_failure())) {
+        if let Some(version) = minimum_version.max(group.resume_version.filter(|_| has_failure())) {
             // Fetches are shared, so a version from a client enters one only after some engine has reached it.
             if upstream.get_highest_frontier() < Some(version) {
                 self.waits.extend(upstream.wait_for_any_link(self.id, version));
@@ -143,7 +147,7 @@ impl Connection {
         let cursors = group.subscriptions.iter().chain(&self.active_subscriptions).flat_map(Subscription::list_cursors);
         let mut version =
             range.lower.max(active.lower).max(group.lowest_version).max(self.version.unwrap_or(Version::INITIAL));
-        if let Some(minimum_version) = group.minimum_version.filter(|&minimum_version| minimum_version > version) {
+        if let Some(minimum_version) = minimum_version.filter(|&minimum_version| minimum_version > version) {
             // The client's version need not be the end of a record. A failed view has no frontier.
             let upper = services.upstream.lower_below_gaps(cursors.clone(), range.upper);
             version = if range.upper == VERSION_MAX { minimum_version } else { minimum_version.max(upper) };

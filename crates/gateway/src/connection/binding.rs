@@ -31,7 +31,7 @@ impl Connection {
         }
         let subscriber = self.create_subscriber(services);
         let subscriptions = Vec::with_capacity(requests.len().min(free_count));
-        let mut group = PendingGroup::new(subscriptions, self.previous_version, services.now);
+        let mut group = PendingGroup::new(subscriptions, None, services.now);
         group.resume_version = find_resume_version(services.log_tag, &requests).max(self.previous_version);
         group.is_awaiting_admission = services.now < self.admitted_at;
         for request in requests {
@@ -85,13 +85,17 @@ impl PendingGroup {
     fn bind_request(&mut self, services: &mut Services, subscriber: &Subscriber, request: SubscriptionRequest) {
         match Subscription::open(services, subscriber, &request) {
             Ok(subscription) => {
-                // The engine enforces a token's version itself, and gives a reset if the log has lost it.
-                self.minimum_version.take_if(|version| request.resume.is_some_and(|token| token.version >= *version));
+                self.token_versions.extend(request.resume.map(|token| (request.id, token.version)));
                 self.subscriptions.push(subscription);
             }
             Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),
             Err(error) => services.append_error(Some(request.id), error),
         }
+    }
+
+    /// Returns whether a subscription that is still in the group has a resume token at or above `version`.
+    pub(super) fn has_token_at(&self, version: Version) -> bool {
+        self.subscriptions.iter().any(|subscription| self.token_versions.get(&subscription.id) >= Some(&version))
     }
 
     /// Returns `resume_version` until some link has passed it.

@@ -13,7 +13,7 @@ mod stall;
 mod subscription;
 mod suspension;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -104,6 +104,8 @@ struct PendingGroup {
     /// Whether `unbound_requests` wait for `Connection::admitted_at`. Otherwise they wait for `resume_version`.
     is_awaiting_admission: bool,
     minimum_version: Option<Version>,
+    /// The versions of the resume tokens, by subscription id.
+    token_versions: BTreeMap<u64, Version>,
     /// The highest version of this log that the client has named, in the group's resume tokens or in `describe`.
     resume_version: Option<Version>,
     /// A version that was chosen above the first results. It stays fixed while the merges for it are prepared.
@@ -126,6 +128,7 @@ impl PendingGroup {
             unbound_requests: Vec::new(),
             is_awaiting_admission: false,
             minimum_version,
+            token_versions: BTreeMap::new(),
             resume_version: None,
             lowest_version: Version::INITIAL,
             is_guard_outdated: false,

@@ -1,7 +1,7 @@
 //! The `describe` message.
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, LogVersion};
+use livejoin_protocol::client::{ClientMessage, LogVersion, SubscriptionRequest};
 
 use crate::harness::Cluster;
 
@@ -37,4 +37,37 @@ fn answer_a_client_whose_previous_version_was_discarded() {
     cluster.run_for_ms(200);
     let client = subscribe_after_version(&mut cluster, log_tag, version);
     cluster.assert_current(client);
+}
+
+#[test]
+fn keep_the_previous_version_after_the_entry_with_its_token_is_removed() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    let mut resumed = cluster.clients[client].subscriptions[&1].create_request(1);
+    cluster.stall_list(0);
+    let (version, log_tag) = (cluster.commit_change(0), cluster.log.tag);
+    resumed.resume.as_mut().unwrap().version = version;
+    let fresh = SubscriptionRequest { id: 2, resume: None, ..resumed.clone() };
+
+    let client = cluster.add_client(&[]);
+    cluster.send_message(client, ClientMessage::Describe { previous: Some(LogVersion { log_tag, version }) });
+    cluster.send_message(client, ClientMessage::Subscribe { subscriptions: vec![resumed, fresh] });
+    cluster.send_message(client, ClientMessage::Unsubscribe { ids: vec![1] });
+    cluster.run_for_ms(200);
+    assert!(!cluster.take_transcript(client).contains("subscribed"));
+}
+
+#[test]
+fn answer_no_sync_below_the_version_of_the_previous_connection() {
+    let mut cluster = Cluster::start();
+    let (version, log_tag) = (cluster.commit_change(0), cluster.log.tag);
+    let previous = LogVersion { log_tag, version: Version::new(version.timeline + 1, version.position - 1) };
+    let client = cluster.add_client(&[]);
+    cluster.send_message(client, ClientMessage::Describe { previous: Some(previous) });
+    cluster.send_message(client, ClientMessage::Sync { version });
+    cluster.run_for_ms(200);
+    assert!(!cluster.take_transcript(client).contains("update"));
+    cluster.log.rewind_to(previous.version.position);
+    cluster.run_for_ms(200);
+    assert!(cluster.take_transcript(client).contains("rewound"));
 }

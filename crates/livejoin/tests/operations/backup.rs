@@ -198,6 +198,16 @@ fn refuse_a_log_whose_restore_ended_during_the_verification() {
     });
 }
 
+#[test]
+fn refuse_a_log_whose_restore_could_not_open_the_backup() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        let error = cluster.run_command("restore --input=missing").await.unwrap_err();
+        assert!(error.contains("cannot use the backup missing"), "{error}");
+        check_primary_refuses_log(&mut cluster).await;
+    });
+}
+
 /// Returns the gateway's timeline once it has adopted the log of the primary.
 async fn wait_for_gateway_timeline(cluster: &Cluster) -> u32 {
     let has_adopted_log = async || {
