@@ -270,9 +270,11 @@ export class LiveClient {
     if (!this.#connection?.isOpen) return;
     const queue = this.#requestQueue;
     const requests = queue.takeDueRequests();
-    // Requests that the rate delays stay in the store, which drops those that become unnecessary.
-    if (queue.isEmpty) queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
-    if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions()));
+    // Requests that the rate delays stay in the store and the waiters, which drop those that become unnecessary.
+    if (queue.isEmpty) {
+      queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
+      if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions()));
+    }
     for (const request of [...requests, ...queue.takeDueRequests()]) this.#connection.sendMessage(request);
   }
 }

@@ -15,7 +15,6 @@ import {
   type LogVersion,
   type ResultsMessage,
   type SubscribeEntry,
-  compareVersions,
 } from "./protocol.js";
 import { countSubscribeBytes } from "./request-queue.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";

@@ -104,3 +104,16 @@ test("subscriptions without a listener end early if new ones need their slots", 
   expect(messages.map(({ type }) => type)).toEqual(["unsubscribe", "subscribe"]);
   expect(listIds(messages).flat()).toHaveLength(150);
 });
+
+test("waits above the gateway's rate do not delay a subscription", async () => {
+  const { client, socket, subscribeMany } = await createLimitedClient({ max_request_rate: 10 });
+  for (let position = 2; position < 500; position++) {
+    const wait = client.waitForVersion([1, position]);
+    await socket.takeMessages();
+    socket.emitUpdate([1, position]);
+    await wait;
+  }
+  subscribeMany("row", 1);
+  await vi.advanceTimersByTimeAsync(1_000);
+  expect(listIds(await socket.takeMessages())).toEqual([[2]]);
+});
