@@ -271,10 +271,10 @@ export class LiveClient {
     const queue = this.#requestQueue;
     const requests = queue.takeDueRequests();
     // Requests that the rate delays stay in the store and the waiters, which drop those that become unnecessary.
-    if (queue.isEmpty) {
-      queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
-      if (!this.#store.isResuming) queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions()));
-    }
+    const canRequest = queue.isEmpty;
+    if (canRequest) queue.addRequests(this.#store.takeRequests(queue.limits, queue.areLimitsConfirmed));
+    if (!this.#store.isResuming)
+      queue.addRequests(this.#waiters.advanceWaiters(this.#store.listHeldVersions(), canRequest));
     for (const request of [...requests, ...queue.takeDueRequests()]) this.#connection.sendMessage(request);
   }
 }

@@ -60,10 +60,10 @@ export class VersionWaiters {
   }
 
   /**
-   * Resolves the waiters whose commits all results include, and returns the requests for the others. `heldVersions` are
-   * those of the results that updates do not move.
+   * Resolves the waiters whose commits all results include, and with `canRequest` returns the requests for the others.
+   * `heldVersions` are those of the results that updates do not move.
    */
-  advanceWaiters(heldVersions: readonly Version[]): ClientMessage[] {
+  advanceWaiters(heldVersions: readonly Version[], canRequest: boolean): ClientMessage[] {
     const [timeline] = this.#connectionVersion ?? [0];
     const unreachedVersions: Version[] = [];
     const unprovenVersions: Version[] = [];
@@ -73,6 +73,7 @@ export class VersionWaiters {
       else if (version[0] === timeline) settle();
       else unprovenVersions.push(version);
     }
+    if (!canRequest) return [];
     const versions = [...this.#requestUpdate(unreachedVersions), ...this.#startProbe(unprovenVersions)];
     return versions.map((version) => ({ type: "sync", version }));
   }
