@@ -29,11 +29,26 @@ export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): R
   const next = applyDelta({ columns: delta.columns ?? previous?.columns ?? [], keys: [], rows: [] }, delta);
   if (!previous || JSON.stringify(previous.columns) !== JSON.stringify(next.columns)) return next;
   const previousRows = new Map(previous.keys.map((key, index) => [key, previous.rows[index]]));
+  // A changed query or claim changes every key, so a row with a new key is matched by its values.
+  const removedRows = groupRemovedRows(previous, new Set(next.keys));
   const rows = next.rows.map((row, index) => {
-    const previousRow = previousRows.get(next.keys[index] as string);
+    const previousRow = previousRows.get(next.keys[index] as string) ?? removedRows.get(JSON.stringify(row))?.pop();
     return previousRow ? updateRow(previousRow, row) : row;
   });
   return { ...next, rows };
+}
+
+/** Returns the rows of `previous` whose key is not in `retainedKeys`, by their JSON. Each group is in reverse order. */
+function groupRemovedRows(previous: RowSet, retainedKeys: ReadonlySet<string>): Map<string, UntypedRow[]> {
+  const groups = new Map<string, UntypedRow[]>();
+  const removedRows = previous.rows.filter((_, index) => !retainedKeys.has(previous.keys[index] as string));
+  for (const row of removedRows.reverse()) {
+    const json = JSON.stringify(row);
+    const group = groups.get(json) ?? [];
+    group.push(row);
+    groups.set(json, group);
+  }
+  return groups;
 }
 
 /** Returns `previous` itself if `delta` changes nothing. */

@@ -61,6 +61,14 @@ test("a reset reuses equal rows, unless the columns changed", () => {
   });
 });
 
+test("a reset that changes all keys reuses each equal row once", () => {
+  const previous = createRows();
+  const next = replaceRows(previous, { id: 1, columns: COLUMNS, insert: { c: [{ x: 2 }], d: [1], e: [1], f: [5] } });
+  expect(next.rows).toEqual([{ value: { x: 2 } }, { value: 1 }, { value: 1 }, { value: 5 }]);
+  expect(next.rows.map((row) => previous.rows.indexOf(row))).toEqual([1, 0, -1, -1]);
+  expect(next.keys).toEqual(["c", "d", "e", "f"]);
+});
+
 test("a column named __proto__ is an ordinary property", () => {
   const { rows } = replaceRows(undefined, {
     id: 1,
