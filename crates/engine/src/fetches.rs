@@ -396,7 +396,7 @@ impl Fetches {
         let FetchContext { environment, reader, replica, gateways, metrics, .. } = context;
         let view = fetch.find_view(gateways)?;
         let required_version = self.get_required_version(&fetch, replica);
-        let Some(version) = replica.get_view_version(reader, plan, view).filter(|version| *version >= required_version)
+        let Some(version) = replica.get_view_version(reader, view).filter(|version| *version >= required_version)
         else {
             return Some(fetch);
         };
@@ -490,7 +490,7 @@ impl Fetches {
         }
         let change = query.finish_change(answer.partial, answer.difference.as_ref().unwrap_or(&slice));
         // The version may have advanced over records that do not affect the plan.
-        let version = replica.get_view_version(reader, answer.plan, view).expect("a paused view keeps its result");
+        let version = replica.get_view_version(reader, view).expect("a paused view keeps its result");
         send_answer(context, &answer.fetch, view, (version, answer.kind, change));
         None
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId, PartitionId, merge_changes};
-use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, PlanId, ViewEvent, ViewId};
+use livejoin_dataflow::{Dataflow, DataflowError, PendingPlan, ViewEvent, ViewId};
 use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::{EndCause, FrontierException};
@@ -300,10 +300,9 @@ impl Replica {
     }
 
     /// Returns the version at which the view's result is exact, or `None` while it is hydrated or updated.
-    pub fn get_view_version(&self, reader: &LogReader, plan: PlanId, view: ViewId) -> Option<Version> {
+    pub fn get_view_version(&self, reader: &LogReader, view: ViewId) -> Option<Version> {
         let version = self.dataflow.get_view_version(view, &self.backlog.get_applied_frontiers(reader))?;
-        let query = &self.views.queries[&plan.fingerprint].query;
-        let is_constant = version == Version::INITIAL && query.get_inputs(plan.partition).is_empty();
+        let is_constant = version == Version::INITIAL && self.views.is_view_constant(view);
         Some(if is_constant { reader.get_committed_frontier().get_complete_version() } else { version })
     }
 
@@ -330,7 +329,10 @@ impl Replica {
                     views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
                 }
                 // A failure below a fork may be that of a discarded version.
-                ViewEvent::Failed { version, error } if version >= *newest_fork => {
+                ViewEvent::Failed { version, error } if version >= *newest_fork || views.is_view_constant(id) => {
+                    // A plan without inputs stays at the initial version, and a gateway retries a failure below its own.
+                    let committed_version = reader.get_committed_frontier().get_complete_version();
+                    let version = if views.is_view_constant(id) { committed_version } else { version };
                     metrics.failed_views.inc();
                     let cause =
                         EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };

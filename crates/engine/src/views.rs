@@ -106,6 +106,12 @@ impl Views {
         Some(state.query.get_partition(&fetch.parameters))
     }
 
+    /// Returns whether the view reads no table, so that it has the same result or failure at every version.
+    pub fn is_view_constant(&self, id: ViewId) -> bool {
+        let view = self.views.get(id.0 as usize).and_then(Option::as_ref);
+        view.is_some_and(|view| self.queries[&view.fingerprint].query.get_inputs(PartitionId(0)).is_empty())
+    }
+
     pub fn get_view_count(&self) -> usize {
         self.queries.values().map(|state| state.view_count).sum()
     }

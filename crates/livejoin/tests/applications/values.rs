@@ -125,3 +125,20 @@ async fn print_a_json_value_on_one_line_with_every_digit() {
     let output = cluster.run_command(&["subscribe", "document", "--count=1"]);
     assert!(output.contains("[[[1.000000000000000001, 18446744073709551617]]]"), "{output}");
 }
+
+#[tokio::test]
+async fn report_the_failure_of_a_query_or_guard_without_a_table() {
+    let queries = "
+-- name: has_level
+SELECT 1 AS found WHERE CAST(:jwt_level::text AS integer) >= 2;
+-- name: guarded_notes
+-- allow: has_level
+SELECT id FROM notes;";
+    let cluster = start_cluster(&create_source("CREATE TABLE notes (id bigint PRIMARY KEY)", queries)).await;
+    let version = cluster.commit_operations([build_insert("notes", json!({"id": 1}))]).await;
+    for query in ["has_level", "guarded_notes"] {
+        let answer = cluster.run_query(json!({"level": "none"}), json!({"query": query, "minimum_version": version}));
+        let answer = answer.await;
+        assert!(answer.contains("query_failed"), "{query}: {answer}");
+    }
+}
