@@ -5,14 +5,16 @@
 //! | Bytes | Content |
 //! | --- | --- |
 //! | 4 | The reference count. |
-//! | 1 | The length of the key and the format: short, long or general. |
+//! | 1 | The length of the key and the format: short, long, general or wide. |
 //! | 1 | `n`, the number of indexed columns: the leading ones that end within the first 255 bytes. |
 //! | `n` + 1 | The offsets of their boundaries, so that reading one costs O(1). |
-//! | 0, 4 or 8 | The length of the values, unless the row is short. In a general row also that of the key. |
+//! | 0, 4 or 8 | The length of the values, unless the row is short. In a general or wide row also that of the key. |
 //! | | The primary key, unless it is a prefix of the values. It precedes them, since every update reads it. |
 //! | | The encoded values. |
+//! | 4 + 4 `m` | Only in a wide row: `m`, and the offsets in the values of every eighth column from the first. |
 //!
 //! A short row has only indexed columns. A long row has further ones, and a short key that is a prefix of its values.
+//! A wide row has so many columns that searching each from the start would make reading all of them slow.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -32,17 +34,21 @@ const BOUNDARIES_OFFSET: usize = 6;
 /// Below this, the format byte is the key length of a short row.
 const LONG_FORMAT_FIRST: u8 = 128;
 /// Below this, it is `LONG_FORMAT_FIRST` plus the length of a key that is a prefix of the values.
+const WIDE_FORMAT: u8 = u8::MAX - 1;
 const GENERAL_FORMAT: u8 = u8::MAX;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 const BOUNDARY_MAX: usize = u8::MAX as usize;
 const INDEXED_COUNT_MAX: usize = 31;
 
+const WIDE_COLUMN_COUNT_MIN: usize = 48;
+const COLUMNS_PER_OFFSET: usize = 8;
+
 const PREFETCHED_BYTES: usize = 32;
 
 pub(crate) struct StoredRow(NonNull<u8>);
 
-/// The byte ranges of a row's key and values. The allocation ends with the values.
+/// The byte ranges of a row's key and values. The allocation ends with the values, unless the row is wide.
 struct Extents {
     key: Range<usize>,
     values: Range<usize>,
@@ -60,24 +66,27 @@ impl StoredRow {
             indexed_count += 1;
             boundaries[indexed_count] = end as u8;
         }
-        let has_short_key = key.len() < usize::from(GENERAL_FORMAT - LONG_FORMAT_FIRST);
+        let has_unindexed_columns = usize::from(boundaries[indexed_count]) < values.len();
+        let is_wide = has_unindexed_columns && Row::new(values).iter_encoded().nth(WIDE_COLUMN_COUNT_MIN - 1).is_some();
+        let offset_table = if is_wide { encode_offset_table(Row::new(values)) } else { Vec::new() };
+        let has_short_key = !is_wide && key.len() < usize::from(WIDE_FORMAT - LONG_FORMAT_FIRST);
         let is_key_shared = has_short_key && values.get(..key.len()).is_some_and(|it| are_bytes_equal(it, key));
         let mut values_start = BOUNDARIES_OFFSET + indexed_count + 1 + if is_key_shared { 0 } else { key.len() };
         let is_indexed = usize::from(boundaries[indexed_count]) == values.len() && values_start + end <= BOUNDARY_MAX;
         let (format, length_count) = match (is_indexed && has_short_key, is_key_shared) {
             (true, _) => (key.len() as u8, 0),
             (false, true) => (LONG_FORMAT_FIRST + key.len() as u8, 1),
-            (false, false) => (GENERAL_FORMAT, 2),
+            (false, false) => (if is_wide { WIDE_FORMAT } else { GENERAL_FORMAT }, 2),
         };
         values_start += length_count * LENGTH_BYTES;
         while indexed_count > 0 && values_start + usize::from(boundaries[indexed_count]) > BOUNDARY_MAX {
             (indexed_count, values_start) = (indexed_count - 1, values_start - 1);
         }
 
-        let block = allocate_block(values_start + values.len());
+        let block = allocate_block(values_start + values.len() + offset_table.len());
         let mut offset = 0;
         let mut append_bytes = |bytes: &[u8]| {
-            // SAFETY: the calls below append exactly the bytes that `values_start` counts, and then `values`.
+            // SAFETY: the calls below append exactly the bytes that `values_start` counts, `values` and `offset_table`.
             unsafe { block.add(offset).copy_from_nonoverlapping(NonNull::from(bytes).cast(), bytes.len()) };
             offset += bytes.len();
         };
@@ -91,6 +100,7 @@ impl StoredRow {
             append_bytes(key);
         }
         append_bytes(values);
+        append_bytes(&offset_table);
         Self(block)
     }
 
@@ -124,7 +134,8 @@ impl StoredRow {
 
     #[inline]
     pub fn get_allocated_bytes(&self) -> usize {
-        self.get_extents().values.end
+        let offsets = self.get_column_offsets();
+        self.get_extents().values.end + offsets.map_or(0, |offsets| LENGTH_BYTES + size_of_val(offsets))
     }
 
     /// Starts loading the header, the key and the first values, which often span two cache lines.
@@ -156,7 +167,37 @@ impl StoredRow {
 
     #[cold]
     fn find_unindexed_columns(&self, columns: Range<u32>) -> Row<'_> {
-        self.get_values().split_at(columns.start as usize).1.split_at(columns.len()).0
+        let (first_column, values) = self.find_search_start(columns.start as usize);
+        values.split_at(columns.start as usize - first_column).1.split_at(columns.len()).0
+    }
+
+    /// Returns the last column up to `column` whose offset is known, and the values from there on.
+    #[inline]
+    fn find_search_start(&self, column: usize) -> (usize, Row<'_>) {
+        let Some(offsets) = self.get_column_offsets() else { return (0, self.get_values()) };
+        let index = (column / COLUMNS_PER_OFFSET).min(offsets.len() - 1);
+        let offset = u32::from_ne_bytes(offsets[index]) as usize;
+        (index * COLUMNS_PER_OFFSET, Row::new(&self.get_values().as_bytes()[offset..]))
+    }
+
+    /// Returns `None` unless the row is wide.
+    #[inline]
+    fn get_column_offsets(&self) -> Option<&[[u8; LENGTH_BYTES]]> {
+        (self.get_format() == WIDE_FORMAT).then(|| {
+            let values_end = self.get_extents().values.end;
+            // SAFETY: the values of a wide row are followed by a count, and by that many offsets.
+            unsafe {
+                let count = self.0.add(values_end).cast::<u32>().read_unaligned() as usize;
+                let start = values_end + LENGTH_BYTES;
+                self.get_bytes(start..start + count * LENGTH_BYTES).as_chunks().0
+            }
+        })
+    }
+
+    #[inline]
+    fn get_format(&self) -> u8 {
+        // SAFETY: every row has this byte.
+        unsafe { self.0.add(FORMAT_OFFSET).read() }
     }
 
     /// The only element is meaningless in a row that is not short and has no indexed columns.
@@ -173,8 +214,7 @@ impl StoredRow {
     fn get_extents(&self) -> Extents {
         let boundaries = self.get_boundaries();
         let lengths_start = BOUNDARIES_OFFSET + boundaries.len();
-        // SAFETY: every row has this byte.
-        let format = unsafe { self.0.add(FORMAT_OFFSET).read() };
+        let format = self.get_format();
         if format < LONG_FORMAT_FIRST {
             let values = boundaries[0].into()..boundaries[boundaries.len() - 1].into();
             return Extents { key: lengths_start..lengths_start + usize::from(format), values };
@@ -182,7 +222,7 @@ impl StoredRow {
         // SAFETY: the calls below read only the lengths that their format has.
         let read_length = |offset: usize| unsafe { self.0.add(offset).cast::<u32>().read_unaligned() as usize };
         let (values_length, offset) = (read_length(lengths_start), lengths_start + LENGTH_BYTES);
-        if format < GENERAL_FORMAT {
+        if format < WIDE_FORMAT {
             let key = offset..offset + usize::from(format - LONG_FORMAT_FIRST);
             return Extents { key, values: offset..offset + values_length };
         }
@@ -210,6 +250,18 @@ impl StoredRow {
         // SAFETY: only the last handle calls this, with the size that `new` allocated.
         unsafe { free_block(self.0, self.get_allocated_bytes()) }
     }
+}
+
+/// Returns the bytes that follow the values of a wide row.
+#[cold]
+fn encode_offset_table(values: Row<'_>) -> Vec<u8> {
+    let mut offsets = Vec::new();
+    let mut remaining = values;
+    while !remaining.as_bytes().is_empty() {
+        offsets.push((values.as_bytes().len() - remaining.as_bytes().len()) as u32);
+        remaining = remaining.split_at(COLUMNS_PER_OFFSET).1;
+    }
+    [offsets.len() as u32].into_iter().chain(offsets).flat_map(u32::to_ne_bytes).collect()
 }
 
 impl Clone for StoredRow {
@@ -240,10 +292,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn skip_few_values_to_read_any_column_of_a_wide_row() {
+        let values = encode_row((0..1500).map(Datum::Integer));
+        let row = StoredRow::new(&values, &[]);
+        for column in 0..1500 {
+            assert!(column - row.find_search_start(column).0 < COLUMNS_PER_OFFSET, "column {column}");
+            assert_eq!(row.get_column(column as u32).decode().as_integer(), Some(column as i64));
+        }
+        assert!(row.get_column(2000).is_null());
+    }
+
+    #[test]
     fn read_the_key_and_every_column_of_short_and_long_rows() {
         let (rng, text) = (&mut StdRng::seed_from_u64(1), [b'x'; 300]);
         for _ in 0..20_000 {
-            let (column_count, length_max) = *[(3, 300), (8, 60), (40, 12), (40, 1)].choose(rng).unwrap();
+            let (column_count, length_max) = *[(3, 300), (8, 60), (40, 12), (40, 1), (100, 3)].choose(rng).unwrap();
             let lengths: Vec<_> =
                 (0..rng.random_range(0..column_count)).map(|_| rng.random_range(0..length_max)).collect();
             let values = encode_row(lengths.iter().map(|&length| Datum::Text(&text[..length])));

@@ -23,6 +23,9 @@ const BOUNDARY_ID: RowId = u64::MAX;
 /// A first result of at most this many slices is loaded with one sort, which does not yield.
 const SORTED_SLICE_COUNT_MAX: usize = 8;
 
+/// Reading and hashing one value counts as much work as encoding this many bytes.
+const BYTES_PER_COLUMN: usize = 4;
+
 pub(crate) struct OutputDefinition {
     pub columns: Vec<Location>,
     /// Empty for an unordered result, which is then sorted by row id.
@@ -81,7 +84,7 @@ impl ResultUpdate {
         slice
     }
 
-    /// As `take_slice`, but ends the slice early if its sort keys are long. Also returns its work as a number of rows.
+    /// As `take_slice`, but ends the slice early for long sort keys or many columns. Also returns its work in rows.
     #[inline]
     fn take_changes(
         &mut self,
@@ -92,7 +95,7 @@ impl ResultUpdate {
         let (start, mut key_bytes) = (self.item_count, 0);
         let candidates = changes[..changes.len().saturating_sub(1)].iter().enumerate().skip(start);
         for (index, change) in candidates.take(output.limits.slice_rows_max) {
-            key_bytes += estimate_key_bytes(change, output);
+            key_bytes += estimate_change_bytes(change, output);
             if key_bytes >= output.limits.get_slice_bytes_max() {
                 self.item_count = index + 1;
                 return (start..self.item_count, output.limits.slice_rows_max);
@@ -104,10 +107,12 @@ impl ResultUpdate {
     }
 }
 
-/// Returns the size of the sort keys that applying `change` encodes.
+/// Returns the size of the sort keys that applying `change` encodes, plus the equivalent of reading its columns.
 #[inline]
-fn estimate_key_bytes(change: &RowChange, output: &OutputDefinition) -> usize {
-    [&change.old, &change.new].into_iter().flatten().map(|tuple| output.order.estimate_key_bytes(tuple)).sum()
+fn estimate_change_bytes(change: &RowChange, output: &OutputDefinition) -> usize {
+    let tuples = [&change.old, &change.new].into_iter().flatten();
+    let key_bytes: usize = tuples.map(|tuple| output.order.estimate_key_bytes(tuple)).sum();
+    key_bytes + output.columns.len() * BYTES_PER_COLUMN
 }
 
 pub(crate) struct ViewResult {
@@ -197,7 +202,7 @@ impl ViewResult {
             self.check_row_count(changes, output)?;
             if !is_live
                 && changes.len() / SORTED_SLICE_COUNT_MAX < output.limits.slice_rows_max
-                && changes.iter().map(|change| estimate_key_bytes(change, output)).sum::<usize>()
+                && changes.iter().map(|change| estimate_change_bytes(change, output)).sum::<usize>()
                     / SORTED_SLICE_COUNT_MAX
                     < output.limits.get_slice_bytes_max()
             {
