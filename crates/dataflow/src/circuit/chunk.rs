@@ -45,6 +45,12 @@ impl<'a> Chunk<'a> {
         items.pop_front()
     }
 
+    /// Adds the bytes that operators have computed or copied since the last call to the work.
+    #[inline]
+    pub fn count_computed_bytes(&mut self) {
+        self.work += mem::take(&mut self.context.buffers.computed_bytes) / BYTES_PER_WORK;
+    }
+
     /// Runs `work` with the fuel that is left in the chunk, unless it is full.
     fn run_with_fuel<T>(&mut self, work: impl FnOnce(&mut usize, &mut Context<'_>) -> T) -> Option<T> {
         let mut fuel = (!self.is_full()).then(|| self.work_max - self.work)?;
@@ -119,13 +125,13 @@ impl<'a> Chunk<'a> {
         }
         while let Some(change) = self.take_item(&mut queue.changes) {
             operator.apply_change(change, &mut self.context);
-            self.work += mem::take(&mut self.context.buffers.computed_bytes) / BYTES_PER_WORK;
+            self.count_computed_bytes();
         }
         queue.may_have_deferred_output = true;
         while is_input_complete && queue.may_have_deferred_output && !self.is_full() {
             queue.may_have_deferred_output = operator.flush(&mut self.context);
             self.work += usize::from(queue.may_have_deferred_output);
-            self.work += mem::take(&mut self.context.buffers.computed_bytes) / BYTES_PER_WORK;
+            self.count_computed_bytes();
         }
     }
 }

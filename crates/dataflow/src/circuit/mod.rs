@@ -35,6 +35,9 @@ use crate::operator::{Buffers, CircuitInput, Context, InputReader, Operator};
 use crate::program::{Program, StepId, StepKind};
 use crate::tuple::RowChange;
 
+/// See [`Circuit::has_repetitive_output`].
+const OUTPUT_CHANGES_PER_ROW_MAX: usize = 4;
+
 /// What all circuits share.
 pub(crate) struct Resources {
     pub arrangements: Slab<Arrangement>,
@@ -292,6 +295,15 @@ impl Circuit {
             && self.program.steps.iter().any(|step| step.feedback_consumer.is_some())
     }
 
+    /// Returns whether the output has several changes per row, as when each update changes a count that many rows show.
+    /// No limit counts the output, so the views must then be computed again at the end of the record.
+    #[inline]
+    pub fn has_repetitive_output(&mut self) -> bool {
+        let row_count = self.restarts.initial_row_count + self.bindings.get_total_row_count();
+        let length_max = row_count.saturating_add(self.program.output.limits.shared_work_max);
+        self.get_output().len() / OUTPUT_CHANGES_PER_ROW_MAX > length_max
+    }
+
     /// Discards the operator state, the queued work and the output of a root `binding`, and lists it in `restarts`.
     pub fn schedule_restart(&mut self, binding: Slot, resources: &mut Resources) {
         self.purge_queues(Some(binding));
@@ -482,6 +494,7 @@ impl Circuit {
             StepKind::JoinDemand(join) => {
                 while let Some(change) = chunk.take_item(&mut queue.changes) {
                     self.joins[join].demand_binding(change, created_bindings, &mut chunk.context);
+                    chunk.count_computed_bytes();
                 }
                 let work = chunk.work;
                 created_bindings.drain(..).for_each(|binding| self.enqueue_binding(join + 1, binding));

@@ -258,6 +258,8 @@ impl Instance {
         while let Some(start_index) = self.commit_output_start.take()
             && select_next_commit(target.circuit, task.version, runner.resources)
         {
+            // A restart has removed changes from the output, so the index is outdated.
+            let start_index = if target.circuit.restarts.has_started { 0 } else { start_index };
             // A row that fails is missing from the output.
             if !target.circuit.may_have_errors(runner.resources) {
                 runner.fuel = runner.fuel.saturating_sub(report_emptied_views(target, start_index, runner.sink));
@@ -373,7 +375,7 @@ fn advance_circuit(
     loop {
         let can_restart =
             target.task.kind == TaskKind::Record && target.circuit.has_work() && !target.circuit.restarts.has_started;
-        if can_restart && target.circuit.has_recursion_grown() {
+        if can_restart && (target.circuit.has_recursion_grown() || target.circuit.has_repetitive_output()) {
             schedule_all_restarts(target, runner.resources);
         }
         if target.circuit.is_size_check_due() {

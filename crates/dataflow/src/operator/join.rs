@@ -9,9 +9,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use super::Context;
 use super::join_keys::{JoinKeys, MatchKey};
 use super::row_table::{RowHeader, RowTable};
+use super::{BYTES_PER_ROW, Context};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::{Lists, NO_SLOT, Slot};
 use crate::hash::combine_hashes;
@@ -75,7 +75,12 @@ impl Join {
             values.clear();
             self.binding_locations.iter().for_each(|&it| values.extend_from_slice(environment.read(it).as_bytes()));
             let (right_binding, is_new) = context.bindings.acquire_binding(self.right_scope, values, context.hasher);
-            created.extend(is_new.then_some(right_binding));
+            context.buffers.computed_bytes += values.len();
+            if is_new {
+                // The binding holds a copy of the values, and its removal releases this count.
+                context.bindings.add_row_count(self.right_scope, right_binding, (values.len() / BYTES_PER_ROW) as i32);
+                created.push_back(right_binding);
+            }
             change.right_binding = right_binding;
         }
         context.output.push_back(change);

@@ -71,6 +71,15 @@ fn is_mapped_scan(node: &Node) -> bool {
     }
 }
 
+/// Returns whether `node` aggregates or limits its input. Such a node never reads the previous rows of a recursion.
+fn is_summary(node: &Node) -> bool {
+    match &node.operator {
+        plan::Operator::Filter { input, .. } | plan::Operator::Map { input, .. } => is_summary(input),
+        plan::Operator::Reduce { .. } | plan::Operator::TopK { .. } | plan::Operator::MaxOneRow { .. } => true,
+        _ => false,
+    }
+}
+
 /// Returns whether `aggregate` stores none of its inputs.
 fn is_accumulated(aggregate: &plan::Aggregate) -> bool {
     let data_type = aggregate.argument.as_ref().map_or(&DataType::Boolean, |argument| &argument.data_type);
@@ -198,7 +207,7 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_join(&mut self, kind: JoinKind, left: &'a Node, right_node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
-        let left = self.compile_node(left, scope);
+        let left = self.compile_left_side(left, scope);
         if let plan::Operator::Scan(scan) = &right_node.operator
             && self.is_paged(scan)
         {
@@ -208,6 +217,21 @@ impl<'a> Compiler<'a> {
             return self.compile_delta_join(kind, left, right_node, pattern);
         }
         self.compile_general_join(kind, left, right_node, &[])
+    }
+
+    /// An uncorrelated scalar subquery at the start of a correlated one gets its own scope, which all outer rows share.
+    fn compile_left_side(&mut self, node: &'a Node, scope: Scope<'a>) -> Relation<'a> {
+        let is_correlated = |variables: &[Variable]| variables.iter().any(|it| !self.plan.parameters.contains(it));
+        let is_shared = node.has_at_most_one_row
+            && is_summary(node)
+            && is_correlated(scope.variables)
+            && !is_correlated(&node.bindings)
+            && !node.list_scans().into_iter().any(|scan| self.is_paged(scan));
+        if !is_shared {
+            return self.compile_node(node, scope);
+        }
+        let single_row = self.add_operator(self.create_relation(scope), Values::SingleRow);
+        self.compile_general_join(JoinKind::Inner, single_row, node, &[])
     }
 
     /// Compiles the input of `filter` as a join that is indexed by the filter's equalities, if it has that form.

@@ -251,3 +251,82 @@ fn ignore_an_invalid_value_in_a_union_row_that_a_subquery_excludes() {
     fixture.commit("put users 7 1 ann; put issues 1 2 1 7 open 1 secret");
     assert!(fixture.failures.is_empty(), "X1: a union evaluates its select list before an outer condition");
 }
+
+/// Returns the errors of a view on 200 issues and one user, whose name has 100 kB.
+fn list_failures_with_a_long_name(sql: &str) -> Vec<ViewError> {
+    let mut project = Project::new(sql, 200);
+    let user = livejoin_data::encode_row([1.into(), 1.into(), "x".repeat(100_000).as_str().into()]);
+    project.load_table("users", 1..2, |_| user.clone());
+    project.open_view(&[]);
+    let mut failures = Vec::new();
+    while project.dataflow.step(&|_| Frontier::after(Version::INITIAL), 1, &mut |_, event| {
+        if let crate::ViewEvent::Failed { error, .. } = event {
+            failures.push(error);
+        }
+    }) {}
+    failures
+}
+
+#[test]
+fn charge_a_view_for_each_copy_of_a_long_joined_value() {
+    let source = "FROM users u JOIN issues i ON i.team_id = u.team_id";
+    let queries = [
+        format!("SELECT (SELECT count(*) FROM comments c WHERE c.issue_id = i.id AND c.body < u.name) {source}"),
+        format!("SELECT count(*) {source} GROUP BY u.name, i.priority + i.id"),
+        String::from(
+            "WITH RECURSIVE r AS (SELECT 1 AS n, name FROM users UNION ALL SELECT n + 1, name FROM r WHERE n < 50)
+             SELECT sum(length(name)) FROM r"
+        ),
+        format!(
+            "WITH RECURSIVE r AS (SELECT i.id, u.name {source} UNION SELECT c.id, r.name FROM r JOIN comments c ON c.issue_id = r.id)
+             SELECT count(*) FROM r"
+        ),
+    ];
+    let expected = [ViewError::TooManyIntermediateRows { limit: 5000 }];
+    let uncharged: Vec<_> = queries.iter().filter(|sql| list_failures_with_a_long_name(sql) != expected).collect();
+    assert!(uncharged.is_empty(), "{uncharged:#?}");
+}
+
+#[test]
+fn build_a_result_with_many_columns_in_more_steps() {
+    let count_steps = |column_count: usize| {
+        let columns: Vec<_> = (0..column_count).map(|index| format!("priority AS c{index}")).collect();
+        let mut project = Project::new(&format!("SELECT {} FROM issues", columns.join(", ")), 400);
+        project.open_view(&[]);
+        let has_work = || project.dataflow.step(&|_| Frontier::after(Version::INITIAL), 1, &mut |_, _| {});
+        std::iter::repeat_with(has_work).take_while(|has_work| *has_work).count()
+    };
+    let [narrow_count, wide_count] = [1, 1500].map(count_steps);
+    assert!(wide_count > 5 * narrow_count, "{narrow_count} and {wide_count} steps");
+}
+
+#[test]
+fn evaluate_an_uncorrelated_subquery_once() {
+    let top_ten = "(SELECT id FROM issues ORDER BY priority DESC LIMIT 10)";
+    let child_count = "(SELECT count(*) FROM issues c WHERE c.assignee_id = i.id
+                        AND c.priority > (SELECT avg(priority) FROM issues))";
+    for (sql, expected_count) in [
+        (format!("SELECT count(*) FROM issues WHERE id NOT IN {top_ten}"), 190),
+        (format!("SELECT count(t.id) FROM issues i LEFT JOIN {top_ten} t ON t.id = i.id"), 10),
+        (format!("SELECT count(*) FROM issues i WHERE {child_count} = 0"), 200),
+    ] {
+        let mut project = Project::new(&sql, 200);
+        let view = project.open_view(&[]);
+        let work = project.run();
+        assert_eq!(project.list_first_column(view), [expected_count], "{sql}");
+        assert!(work < 200 * 100, "{sql}: {work}");
+    }
+}
+
+#[test]
+fn bound_the_output_of_a_record_that_changes_a_shared_count_many_times() {
+    let sql = "SELECT (SELECT count(*) FROM issues WHERE project_id = :project) AS total, id
+               FROM issues WHERE project_id = :project ORDER BY id LIMIT 500";
+    let mut project = Project::new(sql, 1000);
+    let view = project.open_view(&[1]);
+    project.run();
+    project.change_issues(1000..2000, true);
+    let work = project.run();
+    assert_eq!(project.list_first_column(view), [2000; 500]);
+    assert!(work < 100_000, "{work}");
+}
