@@ -401,7 +401,7 @@ impl LogServer {
             let entry =
                 replica.consensus.get_log_mut().apply_next_entry(&mut replica.storage.parts, &replica.config)?;
             let Some(command) = entry.command else { continue };
-            if let Command::GrantEpoch { .. } = &command {
+            if let Command::GrantEpoch { .. } | Command::GrantEpochAbove(_) = &command {
                 writers.announce_epoch(environment, replica);
             } else if let Command::Append(record) = &command {
                 replica.metrics.applied_records.inc();

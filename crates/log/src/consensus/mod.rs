@@ -7,6 +7,7 @@
 //! A learner's entries count toward no quorum, so it neither waits for their write nor causes one. They share the next
 //! write of parts, or that of the next tick.
 
+mod accepted_loss;
 mod acknowledgements;
 mod clean_stop;
 mod confirmations;
@@ -25,6 +26,7 @@ mod state;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+pub use accepted_loss::compute_lost_counter_max;
 use acknowledgements::AcknowledgementFilter;
 pub use clean_stop::CleanStop;
 use confirmations::raise_read_indexes;

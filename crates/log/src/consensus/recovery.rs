@@ -21,10 +21,12 @@
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport, VoterProcess};
 
+use super::accepted_loss::{ACCEPTED_LOSS_DELAY, compute_lost_counter_max, compute_lost_timeline};
 use super::snapshot::{decode_snapshot, encode_snapshot};
 use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
 use crate::replica::Replica;
@@ -33,8 +35,8 @@ use crate::{LogConfig, LogError};
 
 /// While a log is created, a report of the term 0 can be outdated. So an empty peer is a conflict only after this many ticks.
 const EMPTY_PEER_TICK_COUNT: u32 = 20;
-/// A fork after an accepted loss skips this many timelines, which the lost records may have started.
-const SKIPPED_TIMELINE_COUNT: u32 = 999;
+const NON_VOTER_REMEDY: &str = ": after --accept-data-loss, keep this server's files and start it with an older copy or \
+    an empty data directory, as docs/log.md describes";
 
 #[derive(Default)]
 pub struct Recovery {
@@ -54,6 +56,7 @@ pub struct Recovery {
     /// The newest journal event that recovery caused.
     sequence: Sequence,
     clean_stop: Option<CleanStop>,
+    loss_accepted_at: Option<Instant>,
     is_confirmed_by_leader: bool,
     /// Why the server cannot proceed without an operator.
     conflict: Option<String>,
@@ -148,7 +151,8 @@ impl Recovery {
             CatchUp::Mismatch { after }
                 if after == applied_id && (!is_voter || report.last_entry > log.get_last_id()) =>
             {
-                self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}"));
+                let remedy = if is_voter { "" } else { NON_VOTER_REMEDY };
+                self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}{remedy}"));
             }
             CatchUp::Mismatch { .. } => self.cursor = Some(applied_id),
             _ if !is_voter => self.is_confirmed_by_leader = report.is_leader,
@@ -192,7 +196,7 @@ impl Recovery {
         if !(has_all_reports
             && self.check_data_loss(replica)
             && prepare_directory(replica)
-            && self.register_process(replica))
+            && self.register_process(environment, replica))
         {
             return Ok(false);
         }
@@ -204,11 +208,13 @@ impl Recovery {
         }
         let term =
             self.reports.values().map(|report| report.term).fold(log.vote.term.max(log.get_last_id().term), u64::max);
+        let term = term.max(compute_lost_counter_max(replica.storage.registry.lost_timeline));
         if term > log.vote.term || (term > 0 && log.vote.candidate_id == 0) {
             self.sequence = replica
                 .record_event(Event::Vote(Vote { term, candidate_id: get_node_id(replica.config.server_index) }));
         }
-        Ok(self.sequence <= replica.storage.journal.durable_sequence)
+        let is_delayed = self.loss_accepted_at.is_some_and(|time| environment.get_time() < time + ACCEPTED_LOSS_DELAY);
+        Ok(!is_delayed && self.sequence <= replica.storage.journal.durable_sequence)
     }
 
     /// Returns whether this voter has lost its copy of an existing log, and so has the rest of some quorum.
@@ -236,7 +242,7 @@ impl Recovery {
     }
 
     /// Performs step 2, again if another process has superseded this one. Returns whether it is complete.
-    fn register_process(&mut self, replica: &mut Replica) -> bool {
+    fn register_process(&mut self, environment: &dyn Environment, replica: &mut Replica) -> bool {
         let (server_index, incarnation) = (replica.config.server_index, replica.peers.own_incarnation);
         self.reports
             .values()
@@ -246,7 +252,8 @@ impl Recovery {
         if self.process.is_none() && replica.config.accepts_data_loss {
             let own_timeline = replica.get_state().head.version.timeline;
             let timeline = self.reports.values().map(|report| report.timeline).fold(own_timeline, u32::max);
-            registry.lost_timeline = timeline + SKIPPED_TIMELINE_COUNT;
+            registry.lost_timeline = compute_lost_timeline(timeline, environment.get_unix_time_us());
+            self.loss_accepted_at = Some(environment.get_time());
         }
         if replica.is_superseded() {
             let generation = registry.processes[server_index].generation + 1;

@@ -20,6 +20,8 @@ pub enum Command {
     Append(Record),
     /// Expires the versions whose history does not contain this point, which no fork has discarded.
     AdvanceHorizon(RecordPoint),
+    /// As `GrantEpoch` to the same name, with an epoch above this one, which lost records may have granted.
+    GrantEpochAbove(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +81,7 @@ impl ReplicatedState {
                 self.writer_epoch += 1;
                 self.writer_name.clone_from(writer_name);
             }
+            Command::GrantEpochAbove(epoch) => self.writer_epoch = self.writer_epoch.max(*epoch) + 1,
             Command::Append(record) if record.previous != self.head => {
                 return Err(LogError::BrokenChain { previous: record.previous, head: self.head });
             }

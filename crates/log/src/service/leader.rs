@@ -9,7 +9,7 @@ use livejoin_protocol::record::{LogId, Record, RecordBody, RecordPoint};
 use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterResponse};
 
 use super::early_records::EarlyRecords;
-use crate::consensus::{Command, ReplicatedState};
+use crate::consensus::{Command, ReplicatedState, compute_lost_counter_max};
 use crate::replica::Replica;
 
 /// The answer when Raft refuses a proposal.
@@ -86,13 +86,14 @@ impl Leader {
 
     /// Ends the writer's epoch and forks at the head, if an operator has accepted the loss of later commits.
     pub fn propose_due_fork(&mut self, replica: &mut Replica, environment: &dyn Environment) {
+        let lost_timeline = replica.storage.registry.lost_timeline;
         // The first record is the initial deploy, which has no commit.
         if self.tail.head.index > 0
-            && self.tail.head.version.timeline <= replica.storage.registry.lost_timeline
-            && self.propose_command(replica, &Command::GrantEpoch { writer_name: self.tail.writer_name.clone() })
+            && self.tail.head.version.timeline <= lost_timeline
+            && self.propose_command(replica, &Command::GrantEpochAbove(compute_lost_counter_max(lost_timeline)))
         {
             let (writer_epoch, previous) = (self.tail.writer_epoch, self.tail.head);
-            let version = Version::new(replica.storage.registry.lost_timeline + 1, previous.version.position);
+            let version = Version::new(lost_timeline + 1, previous.version.position);
             tracing::warn!(%version, "forking the log, because an operator has accepted the loss of later commits");
             let record = Record {
                 writer_epoch,

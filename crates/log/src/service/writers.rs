@@ -401,7 +401,7 @@ impl Writers {
         }
     }
 
-    /// Must be called when a `Command::GrantEpoch` has been applied.
+    /// Must be called when a command that grants an epoch has been applied.
     pub fn announce_epoch(&mut self, environment: &mut dyn Environment, replica: &Replica) {
         let (applied, epoch) = (replica.get_state(), replica.get_state().writer_epoch);
         tracing::info!(epoch, writer_name = applied.writer_name, "new writer epoch");

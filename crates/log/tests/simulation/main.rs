@@ -1,5 +1,6 @@
 //! Runs log servers in one process, on a seeded network and in-memory disks, against a model of the log.
 
+mod accepted_losses;
 mod clean_stops;
 mod cluster;
 mod corruption;

@@ -75,10 +75,12 @@ fn rebuild_two_erased_voters_from_the_third() {
     cluster.stop_writers();
     cluster.hosts[..2].iter_mut().for_each(|host| host.config.accepts_data_loss = true);
     (0..2).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
-    let (head, epoch) = (cluster.model.get_head(), cluster.list_statuses()[2]["writer_epoch"].as_u64().unwrap());
+    let start_time_s = cluster.network.get_endpoint(0).get_unix_time_us() / 1_000_000;
     for _ in 0..3000 {
         let next_step_time_us = cluster.network.get_endpoint(0).get_unix_time_us() + 1000;
-        cluster.model.allow_leader_fork(epoch + 1, head.version.timeline + 1000, next_step_time_us);
+        for timeline in start_time_s..next_step_time_us / 1_000_000 {
+            cluster.model.allow_leader_fork(((timeline - 1) << 20) + 1, timeline as u32, next_step_time_us);
+        }
         cluster.run_for(1);
     }
     cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);

@@ -1,0 +1,21 @@
+//! The timelines, writer epochs and Raft terms that a log skips after an accepted loss, since the lost records may have them.
+
+use std::time::Duration;
+
+/// A voter joins Raft this long after it has accepted a loss, so that any later restore reads a greater Unix time.
+pub const ACCEPTED_LOSS_DELAY: Duration = Duration::from_secs(1);
+/// The minimum, which does not depend on the clock.
+const SKIPPED_TIMELINE_COUNT: u32 = 999;
+/// Leaves a million epochs and terms for each timeline, and keeps both exact as JSON numbers.
+const COUNTER_BITS_PER_TIMELINE: u32 = 20;
+
+/// Returns the timeline above which a log on `timeline` forks. Only the clock distinguishes two restores of one copy.
+pub fn compute_lost_timeline(timeline: u32, unix_time_us: u64) -> u32 {
+    let unix_time_s = Duration::from_micros(unix_time_us).as_secs() as u32;
+    (timeline + SKIPPED_TIMELINE_COUNT).max(unix_time_s.saturating_sub(1))
+}
+
+/// Returns an upper bound of the writer epochs and Raft terms of the timelines through `lost_timeline`.
+pub fn compute_lost_counter_max(lost_timeline: u32) -> u64 {
+    u64::from(lost_timeline) << COUNTER_BITS_PER_TIMELINE
+}

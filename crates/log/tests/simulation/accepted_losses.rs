@@ -1,0 +1,85 @@
+//! Voters that start from old copies with `accepts_data_loss` reuse no timeline, epoch or term of the lost records.
+
+use livejoin_log::{FileSystem, MemoryDisk};
+
+use crate::cluster::{Cluster, Files};
+use crate::faults::get_seeds;
+use crate::scenarios::{restart_server, start_loaded_cluster};
+
+/// Returns a cluster with paused readers and writers, and copies of its voters that lack the newest commits.
+fn commit_after_copying_voters(seed: u64, server_count: usize) -> (Cluster, Vec<Files>) {
+    let mut cluster = start_loaded_cluster(seed, server_count);
+    cluster.verify_convergence();
+    let voters = 0..server_count.min(3);
+    voters.clone().for_each(|index| cluster.crash_server(index));
+    let copies = voters.clone().map(|index| cluster.read_files(index, "")).collect();
+    voters.for_each(|index| cluster.start_server(index).unwrap());
+    cluster.verify_convergence();
+    cluster.paused_nodes.extend(server_count..cluster.get_replacement_node());
+    (cluster, copies)
+}
+
+/// Restarts all servers, and returns the status of server 0 once the voters are ready.
+fn restore_voters(cluster: &mut Cluster, copies: &[Files]) -> serde_json::Value {
+    (0..cluster.hosts.len()).for_each(|index| cluster.crash_server(index));
+    for (host, files) in cluster.hosts.iter_mut().zip(copies) {
+        host.disk = MemoryDisk::default();
+        files.iter().for_each(|(name, bytes)| host.disk.write_file(name, &[bytes]).unwrap());
+    }
+    for index in 0..cluster.hosts.len() {
+        cluster.hosts[index].config.accepts_data_loss = true;
+        cluster.start_server(index).unwrap();
+    }
+    cluster.run_until(|cluster| (0..copies.len()).all(|index| cluster.is_ready(index)));
+    cluster.run_for(500);
+    cluster.list_statuses().remove(0)
+}
+
+#[test]
+fn reuse_no_timeline_when_the_same_copies_are_restored_twice() {
+    for server_count in [1, 3] {
+        for seed in get_seeds() {
+            let (mut cluster, copies) = commit_after_copying_voters(seed, server_count);
+            let timelines = [(); 3].map(|()| restore_voters(&mut cluster, &copies)["version"][0].as_u64().unwrap());
+            assert!(timelines.is_sorted_by(|earlier, later| earlier < later), "seed {seed}: {timelines:?}");
+        }
+    }
+}
+
+#[test]
+fn reuse_no_epoch_that_the_lost_records_granted() {
+    let (mut cluster, copies) = commit_after_copying_voters(1, 3);
+    let get_epoch = |cluster: &Cluster| cluster.hosts[0].metrics.writer_epoch.get();
+    let standby_index = usize::from(cluster.list_statuses()[0]["writer_name"] == "first");
+    cluster.paused_nodes.remove(&cluster.get_writer_node(standby_index));
+    let previous_epoch = get_epoch(&cluster);
+    cluster.run_until(|cluster| get_epoch(cluster) > previous_epoch);
+    cluster.paused_nodes.insert(cluster.get_writer_node(standby_index));
+    let lost_epoch = get_epoch(&cluster);
+    let status = restore_voters(&mut cluster, &copies);
+    assert!(status["writer_epoch"].as_i64() > Some(lost_epoch), "epoch {lost_epoch} is lost: {status}");
+}
+
+#[test]
+fn refuse_non_voters_with_lost_records_until_their_directories_are_empty() {
+    let (mut cluster, copies) = commit_after_copying_voters(1, 5);
+    let lost_term = cluster.list_statuses()[0]["term"].as_u64();
+    let status = restore_voters(&mut cluster, &copies);
+    assert!(status["term"].as_u64() > lost_term, "term {lost_term:?} is lost: {status}");
+    for index in 3..5 {
+        let conflict = cluster.list_statuses()[index]["recovery"]["conflict"].to_string();
+        assert!(conflict.contains("empty data directory"), "{conflict}");
+    }
+    (3..5).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
+    cluster.wait_until_ready();
+    assert!(cluster.list_statuses().iter().all(|other| other["version"] == status["version"]));
+}
+
+#[test]
+#[should_panic(expected = "N102: non-voters with lost records do not rejoin")]
+fn rejoin_with_non_voters_that_have_lost_records() {
+    let (mut cluster, copies) = commit_after_copying_voters(1, 5);
+    restore_voters(&mut cluster, &copies);
+    cluster.run_for(10_000);
+    assert!((3..5).all(|index| cluster.is_ready(index)), "N102: non-voters with lost records do not rejoin");
+}
