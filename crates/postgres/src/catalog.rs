@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
 use crate::generated::Generation;
 use crate::mapping::Mapping;
+use crate::revision::KeyRevision;
 use crate::settings::{UpstreamSettings, read_settings};
 use crate::setup::SlotName;
 
@@ -59,9 +60,11 @@ pub(crate) struct CatalogTable {
     pub relations: Vec<Relation>,
     /// Column numbers. `None` also for a key that is deferrable, and so no replica identity, or not valid.
     pub primary_key: Option<Vec<usize>>,
-    /// What a checkpoint of format 2 has hashed: `dependency_revision`, and the revisions of `relations`.
+    /// What a checkpoint of format 2 has hashed: the key's constraint, `dependency_revision`, and the revisions of `relations`.
     pub revision: String,
-    /// Of the primary key constraint, the publication and the event trigger.
+    #[serde(default)]
+    pub key_revision: KeyRevision,
+    /// Of the publication and the event trigger.
     pub dependency_revision: String,
     /// Whether the publication includes future partitions too.
     pub is_root_published: bool,

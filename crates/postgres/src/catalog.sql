@@ -52,7 +52,9 @@ SELECT json_build_object(
                 AND (SELECT indisvalid FROM pg_index WHERE indexrelid = k.conindid) THEN k.conkey END,
             'revision', concat_ws(' ', k.oid, tree.revision, (SELECT concat_ws(' ', oid, xmin) FROM publication),
                 (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
-            'dependency_revision', concat_ws(' ', k.oid, (SELECT concat_ws(' ', oid, xmin) FROM publication),
+            'key_revision', json_build_object('constraint_id', k.oid::bigint,
+                'index_file_id', (SELECT nullif(relfilenode, 0)::bigint FROM pg_class WHERE oid = k.conindid)),
+            'dependency_revision', concat_ws(' ', (SELECT concat_ws(' ', oid, xmin) FROM publication),
                 (SELECT revision FROM event_trigger WHERE needs_event_trigger)),
             'is_root_published', c.oid IN (TABLE published),
             'columns', ARRAY(

@@ -26,6 +26,8 @@ mod generated;
 mod indexed_columns;
 mod interval_modifier;
 mod mapping;
+#[cfg(test)]
+mod mapping_tests;
 mod metrics;
 mod revision;
 mod rows;

@@ -144,6 +144,11 @@ impl Mapping {
         self.tables.iter().filter(|mapping| mapping.problem.is_none())
     }
 
+    /// Returns the tables whose rows under a checkpoint of format 2 are exact. Its writer ignored interval modifiers.
+    pub fn list_upgradable_tables(&self) -> impl Iterator<Item = &Arc<TableMapping>> {
+        self.tables.iter().filter(|mapping| mapping.interval_modifiers.is_empty())
+    }
+
     /// Returns the hashes by which a checkpoint of format 2 describes the stored columns.
     ///
     /// Rows that were stored under one mapping are valid for another whose checksums are a subset.

@@ -18,7 +18,9 @@ use crate::mapping::TableMapping;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TableRevision {
     relation_id: u32,
-    /// Of the primary key constraint, the publication and the event trigger.
+    #[serde(default)]
+    key_revision: KeyRevision,
+    /// Of the publication and the event trigger.
     dependency_revision: String,
     primary_key: Vec<usize>,
     partition_column: Option<usize>,
@@ -58,6 +60,22 @@ pub(crate) struct ColumnRevision {
     type_revision: Option<String>,
 }
 
+/// The identity of a primary key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyRevision {
+    constraint_id: Option<u32>,
+    /// `None` for a partitioned table.
+    index_file_id: Option<u32>,
+}
+
+impl KeyRevision {
+    /// A type change without a rewrite recreates the constraint around the same file, and `REINDEX` does the opposite.
+    fn is_continuation_of(self, old: Self) -> bool {
+        self.constraint_id == old.constraint_id
+            || self.index_file_id.is_some() && self.index_file_id == old.index_file_id
+    }
+}
+
 impl From<&Relation> for RelationRevision {
     fn from(relation: &Relation) -> Self {
         Self {
@@ -88,6 +106,7 @@ impl TableRevision {
         };
         Self {
             relation_id: upstream.id,
+            key_revision: upstream.key_revision,
             dependency_revision: upstream.dependency_revision.clone(),
             primary_key: table.primary_key.clone(),
             partition_column: table.partition_column,
@@ -106,7 +125,10 @@ impl TableRevision {
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
         }
-        if next.primary_key != self.primary_key || next.dependency_revision != self.dependency_revision {
+        if next.primary_key != self.primary_key
+            || !next.key_revision.is_continuation_of(self.key_revision)
+            || next.dependency_revision != self.dependency_revision
+        {
             return Err("its primary key, the publication or the event trigger has changed".to_owned());
         }
         if next.partition_column != self.partition_column || next.stream_count != self.stream_count {

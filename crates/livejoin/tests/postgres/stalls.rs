@@ -1,15 +1,17 @@
 //! A lock, migration, value or fault elsewhere must not stop a query of `items`.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, send_signal};
-use crate::database::{Database, query_rows};
+use crate::database::{Database, query_integer, query_rows};
 use crate::recorder::Recorder;
+use crate::script::Script;
 use crate::setup::check_refusal;
 use crate::snapshot_races::OpenTransaction;
+use crate::url_target::start_forwarder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);
     CREATE TABLE notes (id bigint PRIMARY KEY, name varchar);";
@@ -154,4 +156,89 @@ fn name_a_revoked_function_privilege() {
     let sql = "REVOKE EXECUTE ON FUNCTION pg_drop_replication_slot FROM PUBLIC";
     let database = Database::start(&format!("{SCHEMA} {ROLE_SQL} {sql}"));
     check_refusal(QUERY, &build_url(&database, "source"), "GRANT EXECUTE ON FUNCTION pg_drop_replication_slot(name)");
+}
+
+#[test]
+fn copy_a_table_whose_index_calls_an_unqualified_function() {
+    let sql = "CREATE FUNCTION negate(bigint) RETURNS bigint IMMUTABLE RETURN -$1;
+        CREATE FUNCTION compute_rank(bigint) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT public.negate($1)';
+        CREATE INDEX ON items (compute_rank(id))";
+    // From PostgreSQL 17 on, the index can only be created with a qualified name.
+    let replace_sql = "CREATE OR REPLACE FUNCTION compute_rank(bigint) RETURNS bigint IMMUTABLE LANGUAGE sql
+        AS 'SELECT negate($1)'";
+    Fixture::start(&format!("{sql}; {replace_sql}"), "postgres").check_items_are_live();
+}
+
+#[test]
+fn keep_a_subscription_through_a_migration_in_two_transactions() {
+    let fixture = Fixture::start("", "postgres");
+    fixture.check_items_are_live();
+    fixture.database.execute("DROP TABLE items");
+    let mut client = fixture.database.server.connect();
+    fixture.cluster.wait_for_log_message("an open transaction has altered it");
+    client
+        .batch_execute("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (7)")
+        .unwrap();
+    fixture.check_items_are_live();
+}
+
+#[test]
+fn follow_a_wider_primary_key() {
+    let schema_sql = "CREATE TABLE items (id varchar(2) PRIMARY KEY, team_id bigint)";
+    let mut script = Script::start(schema_sql, QUERY, &[]);
+    script.check_followed("REINDEX TABLE items; INSERT INTO items VALUES ('a')");
+    script.check_followed("ALTER TABLE items ALTER id TYPE varchar(9); INSERT INTO items VALUES ('longer')");
+    script.check_results();
+}
+
+#[test]
+fn copy_fewer_tables_at_once_after_the_copies_took_every_connection() {
+    let names = Vec::from_iter((0..8).map(|index| format!("items_{index}")));
+    let create_table = |name| format!("CREATE TABLE {name} (id bigint PRIMARY KEY, team_id bigint, state state);");
+    let database = Database::start(&format!(
+        "CREATE TYPE state AS ENUM ('open'); {} CREATE ROLE source LOGIN REPLICATION CONNECTION LIMIT 8;
+        GRANT SELECT ON ALL TABLES IN SCHEMA public TO source; CREATE PUBLICATION livejoin FOR ALL TABLES",
+        String::from_iter(names.iter().map(create_table))
+    ));
+    let query_sql = Vec::from_iter(names.iter().map(|name| format!("SELECT state FROM {name}"))).join(" UNION ALL ");
+    let cluster = Cluster::start(&build_url(&database, "source"), &query_sql, SMALL_CLUSTER);
+    let _writer = OpenTransaction::start(&database, &format!("LOCK {} IN ROW EXCLUSIVE MODE", names.join(", ")));
+    database.execute("ALTER TYPE state RENAME VALUE 'open' TO 'active'");
+    let mut client = database.server.connect();
+    let sql = "SELECT count(*) FROM pg_stat_activity
+        WHERE application_name = 'livejoin-copy' AND backend_start < now() - interval '13 s'";
+    cluster.wait_until("a copy outlasts two probes of the URL", || query_integer(&mut client, sql) > 0);
+}
+
+#[test]
+fn take_the_slot_from_a_backend_whose_socket_is_full_at_the_first_attempt() {
+    let database = Database::start(SCHEMA);
+    let cluster =
+        Cluster::start(&database.server.get_url(), QUERIES, &["--log-servers=1", "--primaries=2", "--engines=1"]);
+    let (active, standby) = (cluster.wait_for_source("streaming"), cluster.wait_for_source("standby"));
+    let fixture = Fixture { recorder: Recorder::start(&cluster), cluster, database };
+    fixture.cluster.pause_node(&standby);
+    fixture.cluster.pause_node(&active);
+    let mut client = fixture.database.server.connect();
+    let sql = "INSERT INTO notes SELECT count(*), repeat('x', 1000000) FROM notes;
+        SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'WalSenderWriteData'";
+    fixture.cluster.wait_until("the socket is full", || query_integer(&mut client, sql) > 0);
+    send_signal(&standby, Signal::CONT);
+    fixture.check_items_are_live();
+    let log = fixture.cluster.read_file("up.log");
+    send_signal(&active, Signal::CONT);
+    assert!(!log.contains("is active for PID"));
+}
+
+#[test]
+fn follow_the_url_to_another_server_during_a_snapshot() {
+    let (former, database) = (Database::start(SCHEMA), Database::start(SCHEMA));
+    let target = Arc::new(Mutex::new(former.port.get_address()));
+    let url = format!("postgresql://postgres@{}/postgres", start_forwarder(target.clone()));
+    let mut transaction = OpenTransaction::start(&former, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application(QUERY), &url, SMALL_CLUSTER);
+    transaction.wait_for_blocked_source(&cluster);
+    *target.lock().unwrap() = database.port.get_address();
+    cluster.wait_for_manifest();
+    Fixture { recorder: Recorder::start(&cluster), cluster, database }.check_items_are_live();
 }

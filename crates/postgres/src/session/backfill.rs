@@ -55,7 +55,8 @@ struct Attempt {
 }
 
 impl Backfills<'_> {
-    pub async fn copy_missing_tables(&self) -> Result<Infallible> {
+    pub async fn copy_missing_tables(&self, connection_shortage_count: u32) -> Result<Infallible> {
+        let copy_count_max = CONCURRENT_COPY_COUNT_MAX.unbounded_shr(connection_shortage_count).max(1);
         let mut attempts: BTreeMap<String, Attempt> = BTreeMap::new();
         let mut copies = FuturesUnordered::new();
         let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -78,7 +79,7 @@ impl Backfills<'_> {
                     for mapping in self.link.call(|ingest| ingest.list_missing_tables()).await? {
                         let create_attempt = || Attempt { retry_at: Some(Instant::now()), retry_delay: RETRY_DELAY_MIN };
                         let attempt = attempts.entry(mapping.table.name.clone()).or_insert_with(create_attempt);
-                        if copies.len() < CONCURRENT_COPY_COUNT_MAX
+                        if copies.len() < copy_count_max
                             && attempt.retry_at.take_if(|retry_at| *retry_at <= Instant::now()).is_some()
                         {
                             copies.push(async move { (mapping.clone(), self.copy_table(mapping).await) });

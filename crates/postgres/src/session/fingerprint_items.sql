@@ -11,7 +11,8 @@
         FROM pg_class m WHERE oid = ANY(:relation_ids)
     UNION ALL SELECT attrelid, xmax, concat_ws(' ', attrelid, attnum, xmin)
         FROM pg_attribute WHERE attrelid = ANY(:relation_ids) AND attnum > 0
-    UNION ALL SELECT conrelid, xmax, oid::text FROM pg_constraint WHERE conrelid = ANY(:relation_ids) AND contype = 'p'
+    UNION ALL SELECT conrelid, xmax, concat_ws(' ', oid, (SELECT relfilenode FROM pg_class i WHERE i.oid = conindid))
+        FROM pg_constraint WHERE conrelid = ANY(:relation_ids) AND contype = 'p'
     UNION ALL SELECT inhparent, xmax, concat_ws(' ', inhrelid, xmin) FROM pg_inherits WHERE inhparent = ANY(:relation_ids)
     UNION ALL SELECT enumtypid, xmax, concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY(:enum_ids)
     UNION ALL SELECT oid, xmax, concat_ws(' ', oid, typname, typnamespace) FROM pg_type WHERE oid = ANY(:enum_ids)

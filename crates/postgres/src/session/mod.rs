@@ -40,6 +40,8 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A failed snapshot is repeated after this multiple of its duration, which bounds the load on PostgreSQL.
 const SNAPSHOT_RETRY_FACTOR: u32 = 2;
+/// As the message of a failed connection attempt names it.
+const TOO_MANY_CONNECTIONS: &str = "SQLSTATE 53300";
 const TERMINATE_TIMEOUT_MS: u32 = 200;
 const TERMINATE_ATTEMPT_COUNT: u32 = 25;
 
@@ -70,6 +72,8 @@ struct Retry {
     reload: Option<Reload>,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
+    /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
+    connection_shortage_count: u32,
 }
 
 async fn repeat_sessions(link: &SourceLink, config: &SessionConfig) -> Result<Infallible> {
@@ -84,6 +88,7 @@ async fn repeat_sessions(link: &SourceLink, config: &SessionConfig) -> Result<In
             _ if message == previous_message && !was_streaming => tracing::debug!("{message}"),
             _ => tracing::warn!("reconnecting to PostgreSQL: {message}"),
         }
+        retry.connection_shortage_count += u32::from(was_streaming && message.contains(TOO_MANY_CONNECTIONS));
         if let SourceError::Reload(reload) = error {
             retry.reload = Some(reload);
         }
@@ -177,7 +182,7 @@ async fn replicate_tables(
     let backfills = Backfills { link, config, target, stream_lock: &stream_lock };
     tokio::select! {
         result = session.follow_stream(&mut watcher, &stream_lock, start) => result,
-        result = backfills.copy_missing_tables() => result,
+        result = backfills.copy_missing_tables(retry.connection_shortage_count) => result,
         result = publication::watch_publication(config, needed_relation_ids) => result,
         result = target.watch_url(&config.url, &stream_lock) => result,
         result = watch_newest_zone_rules(&config.url, settings) => result,

@@ -2,7 +2,7 @@
 
 use livejoin_data::Bump;
 
-use crate::connection::{Connection, quote_identifier};
+use crate::connection::{Connection, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::mapping::TableMapping;
 use crate::rows::Cell;
@@ -26,7 +26,9 @@ impl<'a> TableReader<'a> {
         let indexes = mapping.copied_columns.iter().chain(&verified_columns);
         let columns = indexes.map(|&index| quote_identifier(&mapping.table.columns[index].name));
         let (columns, name) = (columns.collect::<Vec<_>>().join(", "), &mapping.upstream.qualified_name);
-        connection.execute(&format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}")).await?;
+        // The planner parses the bodies of the SQL functions in the table's indexes, which may have unqualified names.
+        let sql = format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}");
+        connection.execute(&wrap_in_role_path(&sql)).await?;
         Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false, verified_columns })
     }
 

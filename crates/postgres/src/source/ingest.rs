@@ -297,7 +297,7 @@ impl Ingest<'_> {
             snapshot.publication_id = mappings.current.publication.as_ref().map(|publication| publication.id);
             snapshot.column_checksums.clear();
             let schema = self.get_deployed_schema();
-            let revisions = mappings.current.tables.iter().map(|it| {
+            let revisions = mappings.current.list_upgradable_tables().map(|it| {
                 (it.table.id, Arc::new(TableRevision::new(it).keep_nullable_columns(schema.get_table(it.table.id))))
             });
             self.active.origin.revisions = revisions.collect();
