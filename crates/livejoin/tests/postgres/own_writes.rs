@@ -126,3 +126,14 @@ fn fork_after_a_failover_that_keeps_the_slot_and_loses_an_undelivered_commit() {
     assert_eq!(failover.query_rows(failover.get_sync_version(&parameters)), Some(json!([[1], [3]])));
     assert_eq!(failover.query_rows(lost_version), None);
 }
+
+#[test]
+fn resolve_an_ambiguous_lsn_to_no_version_that_a_lagging_tab_has_passed() {
+    let mut failover = Failover::start();
+    let [lost_parameters, _] = insert_row(&failover.primary.server, 1, 100_000);
+    let tab_version = failover.get_sync_version(&lost_parameters);
+    failover.promote_standby();
+    let [_, bare_parameters] = insert_row(&failover.standby, 2, 0);
+    failover.move_url();
+    assert!(failover.get_sync_version(&bare_parameters) > tab_version);
+}

@@ -31,7 +31,7 @@ impl OpenTransaction {
 }
 
 /// Commits `change_sql` between the slot's creation and the copy of `items`, and `revert_sql` as early after that copy
-/// as its locks allow. The snapshot must be discarded.
+/// as its locks allow. The snapshot's rows of `items` must be discarded.
 fn check_discarded_snapshot(schema_sql: &str, change_sql: &str, revert_sql: &'static str) {
     let database = Database::start(&format!(
         "CREATE SCHEMA postgres; CREATE TABLE head (id bigint PRIMARY KEY, team_id bigint);
@@ -57,8 +57,9 @@ fn check_discarded_snapshot(schema_sql: &str, change_sql: &str, revert_sql: &'st
     thread.join().unwrap().unwrap();
     cluster.wait_for_log_message("the snapshot is complete");
     let log = cluster.read_file("up.log");
-    let slot_count = log.split("the snapshot is complete").next().unwrap().matches("creating the replication").count();
-    assert_eq!(slot_count, 2, "the first snapshot was deployed");
+    let mut lines = log.split("the snapshot is complete").next().unwrap().lines();
+    let is_omitted = lines.any(|line| line.contains("the snapshot omits") && line.contains(r#""table":"items""#));
+    assert!(is_omitted, "the first copy of items was deployed");
 
     cluster.wait_for_manifest();
     let mut script = Script::attach(database, cluster, QUERY);

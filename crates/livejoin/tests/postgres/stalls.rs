@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, send_signal};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal};
 use crate::database::{Database, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
@@ -241,4 +241,79 @@ fn follow_the_url_to_another_server_during_a_snapshot() {
     *target.lock().unwrap() = database.port.get_address();
     cluster.wait_for_manifest();
     Fixture { recorder: Recorder::start(&cluster), cluster, database }.check_items_are_live();
+}
+
+#[test]
+fn keep_the_snapshot_of_the_other_tables_when_a_routed_parent_is_truncated() {
+    let query_sql = "SELECT c.id FROM items i JOIN comments c ON c.item_id = i.id WHERE i.team_id = 1 ORDER BY c.id";
+    let database = Database::start(&format!(
+        "{SCHEMA} CREATE TABLE comments (id bigint PRIMARY KEY, item_id bigint);
+        INSERT INTO items VALUES (1, 1), (2, 2); INSERT INTO comments VALUES (1, 1), (2, 2)"
+    ));
+    let queries_sql = format!("{query_sql};\n-- name: routed\n{}", query_sql.replace("= 1", "= :team_id"));
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application(&queries_sql), &database.server.get_url(), SMALL_CLUSTER);
+    for sql in ["SELECT txid_current()", "TRUNCATE items; INSERT INTO items VALUES (2, 1)"] {
+        transaction.wait_for_blocked_source(&cluster);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&database, sql)).commit();
+    }
+    transaction.wait_for_blocked_source(&cluster);
+    transaction.commit();
+    cluster.wait_for_manifest();
+    assert_eq!(cluster.read_file("up.log").matches("creating the replication slot").count(), 1);
+    let recorder = Recorder::start(&cluster);
+    for sql in ["", "INSERT INTO items VALUES (1, 1)", "UPDATE items SET team_id = 2 WHERE id = 2"] {
+        database.execute(sql);
+        recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
+    }
+    recorder.check_rows(|rows| assert!(!rows.is_empty()));
+}
+
+#[test]
+fn copy_a_migrated_table_while_a_deploy_waits_for_another() {
+    let fixture = Fixture::start("CREATE TABLE audit (id bigint PRIMARY KEY)", "postgres");
+    let writer = OpenTransaction::start(&fixture.database, "INSERT INTO audit VALUES (1)");
+    let application =
+        create_application(&format!("{QUERIES};\n-- name: added\nSELECT * FROM items JOIN audit USING (id)"));
+    let mut command = create_command(&fixture.cluster.get_path(""));
+    let mut deploy = command.args(["deploy", "--app"]).arg(application.path()).spawn().unwrap();
+    fixture.cluster.wait_for_log_message("waits for a transaction that writes to it");
+    fixture.database.execute("ALTER TABLE items ALTER id TYPE integer");
+    fixture.check_items_are_live();
+    writer.commit();
+    assert!(deploy.wait().unwrap().success());
+    fixture.check_items_are_live();
+}
+
+#[test]
+#[should_panic(expected = "N91: an update of no input copies the table after a restart")]
+fn follow_an_update_of_no_input_of_a_generated_column_after_a_restart() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, title text, body text,
+            size integer GENERATED ALWAYS AS (length(title) + length(body)) STORED);
+        INSERT INTO items SELECT 1, 1, 'first', string_agg(md5(n::text), '') FROM generate_series(1, 500) n";
+    let mut script = Script::start(schema_sql, "SELECT team_id, size FROM items", &[]);
+    let source = script.cluster.wait_for_source("streaming");
+    script.cluster.pause_node(&source);
+    send_signal(&source, Signal::KILL);
+    let lsn = script.commit_transaction("UPDATE items SET team_id = 2");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert!(script.cluster.count_copies() == 1, "N91: an update of no input copies the table after a restart");
+}
+
+#[test]
+#[should_panic(expected = "N32: a standby checks queries that a deploy has replaced")]
+fn check_a_standby_with_the_deployed_queries() {
+    let fixture = Fixture::start("", "postgres");
+    let application = create_application(QUERY);
+    let mut command = create_command(&fixture.cluster.get_path(""));
+    assert!(command.args(["deploy", "--app"]).arg(application.path()).status().unwrap().success());
+    fixture.database.execute("ALTER TABLE notes DROP name");
+    let _standby = fixture.cluster.spawn_source(&fixture.database.server.get_url());
+    let url = format!("{}/v1/cluster", fixture.cluster.list_nodes()[0]["http_url"].as_str().unwrap());
+    fixture.cluster.wait_until("the standby is ready", || {
+        let has_failed = fixture.cluster.read_file("up.log").contains("this standby could not take over");
+        assert!(!has_failed, "N32: a standby checks queries that a deploy has replaced");
+        let nodes = get_json(&url).and_then(|report| report["nodes"].as_array().cloned()).unwrap_or_default();
+        nodes.iter().any(|node| node["name"] == "further-source" && node["is_ready"] == true)
+    });
 }

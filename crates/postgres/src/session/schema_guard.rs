@@ -193,17 +193,12 @@ impl SchemaGuard {
         Ok(self.list_tables(self.table_ids.keys().copied().filter(|id| hashes.get(id) != self.object_hashes.get(id))))
     }
 
-    /// For a reload, during which no query advances: waits for every pending change, and fails if there was any change.
-    pub async fn check_unchanged(&mut self, connection: &mut Connection) -> Result<()> {
-        let result = self.read_fingerprint(connection).await?;
-        let changes = list_pending_changes(connection, &result).await?;
-        let mut xids: BTreeSet<String> = changes.into_iter().map(|change| change.xid).collect();
-        while !xids.is_empty() {
-            sleep(PENDING_CHANGE_POLL_INTERVAL).await;
-            xids = select_running_xids(connection, &xids, "true").await?;
-        }
-        let has_changed = get_text(&self.read_fingerprint(connection).await?, 0, 0)? != self.fingerprint;
-        if has_changed || !self.reverts.take_suspects().is_empty() { Err(SourceError::CatalogChanged) } else { Ok(()) }
+    /// For a reload: returns the tables that have changed since the guard was read, or may have.
+    pub async fn list_suspect_tables(&mut self, connection: &mut Connection) -> Result<BTreeSet<u32>> {
+        let mut ids = self.check_catalog(connection).await?.check.altered_table_ids;
+        ids.extend(self.list_changed_tables(connection).await?);
+        ids.extend(self.reverts.take_suspects().into_iter().map(|(id, _)| id));
+        Ok(ids)
     }
 
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {

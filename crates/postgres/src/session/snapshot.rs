@@ -27,6 +27,9 @@ const END_BARRIER_SQL: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_act
 
 const UNIX_TIME_SQL: &str = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint";
 
+/// An undefined table, column and schema.
+const UNDEFINED_NAME_STATES: [&str; 3] = ["42P01", "42703", "3F000"];
+
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Session<'_> {
@@ -65,26 +68,34 @@ impl Session<'_> {
         }
         // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
         guard.prepare_statement(&mut self.control).await?;
-        guard.check_unchanged(&mut self.control).await?;
+        let mut omitted_ids = guard.list_suspect_tables(&mut self.control).await?;
         let staged_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
         *started_at = Some(Instant::now());
         let mut progress =
             Progress::new(mapping.list_replicable_tables().map(|it| it.upstream.estimated_row_count).sum());
-        let mut check_result = Ok(());
         for table in list_parents_first(&mapping) {
             // The rollback releases the table's locks. Holding them while waiting for the next table could deadlock.
             self.replication.execute("SAVEPOINT table_copy").await?;
-            self.copy_table(table, &mut guard, &mut progress).await?;
-            let relation_ids = format_id_array(table.upstream.relations.iter().map(|relation| relation.id));
-            check_result = check_result.and(check_copied_tables(&mut self.replication, &relation_ids).await);
+            if let Err(error) = self.copy_table(table, &mut guard, &mut progress).await {
+                let is_migrated = matches!(error, SourceError::CatalogChanged | SourceError::LockRequested)
+                    || error.get_sql_state().is_some_and(|state| UNDEFINED_NAME_STATES.contains(&state));
+                if !is_migrated {
+                    return Err(error);
+                }
+                omitted_ids.insert(table.upstream.id);
+            }
             self.replication.execute("ROLLBACK TO table_copy; RELEASE table_copy").await?;
         }
         progress.bar.finish_and_clear();
-        check_result?;
         self.replication.execute("COMMIT").await?;
-        guard.check_unchanged(&mut self.control).await?;
+        omitted_ids.extend(guard.list_suspect_tables(&mut self.control).await?);
+        for omitted in mapping.list_replicable_tables().filter(|it| omitted_ids.contains(&it.upstream.id)) {
+            tracing::info!(table = omitted.table.name, "the snapshot omits a table that a migration has touched");
+            let id = omitted.table.id;
+            self.link.call(move |ingest| ingest.omit_staged_table(id)).await?;
+        }
         let time = self.control.query_text(UNIX_TIME_SQL).await?;
         let time = time.parse().map_err(|_| SourceError::Response(format!("the time \"{time}\" is not an integer")))?;
         let timed_mapping = mapping.clone();
@@ -129,7 +140,8 @@ impl Session<'_> {
                 return Err(SourceError::LockRequested);
             }
         }
-        Ok(())
+        let relation_ids = format_id_array(mapping.upstream.relations.iter().map(|relation| relation.id));
+        check_copied_tables(&mut self.replication, &relation_ids).await
     }
 }
 

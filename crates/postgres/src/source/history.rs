@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{ServerIdentity, Snapshot, Source};
 
+/// Above every real position, and exact as a JavaScript number.
+const UNREACHED_POSITION: u64 = (1 << 53) - (1 << 32);
+
 /// An LSN of an older run counts as lost.
 const EARLIER_RUN_COUNT_MAX: usize = 16;
 
@@ -164,7 +167,7 @@ impl Source {
                 return LsnOutcome::Unavailable;
             }
             if lsn > probe.insert_lsn || history.may_be_lost(lsn, server_start_us, unix_time_us) {
-                return find_discarded_version(state, lsn).map_or(LsnOutcome::Lost, LsnOutcome::Resolved);
+                return find_discarded_version(state).map_or(LsnOutcome::Lost, LsnOutcome::Resolved);
             }
         }
         let position = lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position);
@@ -173,9 +176,9 @@ impl Source {
     }
 }
 
-/// Returns a version that the newest fork has discarded, at `position` if possible.
-fn find_discarded_version(state: &LogState, position: u64) -> Option<Version> {
-    let (fork, earlier_forks) = state.timelines.get_forks().split_last()?;
+/// Returns a version that the newest fork has discarded, and that no tab has passed before it learns of the fork.
+fn find_discarded_version(state: &LogState) -> Option<Version> {
+    let (_, earlier_forks) = state.timelines.get_forks().split_last()?;
     let timeline = earlier_forks.last().unwrap_or(&Version::INITIAL).timeline;
-    Some(Version::new(timeline, position.max(fork.position + 1)))
+    Some(Version::new(timeline, UNREACHED_POSITION))
 }

@@ -545,6 +545,7 @@ impl Ingest<'_> {
     /// The checkpoint before the deploy is valid with and without it: it describes the old and the new tables alike.
     fn deploy_tables(&mut self, next_commit: &Commit) {
         self.active.update_revisions();
+        self.active.get_stream_mut().tables.switch_awaited_copies(self.replica);
         let is_postponed = self.is_target_awaiting_routings();
         let Active { stream, origin, deployment, .. } = &mut *self.active;
         let tables = &mut stream.as_mut().expect("the session has started its stream").tables;

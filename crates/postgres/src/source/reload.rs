@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Change, Schema, StreamId};
+use livejoin_data::{Change, Schema, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_sql::Application;
 use livejoin_writer::BUILT_IN_TABLES;
@@ -134,6 +134,11 @@ impl Ingest<'_> {
         self.write_checkpoint(false);
     }
 
+    /// Marks the staged rows of the table `id` as inexact. Its queries wait until it is copied beside the stream.
+    pub fn omit_staged_table(&mut self, id: TableId) {
+        self.active.origin.revisions.remove(&id);
+    }
+
     /// Gives the snapshot its time, if a query of `mapping` reads it. Must follow `start_staging`.
     pub fn stage_time(&mut self, mapping: &Mapping, unix_time_us: i64) {
         if mapping.application.reads_clock() {
@@ -171,8 +176,8 @@ impl Ingest<'_> {
         let staged_schema = self.replica.get_router().get_schema().clone();
         let mut schema = Schema { complete_position: position, upstream_forks, ..Schema::clone(&staged_schema) };
         for table in &mut schema.tables {
-            let unreplicated = mapping.find_table(&table.name).filter(|it| it.problem.is_some());
             let revision = self.active.origin.revisions.get(&table.id);
+            let unreplicated = mapping.find_table(&table.name).filter(|_| revision.is_none());
             table.has_unreadable_values = revision.is_some_and(|revision| revision.has_unreadable_values());
             table.wait_reason = unreplicated.map(|it| it.describe_missing_rows().to_owned());
         }

@@ -59,6 +59,8 @@ pub(crate) struct Tables {
     transactions: DeliveredTransactions,
     /// Why a table has no live copy, by its name.
     discard_causes: BTreeMap<String, String>,
+    /// The tables without a live copy whose newest copy has failed. A pending deploy may be the remedy.
+    uncopyable_names: BTreeSet<String>,
     is_deploy_due: bool,
     transaction_bytes_max: usize,
     arena: Bump,
@@ -73,7 +75,7 @@ struct DeliveredTransactions {
 }
 
 impl Mappings {
-    /// Returns the mapping for which tables are staged.
+    /// Returns the mapping of the pending deploy, or else the current one.
     fn get_newest(&self) -> &Arc<Mapping> {
         self.target.as_ref().unwrap_or(&self.current)
     }
@@ -105,6 +107,7 @@ impl Tables {
             },
             transactions: DeliveredTransactions::default(),
             discard_causes: BTreeMap::new(),
+            uncopyable_names: BTreeSet::new(),
             is_deploy_due: true,
             transaction_bytes_max,
             arena: Bump::new(),
@@ -192,12 +195,17 @@ impl Tables {
 
     /// Continues with a newer catalog or other applications, and keeps the copies that are exact under them.
     pub fn set_mappings(&mut self, replica: &mut Replica, mappings: Mappings) {
-        self.mappings = mappings.clone();
-        let find_mapping = |copy: &TableCopy| {
-            if copy.is_live { &mappings.current } else { mappings.get_newest() }.find_table(copy.get_name())
-        };
-        self.remove_copies(replica, |_, copy| find_mapping(copy).is_none());
-        self.update_copies(replica, |copy, _| copy.set_mapping(find_mapping(copy).expect("the others were removed")));
+        self.mappings = mappings;
+        // The mapping of a staged copy depends on whether the live one is kept.
+        for is_live in [true, false] {
+            let find_mapping = |name: &str| {
+                if is_live { self.mappings.current.find_table(name) } else { self.find_staging_mapping(name) }.cloned()
+            };
+            let copies = self.copies.iter().filter(|copy| copy.is_live == is_live);
+            let by_id = BTreeMap::from_iter(copies.filter_map(|copy| Some((copy.id, find_mapping(copy.get_name())?))));
+            self.remove_copies(replica, |_, copy| copy.is_live == is_live && !by_id.contains_key(&copy.id));
+            self.update_copies(replica, |copy, _| by_id.get(&copy.id).map_or(Ok(()), |it| copy.set_mapping(it)));
+        }
         self.remove_copies(replica, |tables, copy| !copy.is_live && tables.find_copy_cause(&copy.mapping).is_none());
         self.is_deploy_due = true;
         self.rebuild_routes();

@@ -32,6 +32,13 @@ impl Tables {
         }
     }
 
+    /// Returns the mapping for which the table `name` is copied. Deployed queries that wait precede a pending deploy.
+    pub(super) fn find_staging_mapping(&self, name: &str) -> Option<&Arc<TableMapping>> {
+        let is_awaited = self.find_copy(name, true).is_none() && !self.uncopyable_names.contains(name);
+        let current = self.mappings.current.find_table(name).filter(|it| is_awaited && it.problem.is_none());
+        current.or_else(|| self.mappings.get_newest().find_table(name))
+    }
+
     /// Returns the tables for which the session is to call `start_backfill`. It first publishes those that are not.
     pub fn list_missing_tables(&self) -> Vec<Arc<TableMapping>> {
         let is_missing = |mapping: &&Arc<TableMapping>| {
@@ -39,8 +46,10 @@ impl Tables {
                 && !self.check.altered_table_ids.contains(&mapping.upstream.id)
                 && self.find_copy(&mapping.table.name, false).is_none()
                 && self.find_copy_cause(mapping).is_some()
+                && self.find_staging_mapping(&mapping.table.name).is_some_and(|it| Arc::ptr_eq(it, mapping))
         };
-        self.mappings.get_newest().tables.iter().filter(is_missing).cloned().collect()
+        let mappings = [&self.mappings.current].into_iter().chain(&self.mappings.target);
+        mappings.flat_map(|mapping| &mapping.tables).filter(is_missing).cloned().collect()
     }
 
     /// Returns whether only the pending deploy needs a copy of the table of `mapping`.
@@ -53,6 +62,7 @@ impl Tables {
     /// Shows `error` as the reason for which the table of `mapping` waits.
     pub fn set_copy_error(&mut self, mapping: &TableMapping, error: String) {
         self.discard_causes.insert(mapping.table.name.clone(), error);
+        self.uncopyable_names.insert(mapping.table.name.clone());
     }
 
     /// Returns whether `snapshot` has every change of the table of `mapping` that the stream has delivered.
@@ -139,7 +149,34 @@ impl Tables {
         if self.mappings.target.as_ref().is_some_and(|target| !target.tables.iter().all(is_ready)) {
             return false;
         }
-        while let Some(copy) = self.copies.iter().find(|copy| !copy.is_live && copy.find_wait_reason().is_none()) {
+        self.make_copies_live(replica, |_| true);
+        let Some(target) = self.mappings.target.clone() else { return false };
+        self.set_mappings(replica, Mappings { current: target, target: None });
+        true
+    }
+
+    /// While a deploy is pending, makes the complete copies live for which the deployed queries wait.
+    pub fn switch_awaited_copies(&mut self, replica: &mut Replica) {
+        if self.mappings.target.is_none() {
+            return;
+        }
+        let has_mapping =
+            |copy: &TableCopy, it: Option<&Arc<TableMapping>>| it.is_some_and(|it| Arc::ptr_eq(it, &copy.mapping));
+        if self
+            .copies
+            .iter()
+            .any(|copy| !copy.is_live && !has_mapping(copy, self.find_staging_mapping(copy.get_name())))
+        {
+            self.set_mappings(replica, self.mappings.clone());
+        }
+        let current = self.mappings.current.clone();
+        self.make_copies_live(replica, |copy| has_mapping(copy, current.find_table(copy.get_name())));
+    }
+
+    fn make_copies_live(&mut self, replica: &mut Replica, is_selected: impl Fn(&TableCopy) -> bool) {
+        while let Some(copy) =
+            self.copies.iter().find(|copy| !copy.is_live && copy.find_wait_reason().is_none() && is_selected(copy))
+        {
             let (id, name) = (copy.id, copy.get_name().to_owned());
             tracing::info!(
                 table = name,
@@ -150,13 +187,11 @@ impl Tables {
             let original_id = self.find_copy(&name, true).map(|live| live.original_id.unwrap_or(live.id));
             self.remove_copies(replica, |_, copy| copy.is_live && copy.get_name() == name);
             self.discard_causes.remove(&name);
+            self.uncopyable_names.remove(&name);
             let copy = self.copies.iter_mut().find(|copy| copy.id == id).expect("the staged copy is kept");
             copy.is_live = true;
             copy.original_id = original_id;
         }
-        let Some(target) = self.mappings.target.clone() else { return false };
-        self.set_mappings(replica, Mappings { current: target, target: None });
-        true
     }
 
     /// Returns the application to deploy at `position`, if it differs from `deployed` in more than routings, and clears
