@@ -314,6 +314,6 @@ fn check_a_standby_with_the_deployed_queries() {
         let has_failed = fixture.cluster.read_file("up.log").contains("this standby could not take over");
         assert!(!has_failed, "N32: a standby checks queries that a deploy has replaced");
         let nodes = get_json(&url).and_then(|report| report["nodes"].as_array().cloned()).unwrap_or_default();
-        nodes.iter().any(|node| node["name"] == "further-source" && node["is_ready"] == true)
+        nodes.iter().any(|node| node["name"] == "further-source" && node["state"] == "ready")
     });
 }
