@@ -7,12 +7,14 @@
 **Cause.** The result was one message, and the gateway closed a link after 4 s without a whole one.
 
 **Fix.** `953ba5e` sends large results in chunks, and large batches in parts. The timeout still counted whole messages, so it now counts
-received bytes too, as [H6](H6-slow-link-blocks-repair.md) describes. An engine whose batches are late still counts as lagging, and
-its clients are still told that their rows are stale.
+received bytes too, as [H6](H6-slow-link-blocks-repair.md) describes. The same holds for the 1 s after which it moves views to the
+other replica: at 2 Mbit/s they alternated between the two, and each move started the transfer again.
 
-**Tests.** `recovery::keep_a_link_for_as_long_as_a_message_is_arriving` in `crates/gateway`;
+**Limit.** An engine whose frontier is 1 s behind another's still loses its views. So while commits continue, a link that needs over
+1 s for one batch of chunks may still repeat a large result. That case was not tested.
+
+**Tests.** `recovery::keep_a_link_for_as_long_as_a_message_is_arriving` and `keep_a_view_on_an_engine_whose_message_is_arriving`
+in `crates/gateway`;
 `send_a_small_delta_before_the_chunks_of_an_earlier_large_one` and `send_a_large_batch_in_numbered_parts` in `crates/engine`.
 
 **Cost.** None.
-
-**Open.** At 2 Mbit/s a result of 3 MB still does not arrive: each replica in turn counts as lagging, and loses the view.

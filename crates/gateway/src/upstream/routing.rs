@@ -168,8 +168,9 @@ impl Upstream {
             let link = &mut self.links[key];
             link.handle_tick(now);
             let (link_id, address) = (link.id, link.address.clone());
-            let is_lagging = now >= link.heard_at + LAG_TIMEOUT
-                || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT)
+            let is_report_overdue =
+                now >= link.heard_at + LAG_TIMEOUT || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT);
+            let is_lagging = (is_report_overdue && !environment.is_receiving(link_id, LAG_TIMEOUT))
                 || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
             let silence_timeout = if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT };
             if now >= link.heard_at + silence_timeout && !environment.is_receiving(link_id, silence_timeout) {

@@ -504,3 +504,14 @@ fn switch_to_a_routing_and_back_without_a_reset() {
         assert!(cluster.clients[client].resets.is_empty(), "{:?}", cluster.clients[client].resets);
     }
 }
+
+#[test]
+fn keep_a_view_on_an_engine_whose_message_is_arriving() {
+    let mut cluster = Cluster::start();
+    cluster.add_client(&[("items", 0)]);
+    let (engine_index, fetch_count) = (cluster.find_engine(0), cluster.metrics.fetches.get());
+    cluster.engines[engine_index].is_paused = true;
+    cluster.network.is_receiving = true;
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.metrics.fetches.get(), fetch_count);
+}
