@@ -285,9 +285,15 @@ impl Cluster {
     pub fn read_rows(&mut self, table_name: &str) -> Value {
         self.run_for(Duration::from_millis(300));
         self.wait_until_ready();
-        // A ready standby may still wait for the retry of a fetch.
-        self.wait_until(|it| list_rows(&it.primaries[0], table_name) == list_rows(&it.primaries[1], table_name));
-        list_rows(&self.primaries[0], table_name)
+        // A ready standby may still wait for the retry of a fetch, which follows after 1 s.
+        for _ in 0..20 {
+            let [first, second] = [0, 1].map(|index| list_rows(&self.primaries[index], table_name));
+            if first == second {
+                return first;
+            }
+            self.run_for(Duration::from_millis(100));
+        }
+        panic!("the primaries disagree on table {table_name} for 2 s");
     }
 }
 
