@@ -1,5 +1,7 @@
 //! Reads the annotations in the comments of `queries.sql`, and recognizes malformed guard annotations.
 
+use std::collections::BTreeSet;
+
 use sqlparser::tokenizer::Location;
 
 use crate::error::{Result, bail};
@@ -93,24 +95,34 @@ fn parse_parameter_list(text: &str, location: Location) -> Result<Vec<String>> {
     text.split(',').map(parse_name).collect()
 }
 
+/// The names of the queries of one file.
+pub(crate) struct QueryNames {
+    pub all: BTreeSet<String>,
+    /// The queries that are used as a guard, or have the form of one.
+    pub guards: BTreeSet<String>,
+}
+
 /// Returns the guards that a normalized comment, which is not an annotation, appears to request.
-pub(crate) fn list_intended_guards<'a>(comment: &'a str, is_query_name: &impl Fn(&str) -> bool) -> Vec<&'a str> {
+pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryNames) -> Vec<&'a str> {
     let mut names = Vec::new();
-    for line in comment.split(['\n', '\r']) {
-        let (mut rest, mut is_first_word) = (line, true);
-        while let Some(start) = rest.find(char::is_alphabetic) {
-            let key;
-            (key, rest) = split_prefix(&rest[start..], char::is_alphabetic);
-            let key = normalize_key(key);
-            let is_key = resembles_allow(&key) || is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
-            if is_key && let Some(operand) = Operand::parse(rest) {
-                let is_intended = match is_query_name(operand.name) {
-                    true => operand.has_separator || is_first_word && operand.is_last_word,
-                    false => is_first_word && key == "allow" && operand.has_separator,
-                };
-                names.extend(is_intended.then_some(operand.name));
-            }
-            is_first_word = false;
+    let mut rest = comment;
+    while let Some(start) = rest.find(char::is_alphabetic) {
+        let is_first_word = rest.len() == comment.len() || rest[..start].contains(['\n', '\r']);
+        let key;
+        (key, rest) = split_prefix(&rest[start..], char::is_alphabetic);
+        let key = normalize_key(key);
+        let is_key = resembles_allow(&key) || is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
+        if is_key && let Some(operand) = Operand::parse(rest, query_names) {
+            let is_intended = if query_names.guards.contains(operand.name) {
+                operand.has_separator || is_first_word
+            } else if query_names.all.contains(operand.name) {
+                // The name may be an ordinary word, as in "Access comments, newest first".
+                let is_prose = key != "allow" && operand.has_following_words && !operand.name.contains('_');
+                !is_prose && (operand.has_separator || is_first_word && operand.is_last_word)
+            } else {
+                is_first_word && key == "allow" && operand.has_separator
+            };
+            names.extend(is_intended.then_some(operand.name));
         }
     }
     names
@@ -120,30 +132,51 @@ fn split_prefix(text: &str, is_in_prefix: impl Fn(char) -> bool) -> (&str, &str)
     text.split_at(text.find(|character| !is_in_prefix(character)).unwrap_or(text.len()))
 }
 
-/// The word after the key of a malformed annotation.
+/// The word after the key of a malformed annotation, possibly on a later line.
 struct Operand<'a> {
     name: &'a str,
     /// Whether `:` or `=` precedes it.
     has_separator: bool,
-    /// Whether no sentence continues after it.
+    /// Whether no word directly follows it, other than `only` or `with :parameter`.
     is_last_word: bool,
+    /// Whether any such word follows it before `--` or the end of its line.
+    has_following_words: bool,
 }
 
 impl<'a> Operand<'a> {
-    fn parse(mut text: &'a str) -> Option<Self> {
+    fn parse(mut text: &'a str, query_names: &QueryNames) -> Option<Self> {
+        let mut has_separator = false;
         loop {
             let (separator, rest) = split_prefix(text, |character| !character.is_alphanumeric());
             let (word, rest) = split_prefix(rest, is_name_character);
+            has_separator |= separator.contains([':', '=']) && !separator.ends_with(" :");
             if CONNECTIVES.contains(&normalize_key(word).as_str()) {
                 text = rest;
                 continue;
             }
-            let (next_word, _) = split_prefix(rest.trim_start(), char::is_alphanumeric);
+            let word = word.trim_end_matches(['.', '-']);
+            // The end of `separator` may belong to the name, as in `_member`.
+            let starts = separator.trim_end_matches(is_name_character).len()..separator.len();
+            let mut candidates = starts.map(|start| &text[start..separator.len() + word.len()]);
+            let remainder = read_line_remainder(rest);
             return (!word.is_empty()).then(|| Self {
-                name: word.trim_end_matches(['.', '-']),
-                has_separator: separator.trim_end().ends_with([':', '=']) && !separator.ends_with(" :"),
-                is_last_word: next_word.is_empty() || next_word.eq_ignore_ascii_case("with"),
+                name: candidates.find(|candidate| query_names.all.contains(*candidate)).unwrap_or(word),
+                has_separator,
+                is_last_word: !remainder.starts_with(char::is_alphanumeric),
+                has_following_words: remainder.contains(char::is_alphanumeric),
             });
         }
+    }
+}
+
+/// Returns `text` up to `--` or the end of its line, or nothing if that could be part of an annotation.
+fn read_line_remainder(text: &str) -> &str {
+    let (line, _) = split_prefix(text, |character| !matches!(character, '\n' | '\r'));
+    let line = line.split_once("--").map_or(line, |(start, _)| start).trim_start();
+    let (word, rest) = split_prefix(line, char::is_alphanumeric);
+    match normalize_key(word).as_str() {
+        "only" => rest.trim_start(),
+        "with" if rest.contains(':') || rest.split_whitespace().count() <= 1 => "",
+        _ => line,
     }
 }

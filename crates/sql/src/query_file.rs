@@ -1,11 +1,10 @@
 //! Splits `queries.sql` into named statements and reads their annotations.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
-use crate::annotation::{Annotation, list_intended_guards, normalize_comment, parse_annotation, split_key};
+use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_comment, parse_annotation, split_key};
 use crate::error::{Result, SqlError, bail};
 use crate::tokens::tokenize_text;
 
@@ -113,7 +112,12 @@ fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Locat
 
 /// Sets the error of each query that one of `comments` may be meant to guard.
 fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment>) {
-    let query_names: BTreeSet<String> = queries.iter().map(|query| query.name.clone()).collect();
+    let used_guards = queries.iter().flat_map(|query| &query.guard).map(|(name, _)| name);
+    let possible_guards = queries.iter().filter(|query| query.resembles_guard()).map(|query| &query.name);
+    let query_names = QueryNames {
+        all: queries.iter().map(|query| query.name.clone()).collect(),
+        guards: used_guards.chain(possible_guards).cloned().collect(),
+    };
     for Comment { text, location, query_indexes, error } in comments {
         let end = query_indexes.end.min(queries.len());
         let adjacent_queries = &mut queries[query_indexes.start..end];
@@ -122,7 +126,7 @@ fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment
                 .last()
                 .is_some_and(|query| query.name == *name || query.guard.as_ref().is_some_and(|it| it.0 == *name))
         };
-        let mut guards = list_intended_guards(&text, &|name| query_names.contains(name)).into_iter();
+        let mut guards = list_intended_guards(&text, &query_names).into_iter();
         let error = error.or_else(|| {
             let name = guards.find(|name| !is_explained(name))?;
             let message = format!(
@@ -138,6 +142,15 @@ fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment
 }
 
 impl QueryText {
+    /// Returns whether the statement has a parameter or claim, and starts like `SELECT 1`, `SELECT true` or `SELECT FROM`.
+    fn resembles_guard(&self) -> bool {
+        let selects_constant = self.tokens.get(1).is_some_and(|token| match &token.token {
+            Token::Word(word) => ["true", "from"].iter().any(|keyword| word.value.eq_ignore_ascii_case(keyword)),
+            other => matches!(other, Token::Number(..)),
+        });
+        selects_constant && self.tokens.iter().any(|token| matches!(token.token, Token::Placeholder(_)))
+    }
+
     fn append_token(&mut self, token: TokenWithSpan) -> Result<()> {
         match (self.tokens.last_mut(), &token.token) {
             (Some(TokenWithSpan { token: Token::SemiColon, .. }), _) => {

@@ -42,6 +42,12 @@ fn refuse_a_comment_that_resembles_a_guard_annotation() {
         "/* -- allow: is_membr */",
         "/* allow\u{ff1a}is_member */",
         "/* allow is_member */",
+        "/* allow:\n   is_member */",
+        "/*\r\n * allow:\r\n *   is_membr\r\n */",
+        "/* requires\n is_member */",
+        "-- allow is_member only",
+        "-- allow other only",
+        "-- requires is_member to read this",
         "-- allow = is_member",
         "-- allow=is_membr",
         "-- allow; is_member",
@@ -65,12 +71,24 @@ fn refuse_a_comment_that_resembles_a_guard_annotation() {
 }
 
 #[test]
+fn refuse_a_malformed_annotation_whose_guard_starts_with_punctuation() {
+    for comment in ["/* allow _member */", "-- requires: _member", "-- allow-_member"] {
+        let queries = format!("SELECT 1;\n-- name: _member\nSELECT user_id {MEMBERS};\n-- name: second\n{comment}");
+        assert_eq!(has_guard(&queries), None, "{comment}");
+    }
+}
+
+#[test]
 fn accept_prose_about_guards() {
     for comment in [
         "-- Allow every user to read this.",
         "-- Allow other users to read this.",
         "/* Policy: public. See is_member. */",
         "-- see: is_member",
+        "-- Access other, newest first",
+        "-- Access other (newest first)",
+        "-- Access other with their authors",
+        "-- Policy: other users may read this.",
     ] {
         assert_eq!(has_guard(comment), Some(false), "{comment}");
     }

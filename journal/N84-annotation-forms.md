@@ -1,0 +1,17 @@
+# N84: further malformed guard annotations were ignored
+
+**Found by** an independent model that tested the fix of X2.
+
+**Symptom.** Every token could read a query with `/* allow:` and the name on the next line, with `-- allow is_member only`, or
+with `-- requires: _member`. The previous release refused the first form. Conversely, `-- Access comments, newest first` was
+refused if a query was named `comments`.
+
+**Cause.** The fix of X2 read each line alone, took a leading `_` for a separator, and judged by the next word only.
+
+**Fix.** The name may be on a later line and start with punctuation. If it names a query that is used as a guard or has the form
+of one, any text may follow. If it names another query and the sentence continues, a synonym of `allow` is prose.
+
+**Tests.** `sql/tests/guards.rs`.
+
+**Cost.** The recognition remains a heuristic. It takes `-- requires members, see above` for prose if `members` selects columns and
+guards no query.
