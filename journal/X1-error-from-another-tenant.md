@@ -28,5 +28,7 @@ one bit per attempt. `MATERIALIZED` needs no meaning of its own.
 **Tests.** `differential/tests/excluded_rows.rs` combines 26 statements, 13 tenant conditions and 3 selectors; 480
 combinations failed before. `quote_no_value_of_a_row_that_a_later_condition_may_exclude` in `dataflow` covers the redaction.
 
-**Cost.** One more evaluation per matching row. A range whose bound can fail on an outer row is not read from an index unless
-its table is the last to join. A subquery that can fail and reads no claim may now join after a larger table.
+**Cost.** One more evaluation per matching row. A subquery that can fail and reads no claim may now join after a larger table.
+
+**Regression.** At first, `is_true_or_error` hid a bound such as `i.created_at + interval '1 hour'`, so a range before another join
+read its whole table. Ranges now look through it (`read_a_range_with_fallible_bounds_before_another_join`).

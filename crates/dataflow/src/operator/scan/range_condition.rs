@@ -71,6 +71,10 @@ impl RowComparison<'_> {
 
 pub(super) fn match_comparison(predicate: &Scalar) -> Option<RowComparison<'_>> {
     use Comparison::*;
+    // With a column as its operand, only the value can fail, and a value that fails bounds no interval.
+    if let Some((Function::IsTrueOrError, [comparison])) = predicate.as_call() {
+        return match_comparison(comparison).filter(|comparison| comparison.operand.as_column().is_some());
+    }
     let (function, [left, right]) = predicate.as_call()? else { return None };
     let (operator, collation) = match *function {
         Function::Compare(operator @ (Equal | NotEqual)) => (operator, None),
