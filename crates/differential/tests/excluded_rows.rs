@@ -116,6 +116,25 @@ fn ignore_an_invalid_value_of_another_tenant() {
 }
 
 #[test]
+fn ignore_an_invalid_value_that_a_nested_condition_excludes() {
+    let transactions =
+        [ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2", "UPDATE fields SET project_id = NULL WHERE id = 2"];
+    let statements = [
+        "SELECT f.id FROM $fields f $tables WHERE (f.value::int > 3 AND $conditions) OR f.name = 'public'",
+        "SELECT f.id FROM $fields f $tables WHERE f.value::int > 3 AND $conditions OR f.value::int < 0 AND $conditions",
+        "SELECT f.id FROM $fields f $tables WHERE NOT (f.value::int <= 3 OR NOT ($conditions))",
+        "SELECT count(*) FILTER (WHERE f.value::int > 3 AND $conditions) FROM $fields f $tables",
+        "SELECT f.id FROM $fields f $tables WHERE CASE WHEN f.value::int > 3 AND $conditions THEN true END",
+    ];
+    check_statements(&statements, &[TENANT_CONDITIONS, CORRELATED_CONDITIONS].concat(), &transactions);
+    let statements = [
+        "SELECT f.id FROM $fields f $tables WHERE (f.value::int > 3 AND $conditions) IS TRUE",
+        "SELECT f.id FROM $fields f $tables WHERE f.value::int IN (SELECT id FROM sizes) AND $conditions OR f.id = 0",
+    ];
+    check_statements(&statements, &TENANT_CONDITIONS[..3], &transactions);
+}
+
+#[test]
 fn fail_on_an_invalid_value_that_no_condition_excludes() {
     check_statements(&STATEMENTS[..2], TENANT_CONDITIONS, &[ROWS, "UPDATE fields SET value = 'large' WHERE id = 1"]);
 }

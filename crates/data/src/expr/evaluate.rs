@@ -29,7 +29,28 @@ impl<C> Expr<C> {
     /// Returns whether a boolean expression is true, as `WHERE` does.
     #[inline]
     pub fn evaluate_predicate<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<bool> {
-        Ok(self.evaluate_truth(get_column, arena)? == Some(true))
+        self.has_outcome(true, get_column, arena)
+    }
+
+    /// Returns whether the value is `outcome`. An operand that is NULL can decide that, and so discard another's error.
+    fn has_outcome<'a>(
+        &'a self,
+        outcome: bool,
+        get_column: &impl Fn(&C) -> Datum<'a>,
+        arena: &'a Bump,
+    ) -> Result<bool> {
+        match self.as_call() {
+            Some((connective @ (Function::And | Function::Or), operands)) => {
+                let matches = operands.iter().map(|operand| operand.has_outcome(outcome, get_column, arena).map(Some));
+                Ok(combine_operands(matches, matches!(connective, Function::Or) == outcome)? == Some(true))
+            }
+            Some((Function::Not, [operand])) => operand.has_outcome(!outcome, get_column, arena),
+            // The planner writes this before a conjunct that can fail.
+            Some((Function::Coalesce, [operand, default])) if default.as_literal() == Some(false.into()) => {
+                Ok(operand.has_outcome(true, get_column, arena)? == outcome)
+            }
+            _ => Ok(self.evaluate_truth(get_column, arena)? == Some(outcome)),
+        }
     }
 
     fn evaluate_truth<'a>(&'a self, get_column: &impl Fn(&C) -> Datum<'a>, arena: &'a Bump) -> Result<Truth> {
@@ -40,7 +61,7 @@ impl<C> Expr<C> {
             }
             Some((connective @ (Function::And | Function::Or), operands)) => {
                 let truths = operands.iter().map(|operand| operand.evaluate_truth(get_column, arena));
-                combine_truths(truths, matches!(connective, Function::Or))
+                combine_operands(truths, matches!(connective, Function::Or))
             }
             Some((Function::Not, [operand])) => Ok(operand.evaluate_truth(get_column, arena)?.map(|value| !value)),
             Some((Function::IsTrueOrError, [operand])) => {
@@ -161,6 +182,15 @@ fn combine_truths(truths: impl Iterator<Item = Result<Truth>>, decisive_value: b
         }
     }
     Ok(result)
+}
+
+/// As [`combine_truths`], but raises the first error only if no operand has `decisive_value`.
+#[inline]
+fn combine_operands(mut truths: impl Iterator<Item = Result<Truth>>, decisive_value: bool) -> Result<Truth> {
+    match combine_truths(&mut truths, decisive_value) {
+        Err(_) if truths.any(|truth| truth == Ok(Some(decisive_value))) => Ok(Some(decisive_value)),
+        result => result,
+    }
 }
 
 impl Comparison {

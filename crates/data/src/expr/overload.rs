@@ -78,6 +78,10 @@ impl Signature {
         }
     }
 
+    pub fn is_polymorphic_parameter(&self, index: usize) -> bool {
+        !matches!(self.get_parameter(index), Parameter::Exact(_))
+    }
+
     fn get_parameter(&self, index: usize) -> &Parameter {
         &self.parameters[index.min(self.parameters.len() - 1)]
     }

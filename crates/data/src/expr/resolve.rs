@@ -127,10 +127,18 @@ pub fn resolve_case<C>(branches: Vec<(Expr<C>, Expr<C>)>, otherwise: Option<Expr
 /// As in PostgreSQL, two or more items that read no column of the current query level take a common type with `operand`,
 /// and become `= ANY(ARRAY[...])`. Each item for which `reads_column` holds selects its own operator.
 pub fn resolve_in_list<C: Clone>(
-    operand: Expr<C>,
+    mut operand: Expr<C>,
     mut items: Vec<Expr<C>>,
     reads_column: impl Fn(&Expr<C>) -> bool,
 ) -> Resolved<C> {
+    // PostgreSQL refuses an untyped parameter for which the separate comparisons imply different types.
+    if operand.data_type == DataType::Unknown
+        && operand.as_column().is_some()
+        && let Ok(data_type) = find_common_type("IN", &list_types(&items))
+        && !data_type.is_string()
+    {
+        operand.data_type = data_type.strip_modifiers();
+    }
     let constants = items.iter().filter(|item| !reads_column(item));
     let types: Vec<_> = [&operand].into_iter().chain(constants).map(|expression| &expression.data_type).collect();
     let mut comparisons = Vec::new();

@@ -49,6 +49,11 @@ impl Builtin {
         &self.signature.name
     }
 
+    /// Returns whether the argument at `index` can have any of several types.
+    pub fn is_polymorphic_parameter(&self, index: usize) -> bool {
+        self.signature.is_polymorphic_parameter(index)
+    }
+
     fn accept_nulls(&mut self) -> &mut Self {
         self.is_strict = false;
         self

@@ -36,9 +36,13 @@ impl ExpressionBinder<'_, '_> {
         };
         let local_columns = aggregation.input.list_outputs();
         let mut inner = ExpressionBinder::new(self.binder, self.scope, "the arguments of another aggregate");
+        // PostgreSQL analyzes the arguments before `FILTER`, but their subqueries need it as a gate.
+        let untyped_parameters = inner.binder.list_untyped_parameters();
         let filter = syntax.filter.map(|filter| inner.bind_boolean(filter, "FILTER")).transpose()?;
         inner.guards.extend(filter.clone());
+        let filter_types = inner.binder.take_parameter_types(untyped_parameters);
         let (arguments, is_row) = inner.bind_aggregate_arguments(syntax)?;
+        inner.binder.apply_parameter_types(filter_types);
         // Binding a subquery again would give other variables, which DISTINCT could not match with the argument.
         let bind_sort_value = |element: &OrderByExpr| match syntax.arguments.first() {
             Some(&argument) if *argument == element.expr && !is_row => Ok(arguments[0].clone()),

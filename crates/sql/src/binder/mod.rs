@@ -94,9 +94,22 @@ fn bind_syntax_tree(
     clause_order: ClauseOrder,
 ) -> Result<BoundStatement> {
     let cursor = Cursor::new(tokens);
-    let mut binder = Binder::new(schema, user_types, collect_parameters(tokens)?, cursor.get_location());
-    binder.clause_order = clause_order;
-    binder.bind_query(statement, Scope::ROOT)?;
+    let infer_types = |parameters: &[VariableInfo], clause_order: ClauseOrder| {
+        let mut binder = Binder::new(schema, user_types, parameters.to_vec(), cursor.get_location());
+        binder.clause_order = clause_order;
+        binder.bind_query(statement, Scope::ROOT).map(|_| binder)
+    };
+    let mut parameters = collect_parameters(tokens)?;
+    let mut binder = infer_types(&parameters, clause_order)?;
+    // PostgreSQL cannot type `:id` in `SELECT concat(:id) ... WHERE id = :id::bigint`, so `WHERE` goes first for it.
+    if !binder.indeterminate_parameters.is_empty()
+        && let Ok(other) = infer_types(&parameters, ClauseOrder::Evaluation)
+    {
+        for &parameter in &binder.indeterminate_parameters {
+            parameters[parameter.get_index()] = other.variables.get_info(parameter).clone();
+        }
+        binder = infer_types(&parameters, clause_order)?;
+    }
 
     let query_locations = binder.whole_rows.query_locations;
     let mut parameters = binder.variables.infos;
@@ -206,6 +219,8 @@ struct Binder<'a> {
     clause_order: ClauseOrder,
     /// Types that apply at the end of the current query, unless another context has typed the parameter by then.
     postponed_types: Vec<(Variable, DataType)>,
+    /// The parameters whose first use is an argument that accepts any type.
+    indeterminate_parameters: VariableSet,
     /// The column name of each scalar subquery, by its location.
     subquery_names: BTreeMap<Location, String>,
     /// NOT NULL columns that no outer join has extended so far.
@@ -235,6 +250,7 @@ impl<'a> Binder<'a> {
             whole_rows: WholeRows::default(),
             clause_order: ClauseOrder::Evaluation,
             postponed_types: Vec::new(),
+            indeterminate_parameters: VariableSet::new(),
             subquery_names: BTreeMap::new(),
             non_null_variables: VariableSet::new(),
             table_references: Vec::new(),
@@ -290,6 +306,7 @@ impl<'a> Binder<'a> {
 
     /// Assigns the types that resolution inferred in `expression` to the parameters that have none yet.
     fn record_parameter_types(&mut self, expression: &Scalar) {
+        self.record_polymorphic_arguments(expression);
         expression.visit_columns(&mut |variable, data_type| {
             let info = &mut self.variables.infos[variable.get_index()];
             if info.data_type == DataType::Unknown {

@@ -1,10 +1,13 @@
 //! Operators and predicates.
 
-use livejoin_data::{resolve_function, resolve_in_list, resolve_operator, resolve_quantified};
+use livejoin_data::{
+    Comparison, Datum, Function, resolve_array, resolve_function, resolve_in_list, resolve_operator, resolve_quantified,
+};
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use sqlparser::tokenizer::Location;
 
 use super::attach_location;
+use super::derivation::Derivation;
 use super::expression::ExpressionBinder;
 use super::subquery::as_subquery;
 use super::syntax::{as_special_call, flatten_chain, fold_number};
@@ -83,12 +86,27 @@ impl ExpressionBinder<'_, '_> {
     fn bind_connective(&mut self, chain: &Expr, operator: &BinaryOperator) -> Result<Scalar> {
         let is_conjunction = *operator == BinaryOperator::And;
         let mut operands = Vec::new();
+        let mut fallible_items: Vec<Item> = Vec::new();
         for operand in flatten_chain(chain, operator) {
+            let item_count = self.items.len();
             let operand = self.bind_boolean(operand, &operator.to_string())?;
             let is_deciding = if is_conjunction { Scalar::new_not(operand.clone()) } else { operand.clone() };
-            self.guards.push(scalar::build_is_not_true(is_deciding));
+            // The connective raises an operand's error only if no other operand decides its result.
+            let guard = scalar::build_is_true_or_error(&scalar::build_is_not_true(is_deciding));
+            if self.items[item_count..].iter().any(Item::can_fail) {
+                fallible_items.extend(self.items.drain(item_count..));
+            } else {
+                // This operand needs no subquery that can fail, so it can also prevent those of earlier operands.
+                for item in fallible_items.iter_mut().filter(|item| item.can_fail()) {
+                    if let Item::Left { gate, .. } = item {
+                        *gate = scalar::join_predicates(gate.take().into_iter().chain([guard.clone()]).collect());
+                    }
+                }
+            }
+            self.guards.push(guard);
             operands.push(operand);
         }
+        self.items.append(&mut fallible_items);
         Ok(if is_conjunction { Scalar::new_and(operands) } else { Scalar::new_or(operands) })
     }
 
@@ -108,7 +126,15 @@ impl ExpressionBinder<'_, '_> {
             Ok([operand]) => {
                 let items = self.bind_expressions(items)?;
                 let local_variables = self.list_local_variables();
-                resolve_in_list(operand, items, |item| !item.list_variables().is_disjoint(&local_variables))
+                let reads_column = |item: &Scalar| !item.list_variables().is_disjoint(&local_variables);
+                // The elements of an array have one collation.
+                let derive_collation = |item: &Scalar| {
+                    Derivation::merge_all([&operand, item].map(|side| self.binder.collations.derive_collation(side)))
+                };
+                let has_common_collation =
+                    items.iter().all(|item| derive_collation(item) == derive_collation(&items[0]));
+                resolve_in_list(operand, items, reads_column)
+                    .map(|test| merge_equalities(&test).filter(|_| has_common_collation).unwrap_or(test))
             }
             Err(fields) => {
                 let comparisons = items
@@ -220,4 +246,27 @@ pub(super) fn compare_rows(
         }
         _ => bail!(location, "operator {operator} is not supported for rows of {} columns", pairs.len()),
     }
+}
+
+/// Converts the comparisons of an `IN` list to one `= ANY(ARRAY[...])`, which an index can serve. Returns `None` if they
+/// convert their operand to different types.
+fn merge_equalities(disjunction: &Scalar) -> Option<Scalar> {
+    let mut operand = None;
+    let mut elements = Vec::new();
+    for comparison in disjunction.as_disjunction()? {
+        let (left, values) = match comparison.as_call()? {
+            (Function::Compare(Comparison::Equal), [left, right]) => (left, vec![right.clone()]),
+            (Function::Any(_), [left, array]) if let Some(Datum::Array(values)) = array.as_literal() => {
+                let element_type = array.data_type.get_element_type()?;
+                (left, values.iter().map(|value| Scalar::new_literal(value, element_type.clone())).collect())
+            }
+            (Function::Any(_), [left, array]) => (left, array.as_call()?.1.to_vec()),
+            _ => return None,
+        };
+        if *operand.get_or_insert(left) != left {
+            return None;
+        }
+        elements.extend(values);
+    }
+    resolve_quantified("=", false, operand?.clone(), resolve_array(elements, None).ok()?).ok()
 }

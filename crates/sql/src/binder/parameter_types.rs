@@ -1,6 +1,6 @@
 //! The order in which the first pass types parameters. It matters if two uses of a parameter imply different types.
 
-use livejoin_data::DataType;
+use livejoin_data::{DataType, Function};
 
 use super::Binder;
 use crate::plan::{Scalar, Variable};
@@ -20,19 +20,54 @@ impl Binder<'_> {
         parameters.filter(|parameter| self.variables.get_info(*parameter).data_type == DataType::Unknown).collect()
     }
 
-    /// Undoes the inference of `parameters` by a construct that PostgreSQL analyzes later than the binder does.
-    pub(super) fn postpone_parameter_types(&mut self, parameters: Vec<Variable>) {
-        for parameter in parameters.into_iter().filter(|_| self.clause_order == ClauseOrder::Postgres) {
-            let data_type = &mut self.variables.infos[parameter.get_index()].data_type;
-            if *data_type != DataType::Unknown {
-                self.postponed_types.push((parameter, std::mem::replace(data_type, DataType::Unknown)));
+    /// Records the untyped parameters that became text only because the function of `call` accepts any type.
+    pub(super) fn record_polymorphic_arguments(&mut self, call: &Scalar) {
+        let Some((Function::Builtin(builtin), arguments)) = call.as_call() else { return };
+        for (index, argument) in arguments.iter().enumerate() {
+            // The operator has an overload for text, which PostgreSQL selects.
+            if builtin.is_polymorphic_parameter(index) && builtin.get_name() != "||" {
+                self.record_polymorphic_argument(argument);
             }
         }
     }
 
+    pub(super) fn record_polymorphic_argument(&mut self, argument: &Scalar) {
+        let element_type = argument.data_type.get_element_type().unwrap_or(&argument.data_type);
+        if let Some(&parameter) = argument.as_column()
+            && self.variables.get_info(parameter).data_type == DataType::Unknown
+            && matches!(element_type, DataType::Text | DataType::Unknown)
+        {
+            self.indeterminate_parameters.insert(parameter);
+        }
+    }
+
+    /// Undoes the inference of `parameters` by a construct that PostgreSQL analyzes later than the binder does.
+    pub(super) fn postpone_parameter_types(&mut self, parameters: Vec<Variable>) {
+        let types = self.take_parameter_types(parameters);
+        self.postponed_types.extend(types);
+    }
+
+    /// As [`Self::postpone_parameter_types`], but returns the types for [`Self::apply_parameter_types`].
+    pub(super) fn take_parameter_types(&mut self, parameters: Vec<Variable>) -> Vec<(Variable, DataType)> {
+        let mut types = Vec::new();
+        for parameter in parameters.into_iter().filter(|_| self.clause_order == ClauseOrder::Postgres) {
+            let data_type = &mut self.variables.infos[parameter.get_index()].data_type;
+            if *data_type != DataType::Unknown {
+                types.push((parameter, std::mem::replace(data_type, DataType::Unknown)));
+            }
+        }
+        types
+    }
+
     /// Applies and removes the postponed types from index `start` on.
     pub(super) fn apply_postponed_types(&mut self, start: usize) {
-        for (parameter, data_type) in self.postponed_types.split_off(start) {
+        let types = self.postponed_types.split_off(start);
+        self.apply_parameter_types(types);
+    }
+
+    /// Assigns `types` to those of their parameters that have no type yet.
+    pub(super) fn apply_parameter_types(&mut self, types: Vec<(Variable, DataType)>) {
+        for (parameter, data_type) in types {
             self.record_parameter_types(&Scalar::new_column(parameter, data_type));
         }
     }

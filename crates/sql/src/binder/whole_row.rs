@@ -120,7 +120,13 @@ impl ExpressionBinder<'_, '_> {
         Ok(match row {
             Some(row) if name == "count" => (vec![row.marker.unwrap_or(Scalar::new_boolean(true))], true),
             Some(row) => (vec![self.convert_row(row)?], true),
-            None => (self.bind_expressions(syntax.arguments.iter().copied())?, false),
+            None => {
+                let arguments = self.bind_expressions(syntax.arguments.iter().copied())?;
+                if let ("json_agg" | "jsonb_agg" | "array_agg" | "count", [argument]) = (name, &arguments[..]) {
+                    self.binder.record_polymorphic_argument(argument);
+                }
+                (arguments, false)
+            }
         })
     }
 

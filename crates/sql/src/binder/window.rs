@@ -302,6 +302,7 @@ impl OperandBinder<'_, '_, '_> {
 
     fn bind_aggregate(&mut self, syntax: &AggregateSyntax<'_>, frame: Frame) -> Result<(WindowFunction, DataType)> {
         let location = self.location;
+        let untyped_parameters = self.binder.binder.list_untyped_parameters();
         let mut filter = None;
         if let Some(expression) = syntax.filter {
             let mut filter_binder = ExpressionBinder::new(self.binder.binder, self.binder.scope, "FILTER");
@@ -310,7 +311,10 @@ impl OperandBinder<'_, '_, '_> {
             filter = Some(self.add_operand(expression, condition.clone()));
             self.binder.guards.push(condition);
         }
+        // PostgreSQL analyzes the arguments before `FILTER`.
+        let filter_types = self.binder.binder.take_parameter_types(untyped_parameters);
         let (arguments, is_row) = self.binder.bind_aggregate_arguments(syntax)?;
+        self.binder.binder.apply_parameter_types(filter_types);
         let condition = self.binder.guards.pop();
         let AggregateCall { function, argument, data_type } =
             resolve_row_aggregate(syntax.name, arguments, is_row, location)?;

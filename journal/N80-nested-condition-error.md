@@ -1,0 +1,17 @@
+# N80: a cast below `OR` or `NOT` quoted another tenant's value
+
+**Found by** an independent model that tested the fix of X1.
+
+**Symptom.** With `WHERE id = :id AND ((value::int > 3 AND team_id = :jwt_team) OR is_public)`, a client could choose another
+team's row and read its value in the error.
+
+**Cause.** The fix of X1 ordered only top-level conjuncts. Nested `AND` and `OR` ran from left to right and stopped at an error.
+
+**Fix.** They raise an operand's error only if no other operand decides the result. In a condition, where only true matters, a
+NULL operand can decide it too. The result is the same for every value that the failing operand could have had. A subquery that
+can fail is now also gated by the later operands that have no such subquery. Any other one still marks the plan, so that its
+errors quote no value.
+
+**Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` in `differential`.
+
+**Cost.** The remaining operands are evaluated after an error. Some statements that fail in PostgreSQL's plan return rows.
