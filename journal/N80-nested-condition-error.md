@@ -9,8 +9,11 @@ team's row and read its value in the error.
 
 **Fix.** They raise an operand's error only if no other operand decides the result. In a condition, where only true matters, a
 NULL operand can decide it too. The result is the same for every value that the failing operand could have had. A subquery that
-can fail is now also gated by the later operands that have no such subquery. Any other one still marks the plan, so that its
-errors quote no value.
+can fail is now also gated by the later operands that have no such subquery.
+
+**Open.** If two nested operands both have a subquery that can fail, the first still runs on rows that the second excludes. The
+view then fails, with an error that quotes no value. Deferring that error needs subqueries whose error is a value. The expected
+failure is `ignore_an_invalid_value_that_a_later_fallible_subquery_excludes`.
 
 **Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` in `differential`.
 

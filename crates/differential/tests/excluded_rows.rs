@@ -138,3 +138,15 @@ fn ignore_an_invalid_value_that_a_nested_condition_excludes() {
 fn fail_on_an_invalid_value_that_no_condition_excludes() {
     check_statements(&STATEMENTS[..2], TENANT_CONDITIONS, &[ROWS, "UPDATE fields SET value = 'large' WHERE id = 1"]);
 }
+
+#[test]
+#[should_panic(expected = "N80: a nested subquery fails on a row that a later subquery excludes")]
+fn ignore_an_invalid_value_that_a_later_fallible_subquery_excludes() {
+    let statement =
+        "SELECT f.id FROM $fields f WHERE f.value::int IN (SELECT id FROM sizes) AND $conditions OR f.id = 0";
+    let condition = ("", "f.team_id = (SELECT team_id FROM members WHERE user_id = :jwt_sub)");
+    let transactions = [ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2"];
+    check_statements(&[statement], &[condition], &transactions[..1]);
+    let outcome = std::panic::catch_unwind(|| check_statements(&[statement], &[condition], &transactions));
+    assert!(outcome.is_ok(), "N80: a nested subquery fails on a row that a later subquery excludes");
+}

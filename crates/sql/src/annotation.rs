@@ -110,6 +110,7 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
         let is_first_word = rest.len() == comment.len() || rest[..start].contains(['\n', '\r']);
         let key;
         (key, rest) = split_prefix(&rest[start..], char::is_alphabetic);
+        let starts_sentence = key.starts_with(char::is_uppercase) && key.ends_with(char::is_lowercase);
         let key = normalize_key(key);
         let is_key = resembles_allow(&key) || is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
         if is_key && let Some(operand) = Operand::parse(rest, query_names) {
@@ -117,7 +118,10 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
                 operand.has_separator || is_first_word
             } else if query_names.all.contains(operand.name) {
                 // The name may be an ordinary word, as in "Access comments, newest first".
-                let is_prose = key != "allow" && operand.has_following_words && !operand.name.contains('_');
+                let is_prose = key != "allow"
+                    && (starts_sentence || !operand.has_separator)
+                    && operand.has_following_words
+                    && !operand.name.contains('_');
                 !is_prose && (operand.has_separator || is_first_word && operand.is_last_word)
             } else {
                 is_first_word && key == "allow" && operand.has_separator

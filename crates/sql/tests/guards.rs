@@ -47,6 +47,7 @@ fn refuse_a_comment_that_resembles_a_guard_annotation() {
         "/* requires\n is_member */",
         "-- allow is_member only",
         "-- allow other only",
+        "-- requires: other (see above)",
         "-- requires is_member to read this",
         "-- allow = is_member",
         "-- allow=is_membr",

@@ -55,3 +55,12 @@ fn read_a_range_with_fallible_bounds_before_another_join() {
     let explanation = application.get_query("result").unwrap().explain(application.get_schema());
     assert!(explanation.contains("RangeScan issues other"), "{explanation}");
 }
+
+#[test]
+fn redact_errors_of_a_nested_subquery_before_the_tenant_condition() {
+    let application = compile_statement(
+        "SELECT id FROM issues WHERE id = 0 OR value::int IN (SELECT id FROM users)
+         AND id = (SELECT id FROM issues WHERE assignee_id = :jwt_sub)",
+    );
+    assert!(application.get_query("result").unwrap().plan.may_fail_on_excluded_rows);
+}
