@@ -87,3 +87,242 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Fuzzing the decoders](fuzzing.md)
 - [Checking the guarantees from outside](promise-check.md)
 - [Reviewing the code](code-review.md)
+
+## Bugs
+
+Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](../README.md#known-issues) describes what is open.
+
+| ID | State | Bug |
+| --- | --- | --- |
+| L1 | fixed | [a failover deploys an older release again](L1-failover-reverts-deploy.md) |
+| L2 | fixed | [a restart trusted journal pages whose fsync had failed](L2-failed-fsync.md) |
+| L3 | fixed | [a rename in a deploy loses the stored values](L3-rename-loses-values.md) |
+| L4 | fixed | [a slot that changes during a snapshot skips commits](L4-slot-changed-during-snapshot.md) |
+| L5 | fixed | [a delayed append committed parts that no server had](L5-delayed-append.md) |
+| L6 | **partly fixed** | [a retried failover discards commits twice](L6-retried-failover.md) |
+| L7 | fixed | [a reused idempotency key drops a write](L7-reused-idempotency-key.md) |
+| L8 | fixed | [unnoticed corruption of an idle stream](L8-latent-corruption.md) |
+| L9 | fixed | [two voters without their volumes discarded commits](L9-two-empty-voters.md) |
+| L10 | fixed | [one log server switches the cluster to an empty log](L10-single-server-replaces-log.md) |
+| L11 | fixed | [a replaced voter returned and split the log](L11-replaced-voter.md) |
+| L12 | fixed | [a single server started without its last journal file](L12-missing-journal.md) |
+| L13 | fixed | [a server deleted the directory of another log](L13-foreign-directory.md) |
+| L14 | fixed | [`rewind --data-dir` rewinds another cluster](L14-environment-overrides-option.md) |
+| X1 | **partly fixed** | [another tenant's row failed a subscription, and the error quoted it](X1-error-from-another-tenant.md) |
+| X2 | fixed | [a malformed guard annotation was ignored](X2-ignored-guard-annotation.md) |
+| X3 | fixed | [a guard that always had a row was accepted](X3-guard-with-constant-row.md) |
+| X4 | **partly fixed** | [a writer with older queries removes a deployed guard](X4-outdated-directory.md) |
+| X5 | fixed | [catalog queries call functions of other roles](X5-catalog-queries-call-user-functions.md) |
+| X6 | fixed | [a revoked member passes an outdated guard](X6-outdated-guard.md) |
+| X7 | fixed | [a removed signing key keeps its access](X7-removed-signing-key.md) |
+| X8 | fixed | [the inputs of a generated column reach the log](X8-generated-column-inputs.md) |
+| X9 | fixed | [a guard discloses its columns](X9-guard-columns.md) |
+| X10 | fixed | [a part of a password is printed](X10-password-in-error.md) |
+| A1 | fixed | [running engines kept an old enum](A1-enum-in-cast.md) |
+| A2 | fixed | [`WHERE` typed a parameter before the select list](A2-parameter-type-order.md) |
+| A3 | fixed | [`IN` converted columns to a common type](A3-in-list-of-columns.md) |
+| A4 | fixed | [a generated interval ignores its precision](A4-generated-interval-modifier.md) |
+| A5 | fixed | [a NOT NULL constraint is applied to earlier versions](A5-early-not-null.md) |
+| A6 | fixed | [a primary key that is not valid merges rows](A6-invalid-primary-key.md) |
+| A7 | **partly fixed** | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
+| A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
+| A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
+| A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
+| A11 | fixed | [a lost commit below the log's fork is confirmed](A11-lost-commit-below-the-fork.md) |
+| A12 | fixed | [a slot that survives a failover confirms a lost commit](A12-failover-slot.md) |
+| A13 | fixed | [a commit of a lost timeline is confirmed](A13-lost-timeline.md) |
+| A14 | fixed | [a gateway returns to the log that a restore replaced](A14-gateway-returns-to-lost-log.md) |
+| A15 | fixed | [a primary of the replaced log stays active](A15-primary-of-lost-log.md) |
+| A16 | **open** | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
+| A17 | **partly fixed** | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
+| A18 | fixed | [primaries serve an empty database after an interrupted restore](A18-restore-interrupted-in-verification.md) |
+| A19 | fixed | [an idempotency key expires before its commit](A19-key-expires-before-commit.md) |
+| A20 | fixed | [`waitForVersion` trusts the previous connection's version](A20-wait-with-previous-connection.md) |
+| A21 | fixed | [`waitForVersion` confirms a commit that a second rewind discarded](A21-wait-across-two-rewinds.md) |
+| A22 | fixed | [a reconnect without rows went back in time](A22-version-after-reconnect.md) |
+| A23 | fixed | [a request is bound to the application before its version](A23-binding-before-deploy.md) |
+| A24 | fixed | [hello carried the token from before a refresh](A24-refresh-during-handshake.md) |
+| A25 | fixed | [an invalid Date became NULL](A25-invalid-date.md) |
+| A26 | fixed | [a view within its limits ended with `result_too_large`](A26-limit-within-transaction.md) |
+| A27 | fixed | [livejoin subscribe rounded numbers inside JSON](A27-subscribe-json-numbers.md) |
+| A28 | fixed | [React's Activity showed two versions for a frame](A28-activity.md) |
+| A29 | fixed | [`sum` of `real` differed in its leading digits](A29-sum-of-real.md) |
+| H1 | fixed | [a large transaction makes the sources depose each other](H1-long-step-loses-lease.md) |
+| H2 | fixed | [a snapshot of growing rows never ends](H2-unbounded-fetch.md) |
+| H3 | fixed | [the views of a connection displace each other](H3-alternating-fetches.md) |
+| H4 | fixed | [one large commit stops the engines behind slow links](H4-large-commit-on-slow-link.md) |
+| H5 | **partly fixed** | [a large result never crosses a slow link](H5-large-result-on-slow-link.md) |
+| H6 | fixed | [a log server never catches up over a slow link](H6-slow-link-blocks-repair.md) |
+| H7 | fixed | [a standby or log server that missed large rows never catches up](H7-oversized-fetch-answer.md) |
+| H8 | fixed | [a few stalled uploads block all commits](H8-stalled-uploads.md) |
+| H9 | fixed | [a primary that cannot commit keeps its lease](H9-blocked-primary-keeps-lease.md) |
+| H10 | fixed | [the values that a subquery reads were copied outside every limit](H10-values-copied-per-binding.md) |
+| H11 | fixed | [expanded parameters exhausted a gateway](H11-expanded-parameters.md) |
+| H12 | fixed | [a bulk insert under a page with a total count exhausted memory](H12-shared-count.md) |
+| H13 | fixed | [a result with many columns blocked the engines](H13-wide-result.md) |
+| H14 | fixed | [a failing query without a table stopped its connection](H14-failure-without-a-table.md) |
+| H15 | fixed | [a `subscribe` on a busy connection is never answered](H15-starved-subscribe.md) |
+| H16 | fixed | [after an accepted deploy, no primary can start](H16-too-many-streams.md) |
+| H17 | fixed | [a voter with a full buffer of parts never rejoined](H17-full-part-buffer.md) |
+| H18 | fixed | [two corrupt blocks and a replaced disk stopped all commits](H18-two-corrupt-streams.md) |
+| H19 | fixed | [equal disks filled together and stopped the log for good](H19-full-disks.md) |
+| H20 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
+| H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
+| H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
+| H23 | fixed | a failing generated expression stops all tenants |
+| H24 | **partly fixed** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
+| H25 | **open** | [a table is truncated periodically during a reload](../README.md#known-issues) |
+| H26 | fixed | [a snapshot deadlocks with a migration](H26-snapshot-deadlock.md) |
+| H27 | fixed | [a source keeps a connection whose backend is gone](H27-lost-backend.md) |
+| H28 | **open** | [PostgreSQL hangs and fails over during a reload](../README.md#known-issues) |
+| H29 | fixed | [a resume exceeded the message limit](H29-resume-size.md) |
+| H30 | fixed | [a large result never loaded over a slow link](H30-slow-download.md) |
+| H31 | fixed | [too many queries caused a reconnect loop](H31-request-rate.md) |
+| H32 | fixed | [an unpaired surrogate ends all subscriptions](O16-unusable-resume-token.md), with O16 |
+| H33 | fixed | [close() unmounted a React page](H33-close-in-render.md) |
+| H34 | fixed | [livejoin subscribe never left a frozen gateway](H34-subscribe-frozen-gateway.md) |
+| H35 | fixed | [a long operator chain overflowed the stack](H35-stack-overflow.md) |
+| H36 | fixed | [a deploy that compiles for over a second never succeeds](H36-slow-compilation-loses-lease.md) |
+| O1 | **open** | [a deploy that needs another column delays unchanged queries](O1-reload-after-a-deploy.md) |
+| O2 | fixed | [an uncorrelated subquery was evaluated per outer row](O2-uncorrelated-subquery.md) |
+| O3 | fixed | [a backup that outlasts the retention always fails](O3-slow-backup.md) |
+| O4 | fixed | [no critical alert while all nodes of a role were down](O4-absent-series.md) |
+| O5 | fixed | [an unread column restarts decoding](O5-unread-column-restarts-decoding.md) |
+| O6 | fixed | [read-your-writes waits for an open transaction](O6-sync-beside-open-transaction.md) |
+| O7 | fixed | [status requests suppress the 503 of a commit without a quorum](O7-status-suppresses-timeout.md) |
+| O8 | fixed | [dropped tables, cleared values and repairs keep disk space](O8-unreclaimed-disk-space.md) |
+| O9 | **open** | [a paused source is replaced under load](../README.md#known-issues) |
+| O10 | fixed | a crash after a deploy causes a reload |
+| O11 | fixed | [a slow reader's `refresh` is not read](O11-refresh-of-slow-reader.md) |
+| O12 | fixed | [replacing 150 subscriptions left 44 refused](O12-page-change.md) |
+| O13 | fixed | [concurrent waits exceed the request rate](O13-many-waits.md) |
+| O14 | fixed | [one default made `check` refuse a whole dump](O14-dumped-defaults.md) |
+| O15 | fixed | [`check` misses a revoked `EXECUTE`](O15-function-privileges.md) |
+| O16 | fixed | [an unusable token gets the wrong answer](O16-unusable-resume-token.md) |
+| O17 | **partly fixed** | [a revocation within one record is missed](O17-revocation-within-a-record.md) |
+| O18 | **partly fixed** | [a deploy replaced every unchanged row object](O18-rows-after-a-deploy.md) |
+| C1 | fixed | [a port was released before its node bound it](C1-released-ports.md) |
+| C2 | fixed | [a query right after its deploy was unknown](C2-query-after-deploy.md) |
+| C3 | fixed | [two tests of schema changes failed now and then](C3-schema-change-tests.md) |
+| C4 | fixed | [sources depose each other in a reload test](C4-sources-depose-each-other-in-a-test.md) |
+| C5 | **open** | [an engine machine is lost at peak](../README.md#known-issues) |
+| K1 | **partly fixed** | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
+| K2 | **open** | [a rolling restart of engines under load](../README.md#known-issues) |
+| K3 | **open** | [one engine fails beside a healthy replica; rarely, no fault at all](../README.md#known-issues) |
+| K4 | **open** | [a rewind, with many clients that take resets as whole results](../README.md#known-issues) |
+| K5 | **open** | [a rolling restart of gateways that are 90% full; all tabs reconnect over a slow network](../README.md#known-issues) |
+| K6 | **open** | [a standby that is behind takes over](../README.md#known-issues) |
+| K7 | **open** | [a cold start](../README.md#known-issues) |
+| K8 | **open** | [two replicas of one log shard lag by 32 MiB](../README.md#known-issues) |
+| K9 | **open** | [a query changes back during a resume](../README.md#known-issues) |
+| K10 | fixed | [an impostor can ask for the password in clear text](K10-cleartext-password.md) |
+| K11 | **open** | [a non-loopback address without a certificate; a password in `up --postgres URL`; the demo](../README.md#known-issues) |
+| K12 | **open** | [a stopped source keeps WAL until the disk is full](K12-unlimited-slot.md) |
+| K13 | fixed | [one-shot queries and reconnects have no rate limit](K13-admission-rate.md) |
+| K14 | **partly fixed** | [one lagging view holds its connection](K14-lagging-view.md) |
+| K15 | **open** | [a large rewind, sort or release of a view; many large fetch answers](../README.md#known-issues) |
+| K16 | **open** | [many engines join at once](../README.md#known-issues) |
+| K17 | **open** | [a source is paused (from reading the code)](../README.md#known-issues) |
+| K18 | **open** | [rows with the same 64-bit id are merged](K18-row-id-collision.md) |
+| K19 | **open** | [a change of owner; `TRUNCATE` or `VACUUM FULL` under `FOR ALL TABLES`](../README.md#known-issues) |
+| F1 | **open** | [any fault, in the history check](../README.md#known-issues) |
+| F2 | **open** | [a gateway dies, in the history check](../README.md#known-issues) |
+| F3 | **partly fixed** | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
+| F4 | **open** | [an error in PostgreSQL alone, or in some plans in livejoin alone; years above 200,000; punctuated intervals](../README.md#known-issues) |
+| F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
+| F6 | **open** | [rewinds and restored disks, in the benchmark](../README.md#known-issues) |
+| S12 | **open** | [a cold start with 200 tables of 10,000 partitions](../README.md#known-issues) |
+| M4 | **open** | [an engine exits under a data segment limit of 1 GiB](M4-data-segment-limit.md) |
+| N1 | fixed | [an engine never recovered from the removal of its directory](N1-removed-engine-directory.md) |
+| N2 | fixed | [a small transaction made a recursive view explode](N2-recursion-within-transaction.md) |
+| N3 | fixed | [`first_value` copied its value outside every limit](N3-window-value-copies.md) |
+| N4 | fixed | [a long sort key blocked both engines](N4-long-sort-key.md) |
+| N20 | fixed | [a PostgreSQL failover and a restart undo a deploy](X4-outdated-directory.md), with X4 |
+| N21 | fixed | [a new partition that is loaded while detached lacks its rows](N21-reattached-partition.md) |
+| N22 | **partly fixed** | [a widened generated column differs from PostgreSQL](N22-widened-generated-column.md) |
+| N23 | fixed | [a new enum label that is renamed causes no copy](N23-renamed-new-enum-label.md) |
+| N24 | fixed | [an overload that affects one query stops all](N24-overload-stops-all-queries.md) |
+| N25 | **partly fixed** | [an idle transaction with a savepoint stalls a table](N25-idle-savepoint.md) |
+| N26 | **open** | [a table is migrated while a deploy waits for a copy](../README.md#known-issues) |
+| N27 | **partly fixed** | [the test for overloads waits for a lock](N27-overload-test-waits-for-lock.md) |
+| N28 | **open** | [a deploy reads a further table of a large catalog](../README.md#known-issues) |
+| N29 | fixed | [a migration in an earlier schema stalls all tables](N29-name-probe.md) |
+| N30 | **open** | [the `varchar` primary key is widened](../README.md#known-issues) |
+| N31 | fixed | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
+| N32 | **open** | [a column is dropped that only the replaced queries in `--app` read](../README.md#known-issues) |
+| N33 | fixed | [a collation in an inaccessible schema stops all queries](N33-inaccessible-collation.md) |
+| N34 | **open** | [a migration in two transactions, such as `DROP TABLE` and `CREATE TABLE`](../README.md#known-issues) |
+| N40 | fixed | [a deploy of another fan-out route hangs every primary](N40-deploy-spins-primaries.md) |
+| N41 | **partly fixed** | [the routed copies of one transaction exceed the log's buffer](N41-copies-exceed-log-buffer.md) |
+| N42 | fixed | [a move of large rows costs the primary its lease](N42-large-rows-lose-lease.md) |
+| N43 | fixed | [a refused rewind withdraws routings](N43-refused-rewind-withdraws-routings.md) |
+| N44 | fixed | [the switch to or from a routing resets with `query_changed`](N44-routing-switch-resets.md) |
+| N45 | fixed | [a deployed column definition reset no query](N45-deployed-constraint.md) |
+| N60 | fixed | [a first result was below the previous connection's version](N60-removed-resume.md) |
+| N61 | fixed | [waitForVersion confirmed a commit below a fork that the client had seen](N61-wait-below-seen-fork.md) |
+| N62 | documented cost | [an outdated guard withholds unguarded queries](N62-outdated-guard-withholds-queries.md) |
+| N63 | fixed | [obsolete sync requests withheld every subscribe](N63-obsolete-syncs.md) |
+| N70 | fixed | [primaries served an empty database after a restore that could not open its file](N70-restore-of-unreadable-header.md) |
+| N71 | **open** | [a restore from three log servers to one](../README.md#known-issues) |
+| N72 | **open** | [`restore --timeline` names a timeline of the lost log](../README.md#known-issues) |
+| N73 | **open** | [the active primary blocks, for example on a full stderr pipe, while clients retry](../README.md#known-issues) |
+| N74 | **open** | [dozens of chunked uploads stall](../README.md#known-issues) |
+| N75 | **open** | [a standby starts after the primary has been cut off from most log servers for a while](../README.md#known-issues) |
+| N80 | **open** | [a cast precedes the tenant condition below `OR` or `NOT`](../README.md#known-issues) |
+| N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
+| N82 | **open** | [a join on `IN (column, 1, 2)`](../README.md#known-issues) |
+| N83 | **open** | [a parameter is passed to `concat` or `json_build_object`, and cast in `WHERE`](../README.md#known-issues) |
+| N84 | **open** | [a malformed guard annotation, such as a line break after `/* allow:`](../README.md#known-issues) |
+| N85 | **open** | [an aggregate's argument and its `FILTER` cast one parameter differently](../README.md#known-issues) |
+| N90 | **open** | [a table has an expression index on an SQL function with unqualified names](../README.md#known-issues) |
+| N91 | **open** | [after a source restarts, a row is updated whose generated column has a TOASTed input](../README.md#known-issues) |
+| N92 | **open** | [table copies use all of the role's connections for over 10 s](../README.md#known-issues) |
+| N93 | **open** | [`/v1/status?lsn=` without `server_start` after a failover, with a lagging tab](../README.md#known-issues) |
+| N94 | **open** | [an upgrade from `76a3214` with a generated `interval(0)` column](../README.md#known-issues) |
+| N95 | **open** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
+| N96 | **open** | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
+| N100 | **open** | [a primary keeps running through `--accept-data-loss`](../README.md#known-issues) |
+| N101 | **open** | [the same disk copies are restored twice with `--accept-data-loss`](../README.md#known-issues) |
+| N102 | **open** | [`--accept-data-loss` with more than three log servers](../README.md#known-issues) |
+| N103 | **open** | [the log's disks fill while the live rows exceed the reserve of 48 MiB](../README.md#known-issues) |
+| N104 | **open** | [one transaction does not fit on the log's disks](../README.md#known-issues) |
+
+### Without a number
+
+| State | Bug |
+| --- | --- |
+| fixed | [`varchar(5)[]` lost its length](Q-array-type-modifiers.md) |
+| fixed | [A bad sector over the last frames passed for a torn write](Q-bad-sector-as-torn-write.md) |
+| fixed | [A subscription ends with the failure of another version](Q-failure-of-another-version.md) |
+| fixed | [A failover can leave stale rows in a fan-out routing](Q-inherited-fan-out-overflow.md) |
+| fixed | [An interval with a fractional day after its time differed](Q-interval-fraction-after-time.md) |
+| fixed | [JSON with 101 levels was accepted](Q-json-depth.md) |
+| fixed | [`current_role` could read a column](Q-keywords-read-as-names.md) |
+| fixed | [Names were not truncated to 63 bytes](Q-long-names.md) |
+| fixed | [Two results differed from PostgreSQL 18](Q-postgres-18-results.md) |
+| **partly fixed** | [A renamed enum takes effect only at the next reconnect](Q-renamed-enum-type.md) |
+| fixed | [A deploy accepts reordered enum labels](Q-reordered-enum-labels.md) |
+| fixed | [A large first result is merged for ever](Q-repeated-merges.md) |
+| fixed | [A repeated `livejoin rewind` discards newer commits](Q-repeated-rewind-command.md) |
+| **partly fixed** | [A JSON key that the library reserves crashed engines](Q-reserved-json-key.md) |
+| fixed | [A late refusal gives 409 for a rewind that commits](Q-stale-fork-refusal.md) |
+| fixed | [Two subscripts of a `jsonb[]` read inside its element](Q-subscripts-of-jsonb-array.md) |
+| fixed | [Keys and claims that were misread](Q-token-options.md) |
+| fixed | [Unaliased casts got other column names](Q-unaliased-column-names.md) |
+| fixed | [`u&"a"` was read as `u & "a"`](Q-unicode-identifier.md) |
+| fixed | [The parts of an abandoned transaction stopped all commits](abandoned-parts-fill-the-buffer.md) |
+| fixed | [A leader that received nothing delayed commits by 0.7 s](deaf-leader-delays-commits.md) |
+| fixed | [A feed sent records beyond the range of their batch](feed-records-beyond-their-range.md) |
+| fixed | [A restart listed parts as missing that its own snapshots covered](restart-misses-merged-parts.md) |
+| **open** | A row filter on an unread table causes its reload only at the next reconnect |
+| refuted by reading | Two clusters with one slot name give wrong rows: each reloads instead |
+| refuted by reading | The rename of `secrets.env` has no directory sync |
+| refuted | A refused edit leaves its new guard undeployed: a refused deploy must change nothing, and is reported |
+| not reproduced | A reset on a silent log stalls: the slowest of 985 took 47 ms |
+
+Seen once on `76a3214` or suspected, and not examined since:
+
+- Frequent restarts keep the log's horizon still. Hung disk reads have no timeout. A snapshot that a proxy altered reached the client.
+- An engine answered nothing for 20 s after a pause of 2 s. `jsonb @>` on two arrays of 15,000 elements took 7.8 s.
+- With 5,000 tables, each new column costs 5 s. Small updates of rows with large TOAST values cost the source its lease.
+- `status --check` passes with a dead standby and a dead engine, and fails during an address change. `backup` fails at 8 Mbit/s.

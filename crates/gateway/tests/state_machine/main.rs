@@ -2,6 +2,7 @@
 
 mod delivery;
 mod description;
+mod expected_failures;
 mod failures;
 mod guards;
 mod harness;

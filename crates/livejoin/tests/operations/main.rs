@@ -5,6 +5,7 @@ mod clock;
 mod cluster;
 mod commands;
 mod compatibility;
+mod expected_failures;
 mod monitoring;
 mod procedures;
 mod traffic;

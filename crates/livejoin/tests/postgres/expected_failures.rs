@@ -1,0 +1,222 @@
+//! Open bugs of the PostgreSQL source. Each test asserts the correct behavior, and is expected to fail.
+
+use livejoin_runtime::ReservedPort;
+use livejoin_test_postgres::TestPostgres;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal};
+use crate::database::{Database, query_flush_lsn, query_integer, query_status_parameters};
+use crate::recorder::{Recorder, wait_for_result_position};
+use crate::script::Script;
+use crate::snapshot_races::OpenTransaction;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
+const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
+
+/// Writes `padding_bytes` of WAL before the row. Returns the parameters of `/v1/status` for the commit.
+fn insert_row(database: &Database, id: u32, padding_bytes: usize) -> String {
+    let mut client = database.server.connect();
+    let padding_sql = format!("SELECT pg_logical_emit_message(false, 'test', repeat(' ', {padding_bytes}))");
+    client.batch_execute(&format!("{padding_sql}; INSERT INTO items VALUES ({id}, 1)")).unwrap();
+    query_status_parameters(&mut client)
+}
+
+fn create_disk_copy(database: &Database) -> TestPostgres {
+    database.server.stop("fast");
+    let copy = database.server.create_disk_copy();
+    database.server.resume();
+    copy
+}
+
+/// Replaces the database's server with the stopped `standby`, on a new PostgreSQL timeline.
+fn promote_standby(database: &mut Database, mut standby: TestPostgres) {
+    database.server.stop("fast");
+    let side_port = ReservedPort::reserve(0).unwrap();
+    standby.write_file("standby.signal", b"");
+    standby.resume_on_port(side_port.get_address().port());
+    standby.run_program("pg_ctl", &["promote"]);
+    standby.stop("fast");
+    standby.resume_on_port(database.port.get_address().port());
+    database.server = standby;
+}
+
+/// Returns the rows at or above the commit that `status_parameters` name, or `None` for `rewound`.
+fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Option<Value> {
+    let body = json!({"query": "result", "minimum_version": cluster.wait_for_status(status_parameters).sync_version});
+    cluster.wait_for("the query is answered", || {
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+        let request = request.bearer_auth(create_token()).json(&body);
+        let response: Value = block_on(async { request.send().await?.json().await }).ok()?;
+        let is_final = response["rows"].is_array() || response["error"]["code"] == "rewound";
+        is_final.then(|| response.get("rows").cloned())
+    })
+}
+
+#[test]
+#[should_panic(expected = "N95: a failover after a disk restore confirms a lost commit")]
+fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
+    let mut database = Database::start(SCHEMA);
+    let copy = create_disk_copy(&database);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let lost_parameters = insert_row(&database, 1, 0);
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1]])));
+    cluster.restart(QUERY, || {
+        database.server.stop("fast");
+        database.server = copy;
+        database.server.resume_on_port(database.port.get_address().port());
+        insert_row(&database, 2, 4 << 20);
+        let standby = create_disk_copy(&database);
+        promote_standby(&mut database, standby);
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[2], [3]])));
+    let rows = query_rows_after_commit(&cluster, &lost_parameters);
+    assert_eq!(rows, None, "N95: a failover after a disk restore confirms a lost commit");
+}
+
+#[test]
+#[should_panic(expected = "A10: an LSN without server_start confirms a lost commit")]
+fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let mut lost_parameters = String::new();
+    cluster.restart(QUERY, || {
+        let standby = create_disk_copy(&database);
+        lost_parameters = insert_row(&database, 1, 4 << 20);
+        promote_standby(&mut database, standby);
+    });
+    // The new snapshot is below the lost LSN, which the new primary then passes.
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 2, 0)), Some(json!([[2]])));
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 8 << 20)), Some(json!([[2], [3]])));
+    let rows = query_rows_after_commit(&cluster, lost_parameters.split_once('&').unwrap().0);
+    assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
+}
+
+#[test]
+#[should_panic(expected = "A7: a source without track_counts misses a table that briefly shadowed another")]
+fn copy_a_briefly_shadowed_table_if_the_source_has_no_statistics() {
+    let database =
+        Database::start(&format!("{SCHEMA} CREATE SCHEMA postgres; ALTER ROLE postgres SET track_counts = off"));
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    cluster.restart(QUERY, || {
+        database.execute("CREATE TABLE postgres.items (LIKE public.items)");
+        database.execute("INSERT INTO public.items VALUES (2, 1)");
+        database.execute("DROP TABLE postgres.items");
+    });
+    insert_row(&database, 3, 0);
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    let is_copied = cluster.read_file("up.log").contains("\"copying a table\"");
+    assert!(is_copied, "A7: a source without track_counts misses a table that briefly shadowed another");
+}
+
+/// Calls `insert_item` while a table with a generated column is locked. Returns whether that row is delivered before
+/// the source waits for the lock.
+fn is_delivered_beside_lock(insert_item: impl FnOnce(&mut Script)) -> bool {
+    let prices_sql = "CREATE TABLE prices (id bigint PRIMARY KEY, gross bigint GENERATED ALWAYS AS (id + 1) STORED)";
+    let database = Database::start(&format!("{SCHEMA} {prices_sql}"));
+    let queries_sql = format!("{QUERY};\n-- name: prices\nSELECT gross FROM prices");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, QUERY);
+    let _holder = OpenTransaction::start(&script.database, "LOCK prices");
+    insert_item(&mut script);
+    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE relation = 'prices'::regclass AND NOT granted";
+    let is_delivered = || !script.recorder.get_rows().is_empty();
+    script.cluster.wait_until("the row arrives or the source waits for the lock", || {
+        is_delivered() || query_integer(&mut script.client, waiter_count_sql) > 0
+    });
+    is_delivered()
+}
+
+#[test]
+#[should_panic(expected = "N96: a lock on one table and a migration of another stop all queries")]
+fn follow_a_migration_while_a_table_with_a_generated_column_is_locked() {
+    let is_delivered = is_delivered_beside_lock(|script| {
+        script.commit_transaction("ALTER TABLE items ADD note text; INSERT INTO items VALUES (1, 1)");
+    });
+    assert!(is_delivered, "N96: a lock on one table and a migration of another stop all queries");
+}
+
+#[test]
+#[should_panic(expected = "H24: a lock on a table with a generated column stops a restarted source")]
+fn reconnect_while_a_table_with_a_read_generated_column_is_locked() {
+    let is_delivered = is_delivered_beside_lock(|script| {
+        let source = script.cluster.wait_for_source("streaming");
+        script.cluster.pause_node(&source);
+        send_signal(&source, Signal::KILL);
+        script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    });
+    assert!(is_delivered, "H24: a lock on a table with a generated column stops a restarted source");
+}
+
+#[test]
+#[should_panic(expected = "N34: a migration in two transactions ends the subscription")]
+fn keep_a_subscription_if_the_source_restarts_between_drop_and_create() {
+    let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
+    let queries_sql = format!("{QUERY};\n-- name: notes\nSELECT id FROM notes");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let notes = Recorder::start_for_query(&cluster, "notes");
+    notes.expect_refusal();
+    let source = cluster.wait_for_source("streaming");
+    cluster.pause_node(&source);
+    database.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ^@ 'livejoin'");
+    database.execute("DROP TABLE notes");
+    send_signal(&source, Signal::KILL);
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    database.execute("CREATE TABLE notes (id bigint PRIMARY KEY); INSERT INTO notes VALUES (1)");
+    cluster.wait_until("the row or an error arrives", || notes.get_refusal().is_some() || !notes.get_rows().is_empty());
+    assert_eq!(notes.get_refusal(), None, "N34: a migration in two transactions ends the subscription");
+}
+
+#[test]
+#[should_panic(expected = "N22: a table waits after its stored generated column is widened")]
+fn deliver_a_commit_after_a_stored_generated_column_is_widened() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, net numeric,
+            tax numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
+        INSERT INTO items VALUES (1, 1, 9.99)";
+    let mut script = Script::start(schema_sql, "SELECT id, tax::text FROM items ORDER BY id", &[]);
+    let lsn = script.commit_transaction("ALTER TABLE items ALTER tax TYPE numeric; INSERT INTO items VALUES (2, 1, 1)");
+    let is_delivered = || script.recorder.get_rows() == script.expected_results[&lsn];
+    script.cluster.wait_until("the row arrives or the copy fails", || {
+        is_delivered() || script.cluster.read_file("up.log").contains("that its expression no longer gives")
+    });
+    assert!(is_delivered(), "N22: a table waits after its stored generated column is widened");
+}
+
+/// Returns how many tables the source copies before it delivers a row that is inserted with `migration_sql`.
+fn count_migration_copies(schema_sql: &str, migration_sql: &str) -> usize {
+    let mut script = Script::start(schema_sql, QUERY, &[]);
+    let initial_count = script.cluster.count_copies();
+    let lsn = script.commit_transaction(&format!("{migration_sql}; INSERT INTO items VALUES (1, 1)"));
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    script.cluster.count_copies() - initial_count
+}
+
+#[test]
+#[should_panic(expected = "K19: a change of owner copies the table")]
+fn follow_a_change_of_owner_without_a_copy() {
+    let copy_count = count_migration_copies(&format!("{SCHEMA} CREATE ROLE other"), "ALTER TABLE items OWNER TO other");
+    assert_eq!(copy_count, 0, "K19: a change of owner copies the table");
+}
+
+#[test]
+#[should_panic(expected = "N30: a wider primary key copies a partitioned table")]
+fn follow_a_wider_primary_key_of_a_partitioned_table() {
+    let schema_sql = "CREATE TABLE items (id varchar(10), team_id bigint, PRIMARY KEY (id, team_id))
+            PARTITION BY LIST (team_id);
+        CREATE TABLE rest PARTITION OF items DEFAULT";
+    let copy_count = count_migration_copies(schema_sql, "ALTER TABLE items ALTER id TYPE varchar(80)");
+    assert_eq!(copy_count, 0, "N30: a wider primary key copies a partitioned table");
+}
+
+#[test]
+#[should_panic(expected = "K11: the process list shows the password of up --postgres")]
+fn hide_the_password_in_the_arguments_of_the_supervisor() {
+    let database = Database::start(SCHEMA);
+    let url = format!("postgresql://postgres:test-password@{}/postgres", database.port.get_address());
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.list_nodes()[0]["pid"])).unwrap();
+    let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
+    let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
+    assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
+}

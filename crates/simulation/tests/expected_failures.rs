@@ -1,0 +1,68 @@
+//! Open bugs that delay deliveries, scaled down: slow disks replace millions of rows. Times are simulated.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_log::DiskLimits;
+use livejoin_simulation::{
+    Column, Operation, Query, Simulation, SimulationConfig, Table, View, heal_faults, measure_delays,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The limit for an engine's failover.
+const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(3);
+/// Each engine draws its settings from the seed, and only some of them show a delay at this scale.
+const SEEDS: Range<u64> = 1..49;
+
+/// Inserts `issue_count` issues, and subscribes one tab to the issue counts of each team.
+fn start_simulation(config: SimulationConfig, seed: u64, issue_count: i64) -> Simulation {
+    let team_count = config.team_count;
+    let config = SimulationConfig { tab_count: team_count as usize, engine_count: 2, bursts_per_second: 3.0, ..config };
+    let mut simulation = Simulation::new(config, seed);
+    simulation.wait_until_ready();
+    let create_issue = |id: i64| {
+        Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, id % team_count), (Column::Priority, 1)])
+    };
+    simulation.writers.add_transaction(&mut simulation.history, (1..=issue_count).map(create_issue).collect());
+    simulation.run_for(10 * SECOND);
+    for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+        tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+    }
+    simulation.verify_convergence();
+    simulation
+}
+
+/// Asserts that `apply_trigger` adds at most `DELIVERY_DELAY_MAX` to the slowest delivery.
+#[track_caller]
+fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigger: impl FnOnce(&mut Simulation)) {
+    let initial_delay = measure_delays(&mut simulation, 10 * SECOND).delivery;
+    apply_trigger(&mut simulation);
+    measure_delays(&mut simulation, 10 * SECOND);
+    // A pending delivery counts only once it has arrived.
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    let delay = simulation.tabs.iter().map(|tab| tab.statistics.delay_max).max().unwrap();
+    assert!(delay <= initial_delay + DELIVERY_DELAY_MAX, "{description}: {delay:?}, up from {initial_delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "C5: after the loss of an engine, deliveries wait for the other replica's disk")]
+fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
+    for seed in SEEDS {
+        let config = SimulationConfig {
+            team_count: 16,
+            in_memory_probability: 0.0,
+            history_bytes_max: 2000,
+            ..Default::default()
+        };
+        let simulation = start_simulation(config, seed, 8000);
+        let engines = simulation.cluster.list_nodes(Role::Engine);
+        for host in &simulation.cluster.hosts[engines.clone()] {
+            host.disk
+                .set_limits(Some(DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) }));
+        }
+        let description = "C5: after the loss of an engine, deliveries wait for the other replica's disk";
+        check_added_delay(simulation, description, |simulation| simulation.cluster.crash_process(engines.start, false));
+    }
+}
