@@ -8,7 +8,6 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Keepalive, LinkId};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 
 use super::link_threads::{LinkInput, LinkThreads, Outbox};
@@ -17,7 +16,7 @@ use crate::transport::Authenticator;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
 
-/// A process that uses less CPU time between two samples is waiting.
+/// A thread that uses less CPU time between two samples is waiting.
 const BUSY_CPU_TIME_MIN: Duration = Duration::from_millis(2);
 
 /// The messages continue for this long after a long call, since the node may have to reopen its own links.
@@ -32,6 +31,7 @@ pub(super) struct KeepaliveThread {
 }
 
 impl KeepaliveThread {
+    /// Must be called on the node's thread.
     pub fn start(
         keepalive: Keepalive,
         authenticator: &Authenticator,
@@ -42,15 +42,21 @@ impl KeepaliveThread {
         let (stop_sender, stop_receiver) = channel();
         let metrics = metrics.clone();
         let builder = std::thread::Builder::new().name("keepalive".to_owned());
-        builder.spawn(move || watch_node(sender, &metrics, &stop_receiver))?;
+        let clock = ThreadCpuClock::get_current()?;
+        builder.spawn(move || watch_node(sender, &metrics, clock, &stop_receiver))?;
         Ok(Self { _stop_sender: stop_sender })
     }
 }
 
-fn watch_node(mut sender: KeepaliveSender, metrics: &RuntimeMetrics, stop_receiver: &Receiver<()>) {
-    let mut detector = LongCallDetector::new(Sample::read(metrics));
+fn watch_node(
+    mut sender: KeepaliveSender,
+    metrics: &RuntimeMetrics,
+    clock: ThreadCpuClock,
+    stop_receiver: &Receiver<()>,
+) {
+    let mut detector = LongCallDetector::new(Sample::read(metrics, clock));
     while stop_receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-        if detector.add_sample(Sample::read(metrics)) {
+        if detector.add_sample(Sample::read(metrics, clock)) {
             sender.send_messages();
         } else {
             sender.links.clear();
@@ -58,17 +64,41 @@ fn watch_node(mut sender: KeepaliveSender, metrics: &RuntimeMetrics, stop_receiv
     }
 }
 
+/// Measures the CPU time of one thread, and can be read from any other.
+#[derive(Clone, Copy)]
+struct ThreadCpuClock(libc::clockid_t);
+
+impl ThreadCpuClock {
+    fn get_current() -> std::io::Result<Self> {
+        let mut clock_id = 0;
+        // SAFETY: The calling thread is alive, and `clock_id` is writable.
+        match unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock_id) } {
+            0 => Ok(Self(clock_id)),
+            code => Err(std::io::Error::from_raw_os_error(code)),
+        }
+    }
+
+    /// Returns `None` if the thread has exited.
+    fn read_time(self) -> Option<Duration> {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is writable, and an invalid clock id only causes an error.
+        let code = unsafe { libc::clock_gettime(self.0, &raw mut time) };
+        (code == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Sample {
     time: Instant,
     poll_count: u64,
-    /// Of the whole process, since a call may wait for worker threads.
+    /// Of the node's thread alone, since the others keep serving clients while it is blocked. A writer never waits for
+    /// its worker threads.
     cpu_time: Duration,
 }
 
 impl Sample {
-    fn read(metrics: &RuntimeMetrics) -> Self {
-        let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    fn read(metrics: &RuntimeMetrics, clock: ThreadCpuClock) -> Self {
+        let cpu_time = clock.read_time().unwrap_or_default();
         Self { time: Instant::now(), poll_count: metrics.polls.get(), cpu_time }
     }
 }
@@ -123,6 +153,8 @@ impl KeepaliveSender {
 
 #[cfg(test)]
 mod tests {
+    use rustix::time::{ClockId, clock_gettime};
+
     use super::*;
 
     /// Returns the time of the last keepalive, if each sample adds `poll_count` and `cpu_time`.
@@ -137,6 +169,23 @@ mod tests {
             detector.add_sample(sample).then(|| sample.time - start)
         };
         (0..2000).filter_map(add_sample).max()
+    }
+
+    #[test]
+    fn sample_only_the_cpu_time_of_the_node_thread() {
+        const WORK_DURATION: Duration = Duration::from_millis(200);
+        let consume_cpu_time = || {
+            let read_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+            let end_time = read_time() + WORK_DURATION;
+            while read_time() < end_time {}
+        };
+        let clock = ThreadCpuClock::get_current().unwrap();
+        let read_time = || std::thread::spawn(move || clock.read_time().unwrap()).join().unwrap();
+        let start_time = read_time();
+        std::thread::spawn(consume_cpu_time).join().unwrap();
+        assert!(read_time() < start_time + WORK_DURATION);
+        consume_cpu_time();
+        assert!(read_time() >= start_time + WORK_DURATION);
     }
 
     #[test]
