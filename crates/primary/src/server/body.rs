@@ -1,7 +1,8 @@
 //! Reads the bodies of HTTP requests within the primary's capacity.
 //!
-//! A sender may stop at any point. So a short body reserves nothing until it is complete, unfinished ones hold only a part
-//! of the capacity, and a body that makes no progress is abandoned.
+//! A sender may stop at any point. So a short body reserves nothing until it is complete, a longer one reserves buffer
+//! space as it arrives, and a body that makes no progress is abandoned. Only a large body, or one that finds the buffer
+//! space exhausted, reserves its whole size, from a part of the capacity.
 
 use std::time::Duration;
 
@@ -26,12 +27,22 @@ pub(super) async fn read_body(capacity: &Capacity, body: Body) -> Result<(Bytes,
     let declared_bytes = body.size_hint().exact().map(|byte_count| byte_count as usize);
     let mut upload = Upload { chunks: body.into_data_stream(), bytes: Vec::new() };
     upload.check_size(declared_bytes.unwrap_or(0)).await?;
-    if upload.read_up_to(UNRESERVED_BYTES_MAX).await? {
-        let permit = capacity.reserve_bytes(upload.bytes.len()).await;
-        return Ok((upload.bytes.into(), permit));
-    }
     let mut reserved_bytes = declared_bytes.unwrap_or(SMALL_REQUEST_BYTES_MAX);
-    let mut reservation = capacity.reserve_upload(reserved_bytes).await;
+    let mut buffer_permits = Vec::new();
+    let mut reservation = loop {
+        let buffer_bytes = (buffer_permits.len() + 1) * UNRESERVED_BYTES_MAX;
+        if upload.read_up_to(buffer_bytes).await? {
+            let permit = capacity.reserve_bytes(upload.bytes.len()).await;
+            return Ok((upload.bytes.into(), permit));
+        }
+        let can_grow = buffer_bytes.max(reserved_bytes) <= SMALL_REQUEST_BYTES_MAX;
+        tokio::select! {
+            biased;
+            permit = capacity.reserve_buffer(UNRESERVED_BYTES_MAX), if can_grow => buffer_permits.push(permit),
+            reservation = capacity.reserve_upload(reserved_bytes) => break reservation,
+        }
+    };
+    drop(buffer_permits);
     upload.bytes.reserve_exact(declared_bytes.unwrap_or(0).saturating_sub(upload.bytes.len()));
     while !upload.read_up_to(reserved_bytes).await? {
         upload.check_size(upload.bytes.len()).await?;
@@ -70,5 +81,39 @@ impl Upload {
             _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures_util::{FutureExt, stream};
+    use tokio::task::unconstrained;
+
+    use super::*;
+
+    /// Returns whether a complete body is read at once while `upload_count` uploads stall after `byte_count` bytes.
+    fn is_complete_body_admitted(upload_count: usize, byte_count: usize) -> bool {
+        let (capacity, chunk) = (Capacity::new(), Bytes::from(vec![0; byte_count]));
+        let start_upload = |_| {
+            let chunks = stream::iter([Ok::<_, Infallible>(chunk.clone())]).chain(stream::pending());
+            let mut upload = Box::pin(unconstrained(read_body(&capacity, Body::from_stream(chunks))));
+            assert!(upload.as_mut().now_or_never().is_none());
+            upload
+        };
+        let _uploads: Vec<_> = (0..upload_count).map(start_upload).collect();
+        let result = unconstrained(read_body(&capacity, Body::from(chunk.clone()))).now_or_never();
+        result.is_some_and(|result| result.unwrap().0 == chunk)
+    }
+
+    #[tokio::test]
+    async fn read_a_long_body_beside_stalled_uploads() {
+        assert!(is_complete_body_admitted(200, 300_000));
+    }
+
+    #[tokio::test]
+    async fn reserve_the_whole_size_once_the_buffer_space_is_exhausted() {
+        assert!(is_complete_body_admitted(10, 15 << 20));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::REQUEST_BYTES_MAX;
 
@@ -14,6 +14,8 @@ pub(super) const SMALL_REQUEST_BYTES_MAX: usize = 16 << 20;
 const SMALL_PENDING_BYTES_MAX: usize = 256 << 20;
 /// The part of `SMALL_PENDING_BYTES_MAX` that incomplete bodies may hold.
 const SMALL_UPLOAD_BYTES_MAX: usize = 192 << 20;
+/// What incomplete bodies may buffer in total before they reserve their whole size.
+const BUFFERED_BYTES_MAX: usize = 128 << 20;
 const LARGE_PENDING_BYTES_MAX: usize = REQUEST_BYTES_MAX + REQUEST_OVERHEAD_BYTES;
 
 /// What a request is charged besides its JSON.
@@ -26,6 +28,7 @@ pub(super) struct UploadReservation {
 }
 
 pub(super) struct Capacity {
+    buffers: Semaphore,
     small_uploads: Arc<Semaphore>,
     small_requests: Arc<Semaphore>,
     large_requests: Arc<Semaphore>,
@@ -34,6 +37,7 @@ pub(super) struct Capacity {
 impl Capacity {
     pub fn new() -> Self {
         Self {
+            buffers: Semaphore::new(BUFFERED_BYTES_MAX),
             small_uploads: Arc::new(Semaphore::new(SMALL_UPLOAD_BYTES_MAX)),
             small_requests: Arc::new(Semaphore::new(SMALL_PENDING_BYTES_MAX)),
             large_requests: Arc::new(Semaphore::new(LARGE_PENDING_BYTES_MAX)),
@@ -45,6 +49,12 @@ impl Capacity {
         let semaphore = if byte_count <= SMALL_REQUEST_BYTES_MAX { &self.small_requests } else { &self.large_requests };
         let permit_count = byte_count.min(REQUEST_BYTES_MAX) + REQUEST_OVERHEAD_BYTES;
         semaphore.clone().acquire_many_owned(permit_count as u32).await.expect("the semaphore is never closed")
+    }
+
+    /// Waits until an incomplete body may buffer another `byte_count` bytes. Holders of these permits can wait for each
+    /// other forever, so the caller must wait for `reserve_upload` at the same time.
+    pub async fn reserve_buffer(&self, byte_count: usize) -> SemaphorePermit<'_> {
+        self.buffers.acquire_many(byte_count as u32).await.expect("the semaphore is never closed")
     }
 
     /// As `reserve_bytes`, for a body that has yet to arrive.
