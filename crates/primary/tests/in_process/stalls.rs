@@ -35,6 +35,23 @@ fn hand_over_from_a_primary_that_reaches_only_the_leader() {
 }
 
 #[test]
+fn step_down_as_quickly_after_a_release_that_no_standby_used() {
+    let mut cluster = Cluster::start(1);
+    let standby_index = 1 - cluster.wait_for_active();
+    cluster.is_primary_paused[standby_index] = true;
+    let leader_index = cluster.find_leader().unwrap();
+    let followers = (0..SERVER_COUNT).filter(|index| *index != leader_index);
+    cluster.network.block_directions(followers.map(|index| (SERVER_COUNT + 1 - standby_index, index)));
+    for _ in 0..3 {
+        let primary_index = cluster.wait_for_active();
+        let request = create_commit(&json!({"operations": create_large_operations()[..14]}), Precondition::default());
+        cluster.submit_request(primary_index, request);
+        let elapsed = cluster.wait_until(|cluster| cluster.find_active().is_none());
+        assert!(elapsed < Duration::from_secs(6), "{elapsed:?}");
+    }
+}
+
+#[test]
 fn append_an_empty_record_so_that_the_log_frees_the_parts_of_an_abandoned_one() {
     let mut cluster = Cluster::start(4);
     let (primary_index, _) = start_commit_without_followers(&mut cluster);

@@ -12,8 +12,8 @@ use super::servers::Server;
 
 const BLOCKAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Multiplies the timeout after each release that let no writer commit, since every attempt leaves its parts in the log
-/// servers' memory.
+/// Multiplies the timeout after each release that let no writer commit, while only one server is unreachable. The writer
+/// then reaches a quorum of every shard, so its record may merely be slow.
 const BACKOFF_FACTOR: u32 = 4;
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(super) struct BlockageDetector {
     blocked_since: Option<Instant>,
     /// The index of the newest committed record.
     head_index: u64,
-    /// The releases since that record was committed.
+    /// The releases with one unreachable server since that record was committed.
     release_count: u32,
 }
 
@@ -51,9 +51,11 @@ impl BlockageDetector {
             self.blocked_since = None;
             return false;
         }
-        let timeout = BLOCKAGE_TIMEOUT * BACKOFF_FACTOR.saturating_pow(self.release_count);
-        let is_due = now >= *self.blocked_since.get_or_insert(now) + timeout && !servers.iter().all(is_reachable);
-        self.release_count += u32::from(is_due);
+        let unreachable_count = servers.iter().filter(|server| !is_reachable(server)).count();
+        let backoff_count = if unreachable_count > 1 { 0 } else { self.release_count };
+        let timeout = BLOCKAGE_TIMEOUT * BACKOFF_FACTOR.saturating_pow(backoff_count);
+        let is_due = now >= *self.blocked_since.get_or_insert(now) + timeout && unreachable_count > 0;
+        self.release_count += u32::from(is_due && unreachable_count == 1);
         is_due
     }
 }
