@@ -67,6 +67,8 @@ pub(crate) struct Services {
     /// Of the context that `catalog` is from.
     pub log_tag: u32,
     pub timelines: TimelineHistory,
+    /// A copy of `LogSuccession::lost_timelines`.
+    pub lost_timelines: BTreeSet<u32>,
     /// The messages for the connection that is being served.
     pub output: MessageBuffer,
     /// When to wake connections whose next update is postponed.

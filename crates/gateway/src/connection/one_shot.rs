@@ -49,7 +49,9 @@ impl Connection {
 impl Services {
     /// Returns whether results above `version` may lack its commit.
     pub(super) fn is_commit_lost(&self, version: Version) -> bool {
-        self.upstream.is_discarded(version) || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
+        self.upstream.is_discarded(version)
+            || self.lost_timelines.contains(&version.timeline)
+            || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
     }
 
     pub(super) fn check_not_discarded(&self, minimum_version: Version) -> Result<(), ClientError> {

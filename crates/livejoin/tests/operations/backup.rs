@@ -232,6 +232,48 @@ fn fork_a_restored_log_above_the_timeline_that_a_gateway_has_served() {
     });
 }
 
+/// Returns the cluster, and the version of a lost commit whose timeline number the restore has reused.
+async fn restore_onto_used_timeline() -> (Cluster, Version) {
+    let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+    let surviving_version = commit_note(&cluster, 1).await;
+    cluster.run_command("backup --output=backup").await.unwrap();
+    commit_note(&cluster, 2).await;
+    cluster.run_command("rewind --position=2").await.unwrap();
+    let lost_version = commit_note(&cluster, 3).await;
+    assert_eq!(query_at_version(&cluster, lost_version).await, 200);
+    cluster.stop_node("primary-0", Signal::KILL).await;
+    cluster.replace_log().await;
+    cluster.run_command("restore --input=backup --timeline=2").await.unwrap();
+    cluster.start_nodes(&["primary-0"]).await;
+    let has_forked = async || cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"] == 3;
+    wait_until("the gateway serves the restored log", has_forked).await;
+    assert_eq!(query_at_version(&cluster, surviving_version).await, 200);
+    (cluster, lost_version)
+}
+
+#[test]
+fn refuse_a_lost_commit_whose_timeline_number_a_restore_reuses() {
+    run_test(async {
+        let (cluster, lost_version) = restore_onto_used_timeline().await;
+        assert_eq!(query_at_version(&cluster, lost_version).await, 409);
+    });
+}
+
+#[test]
+#[should_panic(expected = "N72: a restarted gateway confirms a lost commit")]
+fn refuse_a_lost_commit_of_a_reused_timeline_after_a_gateway_restart() {
+    run_test(async {
+        let (mut cluster, lost_version) = restore_onto_used_timeline().await;
+        cluster.stop_node("gateway-0", Signal::KILL).await;
+        cluster.start_nodes(&["gateway-0"]).await;
+        assert_ne!(
+            query_at_version(&cluster, lost_version).await,
+            200,
+            "N72: a restarted gateway confirms a lost commit"
+        );
+    });
+}
+
 #[test]
 fn keep_a_gateway_from_returning_to_a_lost_log() {
     run_test(async {
