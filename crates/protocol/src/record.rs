@@ -24,6 +24,8 @@ pub struct LogIdentity {
     pub log_id: LogId,
     /// The addresses that the server was started with.
     pub servers: Vec<Address>,
+    /// The timeline of the head, or `None` while the log has no application. Readers are sent each change.
+    pub timeline: Option<u32>,
 }
 
 /// Returns whether enough of a node's `server_count` log servers report one log for the node to switch to it. A single

@@ -133,7 +133,15 @@ impl Servers {
     }
 
     /// Switches to a corroborated log that has a quorum, unless the current one has a quorum and as many servers.
-    fn choose_log(&mut self) {
+    ///
+    /// A log of one server cannot be corroborated. It is taken for a restore, and not for a server that was started with a
+    /// wrong list, if it has an application and a timeline above `current_timeline`.
+    pub fn choose_log(&mut self, current_timeline: Option<u32>) {
+        let is_restored = |log_id: LogId| {
+            let mut identities = self.servers.iter().filter_map(|server| server.identity.as_ref());
+            current_timeline.is_some()
+                && identities.any(|it| it.log_id == log_id && it.servers.len() == 1 && it.timeline > current_timeline)
+        };
         let count_servers = |log_id: Option<LogId>| {
             let servers = self.servers.iter().filter(|server| server.has_log(log_id));
             let has_quorum = servers.clone().any(|server| server.report.is_some_and(|report| report.is_in_contact));
@@ -141,7 +149,8 @@ impl Servers {
         };
         let is_successor = |log_id: &LogId| {
             let count = count_servers(Some(*log_id));
-            is_log_corroborated(count, self.servers.len()) && count > count_servers(self.log_id)
+            (is_log_corroborated(count, self.servers.len()) || is_restored(*log_id))
+                && count > count_servers(self.log_id)
         };
         let log_ids = self.servers.iter().filter_map(|server| Some(server.identity.as_ref()?.log_id));
         self.log_id = log_ids.filter(|log_id| Some(*log_id) != self.log_id).find(is_successor).or(self.log_id);
@@ -164,7 +173,6 @@ impl Servers {
     pub fn update_health(&mut self, environment: &mut dyn Environment, prefers_throughput: bool) {
         let lag_timeout = if prefers_throughput { THROUGHPUT_LAG_TIMEOUT } else { LAG_TIMEOUT };
         let now = environment.get_time();
-        self.choose_log();
         let log_servers = self.servers.iter().filter(|server| server.has_log(self.log_id));
         let reports = log_servers.filter_map(|server| server.report.filter(|report| report.is_in_contact));
         let newest_index = reports.map(|report| report.applied_index).max().unwrap_or(0);

@@ -106,7 +106,16 @@ impl ReplicatedState {
 
     /// Returns `None` until the log has been created.
     pub fn build_log_identity(&self, topology: &LogTopology) -> Option<LogIdentity> {
-        Some(LogIdentity { log_id: self.log_id?, servers: topology.servers.clone() })
+        Some(LogIdentity {
+            log_id: self.log_id?,
+            servers: topology.servers.clone(),
+            timeline: self.get_served_timeline(),
+        })
+    }
+
+    /// Returns `LogIdentity::timeline`.
+    pub fn get_served_timeline(&self) -> Option<u32> {
+        self.application.is_some().then_some(self.head.version.timeline)
     }
 
     /// Returns `None` until the log has been created.

@@ -71,6 +71,8 @@ struct Reader {
     /// Whether the feed has been sent `ReaderResponse::ProgressPaced`.
     is_pacing_announced: bool,
     is_identity_sent: bool,
+    /// As in the newest identity that was sent.
+    announced_timeline: Option<u32>,
 }
 
 enum BatchNeed {
@@ -125,6 +127,7 @@ impl Feeds {
                 awaited_version: None,
                 is_pacing_announced: false,
                 is_identity_sent: false,
+                announced_timeline: None,
             })
         })
     }
@@ -318,10 +321,11 @@ impl Reader {
     }
 
     fn announce_identity(&mut self, environment: &mut dyn Environment, replica: &Replica) {
-        if !self.is_identity_sent
+        if (!self.is_identity_sent || self.announced_timeline != replica.get_state().get_served_timeline())
             && let Some(identity) = replica.get_state().build_log_identity(&replica.config.topology)
         {
             self.is_identity_sent = true;
+            self.announced_timeline = identity.timeline;
             environment.send_message(self.link, ReaderResponse::Identity(identity).into());
         }
     }

@@ -29,6 +29,21 @@ fn ignore_a_single_server_that_holds_another_log() {
 }
 
 #[test]
+fn follow_a_single_server_once_its_log_has_a_higher_timeline() {
+    let mut cluster = Cluster::start(1);
+    let active_index = cluster.wait_for_active();
+    cluster.config.log_servers.truncate(1);
+    cluster.replace_server(0);
+    cluster.is_server_paused = [false, true, true];
+    cluster.restart_primary(active_index);
+    cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    cluster.run_for(Duration::from_secs(3));
+    cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
+    cluster.is_primary_paused[active_index] = true;
+    assert_eq!(cluster.commit_operations(&[create_insert(2, 1)]), Ok(Version::new(2, 1)));
+}
+
+#[test]
 fn fence_a_primary_whose_epoch_number_recurs_in_a_new_log() {
     let mut cluster = Cluster::start(1);
     (1..=2).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
