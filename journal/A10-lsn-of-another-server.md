@@ -17,3 +17,5 @@ and for a durable commit. PostgreSQL's timeline was rejected as the identifier, 
 LSN, and now sends `server_start`.
 
 **Cost.** Requests without `server_start` share up to 20 new connections per second, and can get `rewound` for a durable commit after a failover.
+
+**Expected failure** for what remains: `report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound`.

@@ -13,3 +13,5 @@ requests a fork above it. The gateway does not serve that log before the fork. A
 **Test.** `backup::fork_a_restored_log_above_the_timeline_that_a_gateway_has_served` among the operations tests.
 
 **Cost.** Such a log is served only once a primary has appended the fork.
+
+**Expected failure** for what remains: `increase_the_timeline_in_a_restore_without_a_running_gateway`.

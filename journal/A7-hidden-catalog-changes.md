@@ -17,3 +17,5 @@ same two checks cancels a new one.
 `copy_after_an_inheritance_child_of_a_session_without_statistics` and `deliver_no_commit_under_the_former_search_path_of_the_role`.
 
 **Cost.** One small scan per catalog check. Creating a preceding schema in a long transaction copies the tables needlessly.
+
+**Expected failure** for what remains: `copy_a_briefly_shadowed_table_if_the_source_has_no_statistics`.

@@ -12,3 +12,5 @@ no mapping is built from a missing expression.
 **Cost and limits.** A catalog read also reads `pg_locks`. A new session still waits if a query reads a generated column of the
 locked table, or if the lock is taken during the catalog query. Storing the expressions in the checkpoint would remove the first
 case; that was not tried.
+
+**Expected failure** for what remains: `reconnect_while_a_table_with_a_read_generated_column_is_locked`.

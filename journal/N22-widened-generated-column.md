@@ -12,3 +12,5 @@ repair the value on PostgreSQL 15.
 **Test.** `wait_while_a_stored_value_differs_from_its_expression`.
 
 **Cost.** The table's queries, or a whole reload, wait for that update. A role without `SELECT` on the generated column gets no check.
+
+**Expected failure** for what remains: `deliver_a_commit_after_a_stored_generated_column_is_widened`.

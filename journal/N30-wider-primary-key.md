@@ -10,3 +10,5 @@ throughout.
 **Test.** `follow_a_wider_primary_key`.
 
 **Cost and limits.** A partitioned table has no such file, and is still copied.
+
+**Expected failure** for what remains: `follow_a_wider_primary_key_of_a_partitioned_table`.

@@ -13,3 +13,5 @@ the catalog. Their queries wait, so none shows a version in between.
 **Cost and limits.** A query that stays invalid fails 5 s later, and the other queries of the changed tables wait as long. The fix
 is partial: a longer gap, a pending deploy or a reconnect of the source still ends the subscriptions. A complete one needs
 gateways to keep a refused subscription suspended.
+
+**Expected failure** for what remains: `keep_a_subscription_if_the_source_restarts_between_drop_and_create`.

@@ -19,3 +19,5 @@ not only by the end of a record.
 **Cost.** One pass through a guard's operators per relevant commit instead of per record, and one more event on the engine's
 link. A revocation can still be missed where a subscription passes several records in one step: offline, in a skip or in a
 failover.
+
+**Expected failure** for what remains: `end_a_subscription_whose_access_was_revoked_and_granted_while_offline`.

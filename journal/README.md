@@ -151,7 +151,7 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | H2 | fixed | [a snapshot of growing rows never ends](H2-unbounded-fetch.md) |
 | H3 | fixed | [the views of a connection displace each other](H3-alternating-fetches.md) |
 | H4 | fixed | [one large commit stops the engines behind slow links](H4-large-commit-on-slow-link.md) |
-| H5 | **partly fixed** | [a large result never crosses a slow link](H5-large-result-on-slow-link.md) |
+| H5 | fixed | [a large result never crosses a slow link](H5-large-result-on-slow-link.md) |
 | H6 | fixed | [a log server never catches up over a slow link](H6-slow-link-blocks-repair.md) |
 | H7 | fixed | [a standby or log server that missed large rows never catches up](H7-oversized-fetch-answer.md) |
 | H8 | fixed | [a few stalled uploads block all commits](H8-stalled-uploads.md) |
@@ -169,12 +169,12 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | H20 | **partly fixed** | [a voter's restart while another was down stopped commits](H20-restart-while-a-voter-is-down.md) |
 | H21 | fixed | [a primary keeps the address of a replaced log server](H21-outdated-log-address.md) |
 | H22 | fixed | [a migration that invalidates one query stops all](H22-invalid-query-stops-all.md) |
-| H23 | fixed | a failing generated expression stops all tenants |
+| H23 | fixed | [a generated expression that fails on one row stops all tenants](H23-generated-expression-error.md) |
 | H24 | **partly fixed** | [a lock on one table stops a reconnecting source](H24-lock-blocks-reconnect.md) |
-| H25 | **open** | [a table is truncated periodically during a reload](../README.md#known-issues) |
+| H25 | fixed | [a periodic `TRUNCATE` starves a reload](H25-truncation-starves-reload.md) |
 | H26 | fixed | [a snapshot deadlocks with a migration](H26-snapshot-deadlock.md) |
 | H27 | fixed | [a source keeps a connection whose backend is gone](H27-lost-backend.md) |
-| H28 | **open** | [PostgreSQL hangs and fails over during a reload](../README.md#known-issues) |
+| H28 | fixed | [a failover during a reload is never followed](H28-failover-during-reload.md) |
 | H29 | fixed | [a resume exceeded the message limit](H29-resume-size.md) |
 | H30 | fixed | [a large result never loaded over a slow link](H30-slow-download.md) |
 | H31 | fixed | [too many queries caused a reconnect loop](H31-request-rate.md) |
@@ -191,8 +191,8 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | O6 | fixed | [read-your-writes waits for an open transaction](O6-sync-beside-open-transaction.md) |
 | O7 | fixed | [status requests suppress the 503 of a commit without a quorum](O7-status-suppresses-timeout.md) |
 | O8 | fixed | [dropped tables, cleared values and repairs keep disk space](O8-unreclaimed-disk-space.md) |
-| O9 | **open** | [a paused source is replaced under load](../README.md#known-issues) |
-| O10 | fixed | a crash after a deploy causes a reload |
+| O9 | fixed | [a takeover under load takes 6.5 s](O9-blocked-walsender.md) |
+| O10 | fixed | [a crash just after a deploy causes a reload](O10-crash-after-deploy.md) |
 | O11 | fixed | [a slow reader's `refresh` is not read](O11-refresh-of-slow-reader.md) |
 | O12 | fixed | [replacing 150 subscriptions left 44 refused](O12-page-change.md) |
 | O13 | fixed | [concurrent waits exceed the request rate](O13-many-waits.md) |
@@ -222,7 +222,7 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | K14 | **partly fixed** | [one lagging view holds its connection](K14-lagging-view.md) |
 | K15 | **open** | [a large rewind, sort or release of a view; many large fetch answers](../README.md#known-issues) |
 | K16 | **open** | [many engines join at once](../README.md#known-issues) |
-| K17 | **open** | [a source is paused (from reading the code)](../README.md#known-issues) |
+| K17 | **open** | [a source is paused](../README.md#known-issues) |
 | K18 | **open** | [rows with the same 64-bit id are merged](K18-row-id-collision.md) |
 | K19 | **open** | [a change of owner; `TRUNCATE` or `VACUUM FULL` under `FOR ALL TABLES`](../README.md#known-issues) |
 | F1 | **open** | [any fault, in the history check](../README.md#known-issues) |
@@ -243,15 +243,15 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | N23 | fixed | [a new enum label that is renamed causes no copy](N23-renamed-new-enum-label.md) |
 | N24 | fixed | [an overload that affects one query stops all](N24-overload-stops-all-queries.md) |
 | N25 | **partly fixed** | [an idle transaction with a savepoint stalls a table](N25-idle-savepoint.md) |
-| N26 | **open** | [a table is migrated while a deploy waits for a copy](../README.md#known-issues) |
+| N26 | fixed | [a pending deploy keeps a migrated table waiting](N26-deploy-blocks-other-copy.md) |
 | N27 | **partly fixed** | [the test for overloads waits for a lock](N27-overload-test-waits-for-lock.md) |
-| N28 | **open** | [a deploy reads a further table of a large catalog](../README.md#known-issues) |
+| N28 | fixed | [a deploy fails with "already member of publication"](N28-table-published-twice.md) |
 | N29 | fixed | [a migration in an earlier schema stalls all tables](N29-name-probe.md) |
-| N30 | **open** | [the `varchar` primary key is widened](../README.md#known-issues) |
-| N31 | fixed | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
+| N30 | **partly fixed** | [a wider primary key is copied](N30-wider-primary-key.md) |
+| N31 | **partly fixed** | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
 | N32 | **open** | [a column is dropped that only the replaced queries in `--app` read](../README.md#known-issues) |
 | N33 | fixed | [a collation in an inaccessible schema stops all queries](N33-inaccessible-collation.md) |
-| N34 | **open** | [a migration in two transactions, such as `DROP TABLE` and `CREATE TABLE`](../README.md#known-issues) |
+| N34 | **partly fixed** | [a migration in two transactions ends subscriptions](N34-migration-in-two-transactions.md) |
 | N40 | fixed | [a deploy of another fan-out route hangs every primary](N40-deploy-spins-primaries.md) |
 | N41 | **partly fixed** | [the routed copies of one transaction exceed the log's buffer](N41-copies-exceed-log-buffer.md) |
 | N42 | fixed | [a move of large rows costs the primary its lease](N42-large-rows-lose-lease.md) |
@@ -268,22 +268,22 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | N73 | **open** | [the active primary blocks, for example on a full stderr pipe, while clients retry](../README.md#known-issues) |
 | N74 | **open** | [dozens of chunked uploads stall](../README.md#known-issues) |
 | N75 | **open** | [a standby starts after the primary has been cut off from most log servers for a while](../README.md#known-issues) |
-| N80 | **open** | [a cast precedes the tenant condition below `OR` or `NOT`](../README.md#known-issues) |
+| N80 | **partly fixed** | [a cast below `OR` or `NOT` quoted another tenant's value](N80-nested-condition-error.md) |
 | N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
-| N82 | **open** | [a join on `IN (column, 1, 2)`](../README.md#known-issues) |
-| N83 | **open** | [a parameter is passed to `concat` or `json_build_object`, and cast in `WHERE`](../README.md#known-issues) |
-| N84 | **open** | [a malformed guard annotation, such as a line break after `/* allow:`](../README.md#known-issues) |
-| N85 | **open** | [an aggregate's argument and its `FILTER` cast one parameter differently](../README.md#known-issues) |
-| N90 | **open** | [a table has an expression index on an SQL function with unqualified names](../README.md#known-issues) |
+| N82 | fixed | [a join on an `IN` list lost its index](N82-in-list-join-index.md) |
+| N83 | fixed | [an argument of any type made a parameter text](N83-polymorphic-argument-type.md) |
+| N84 | fixed | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
+| N85 | fixed | [`FILTER` typed a parameter before the aggregate's argument](N85-filter-parameter-type.md) |
+| N90 | fixed | [an expression index prevents every copy](N90-index-function.md) |
 | N91 | **open** | [after a source restarts, a row is updated whose generated column has a TOASTed input](../README.md#known-issues) |
-| N92 | **open** | [table copies use all of the role's connections for over 10 s](../README.md#known-issues) |
-| N93 | **open** | [`/v1/status?lsn=` without `server_start` after a failover, with a lagging tab](../README.md#known-issues) |
-| N94 | **open** | [an upgrade from `76a3214` with a generated `interval(0)` column](../README.md#known-issues) |
+| N92 | fixed | [the source's copies starve its own probe](N92-copies-starve-the-probe.md) |
+| N93 | fixed | [a discarded version confirms a missing write](N93-discarded-version-was-passed.md) |
+| N94 | fixed | [an upgrade keeps A4's wrong values](N94-upgrade-keeps-wrong-intervals.md) |
 | N95 | **open** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
 | N96 | **open** | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
-| N100 | **open** | [a primary keeps running through `--accept-data-loss`](../README.md#known-issues) |
-| N101 | **open** | [the same disk copies are restored twice with `--accept-data-loss`](../README.md#known-issues) |
-| N102 | **open** | [`--accept-data-loss` with more than three log servers](../README.md#known-issues) |
+| N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
+| N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
+| N102 | fixed | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
 | N103 | **open** | [the log's disks fill while the live rows exceed the reserve of 48 MiB](../README.md#known-issues) |
 | N104 | **open** | [one transaction does not fit on the log's disks](../README.md#known-issues) |
 
