@@ -12,3 +12,5 @@ committed.
 
 **Cost and limits.** The table still waits while an older write transaction runs a statement or is prepared, since no view names
 the parent.
+
+**Expected failure** for what remains: `pass_an_idle_savepoint_while_an_older_write_transaction_is_active`.

@@ -11,3 +11,5 @@ cannot run it meanwhile either.
 **Test.** `reconnect_while_a_table_is_locked_in_a_database_with_overloads`.
 
 **Cost and limits.** A session that starts with a pending deploy still waits, to test the new queries.
+
+**Expected failure** for what remains: `start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads`.

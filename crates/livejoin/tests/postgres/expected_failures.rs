@@ -1,18 +1,33 @@
 //! Open bugs of the PostgreSQL source. Each test asserts the correct behavior, and is expected to fail.
 
+use std::time::{Duration, Instant};
+
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal};
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal, write_query};
 use crate::database::{Database, query_flush_lsn, query_integer, query_status_parameters};
-use crate::recorder::{Recorder, wait_for_result_position};
+use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Polls `condition` for at most `STALL_TIMEOUT`.
+fn is_met_before_timeout(mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + STALL_TIMEOUT;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    true
+}
 
 /// Writes `padding_bytes` of WAL before the row. Returns the parameters of `/v1/status` for the commit.
 fn insert_row(database: &Database, id: u32, padding_bytes: usize) -> String {
@@ -110,8 +125,7 @@ fn copy_a_briefly_shadowed_table_if_the_source_has_no_statistics() {
     assert!(is_copied, "A7: a source without track_counts misses a table that briefly shadowed another");
 }
 
-/// Calls `insert_item` while a table with a generated column is locked. Returns whether that row is delivered before
-/// the source waits for the lock.
+/// Calls `insert_item` while a table with a generated column is locked. Returns whether that row is delivered.
 fn is_delivered_beside_lock(insert_item: impl FnOnce(&mut Script)) -> bool {
     let prices_sql = "CREATE TABLE prices (id bigint PRIMARY KEY, gross bigint GENERATED ALWAYS AS (id + 1) STORED)";
     let database = Database::start(&format!("{SCHEMA} {prices_sql}"));
@@ -120,12 +134,18 @@ fn is_delivered_beside_lock(insert_item: impl FnOnce(&mut Script)) -> bool {
     let mut script = Script::attach(database, cluster, QUERY);
     let _holder = OpenTransaction::start(&script.database, "LOCK prices");
     insert_item(&mut script);
-    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE relation = 'prices'::regclass AND NOT granted";
+    wait_for_delivery_or_lock(&mut script, "prices")
+}
+
+/// Returns whether a row is delivered within `STALL_TIMEOUT` of the first wait for a lock on `locked_table`.
+fn wait_for_delivery_or_lock(script: &mut Script, locked_table: &str) -> bool {
+    let waiter_count_sql =
+        format!("SELECT count(*) FROM pg_locks WHERE relation = '{locked_table}'::regclass AND NOT granted");
     let is_delivered = || !script.recorder.get_rows().is_empty();
     script.cluster.wait_until("the row arrives or the source waits for the lock", || {
-        is_delivered() || query_integer(&mut script.client, waiter_count_sql) > 0
+        is_delivered() || query_integer(&mut script.client, &waiter_count_sql) > 0
     });
-    is_delivered()
+    is_met_before_timeout(is_delivered)
 }
 
 #[test]
@@ -219,4 +239,67 @@ fn hide_the_password_in_the_arguments_of_the_supervisor() {
     let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
     let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
     assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
+}
+
+#[test]
+#[should_panic(expected = "N27: a source that starts with a pending deploy waits for a locked table")]
+fn start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads() {
+    let notes_sql = "CREATE TABLE notes (id bigint PRIMARY KEY, name varchar);
+        CREATE FUNCTION reverse(varchar) RETURNS text RETURN ''";
+    let database = Database::start(&format!("{SCHEMA} {notes_sql}"));
+    let queries_sql = format!("{QUERY};\n-- name: notes\nSELECT md5(name) FROM notes");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, QUERY);
+    let _holder = OpenTransaction::start(&script.database, "LOCK notes");
+    let source = script.cluster.wait_for_source("streaming");
+    script.cluster.pause_node(&source);
+    write_query(&script.cluster.get_path(""), &format!("{queries_sql} WHERE id > 0"));
+    send_signal(&source, Signal::KILL);
+    script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    let is_delivered = wait_for_delivery_or_lock(&mut script, "notes");
+    assert!(is_delivered, "N27: a source that starts with a pending deploy waits for a locked table");
+}
+
+/// A slow machine can only add timeouts, so it cannot make this test pass unexpectedly.
+#[test]
+#[should_panic(expected = "N25: a table waits for an idle savepoint while an older writer is active")]
+fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
+    let mut script = Script::start(SCHEMA, QUERY, &[]);
+    let lock_holder = OpenTransaction::start(&script.database, "SELECT pg_advisory_xact_lock(1)");
+    let mut older_client = script.database.server.connect();
+    let older_thread = std::thread::spawn(move || {
+        older_client.batch_execute("SELECT txid_current(); SELECT pg_advisory_xact_lock(1)")
+    });
+    script.cluster.wait_until("the older transaction waits for the lock", || {
+        query_integer(&mut script.client, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+            > 0
+    });
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let _holder =
+        OpenTransaction::start(&script.database, "SAVEPOINT step; GRANT SELECT ON items TO PUBLIC; RELEASE step");
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+    let is_delivered =
+        is_met_before_timeout(|| query_result_version(&script.cluster).is_some_and(|version| version.position >= lsn));
+    lock_holder.commit();
+    older_thread.join().unwrap().unwrap();
+    wait_for_result_position(&script.cluster, lsn);
+    assert!(is_delivered, "N25: a table waits for an idle savepoint while an older writer is active");
+}
+
+/// PostgreSQL waits for the source without `wal_sender_timeout`, so a slow machine cannot make this test pass.
+#[test]
+#[should_panic(expected = "K17: a paused source delays the fast shutdown of PostgreSQL")]
+fn shut_down_postgres_while_the_source_is_paused() {
+    let mut script = Script::start(&format!("{SCHEMA} ALTER ROLE postgres SET wal_sender_timeout = 0"), QUERY, &[]);
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let source = script.cluster.wait_for_source("streaming");
+    script.cluster.pause_node(&source);
+    script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+    let count_shutdowns = || script.database.server.read_log().matches("database system is shut down").count();
+    let initial_count = count_shutdowns();
+    script.database.server.run_program("pg_ctl", &["stop", "--mode=fast", "--no-wait"]);
+    let is_shut_down = is_met_before_timeout(|| count_shutdowns() > initial_count);
+    send_signal(&source, Signal::KILL);
+    script.cluster.wait_until("PostgreSQL shuts down without the source", || count_shutdowns() > initial_count);
+    assert!(is_shut_down, "K17: a paused source delays the fast shutdown of PostgreSQL");
 }
