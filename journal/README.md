@@ -90,7 +90,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 
 ## Bugs
 
-Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](../README.md#known-issues) describes what is open.
+A bug's file has its symptom, cause, fix, test and cost. [Known issues](../README.md#known-issues) describes what is open.
 
 | ID | State | Bug |
 | --- | --- | --- |
@@ -263,16 +263,16 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | N62 | documented cost | [an outdated guard withholds unguarded queries](N62-outdated-guard-withholds-queries.md) |
 | N63 | fixed | [obsolete sync requests withheld every subscribe](N63-obsolete-syncs.md) |
 | N70 | fixed | [primaries served an empty database after a restore that could not open its file](N70-restore-of-unreadable-header.md) |
-| N71 | **open** | [a restore from three log servers to one](../README.md#known-issues) |
-| N72 | **open** | [`restore --timeline` names a timeline of the lost log](../README.md#known-issues) |
-| N73 | **open** | [the active primary blocks, for example on a full stderr pipe, while clients retry](../README.md#known-issues) |
-| N74 | **open** | [dozens of chunked uploads stall](../README.md#known-issues) |
-| N75 | **open** | [a standby starts after the primary has been cut off from most log servers for a while](../README.md#known-issues) |
+| N71 | **partly fixed** | [running engines ignore a log that was restored to one server](N71-restore-to-one-server.md) |
+| N72 | **partly fixed** | [a restore onto a used timeline number confirms a lost commit](N72-reused-timeline.md) |
+| N73 | fixed | [a blocked primary keeps its lease while clients retry](N73-blocked-primary-keeps-lease.md) |
+| N74 | **partly fixed** | [stalled uploads delay complete requests above 256 KiB](N74-stalled-uploads-delay-long-bodies.md) |
+| N75 | fixed | [the backoff of a blocked primary delays a healthy standby](N75-backoff-delays-takeover.md) |
 | N80 | **partly fixed** | [a cast below `OR` or `NOT` quoted another tenant's value](N80-nested-condition-error.md) |
 | N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
 | N82 | fixed | [a join on an `IN` list lost its index](N82-in-list-join-index.md) |
 | N83 | fixed | [an argument of any type made a parameter text](N83-polymorphic-argument-type.md) |
-| N84 | fixed | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
+| N84 | **partly fixed** | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
 | N85 | fixed | [`FILTER` typed a parameter before the aggregate's argument](N85-filter-parameter-type.md) |
 | N90 | fixed | [an expression index prevents every copy](N90-index-function.md) |
 | N91 | **open** | [after a source restarts, a row is updated whose generated column has a TOASTed input](../README.md#known-issues) |
@@ -282,10 +282,13 @@ Each bug has its trigger, cause, fix, test and cost in its file. [Known issues](
 | N95 | **open** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
 | N96 | **open** | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
-| N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
-| N102 | fixed | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
+| N101 | **partly fixed** | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
+| N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
 | N103 | **open** | [the log's disks fill while the live rows exceed the reserve of 48 MiB](../README.md#known-issues) |
 | N104 | **open** | [one transaction does not fit on the log's disks](../README.md#known-issues) |
+| N120 | **open** | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
+| N121 | **open** | [a shared count below a `LIMIT` makes a bulk insert quadratic](N121-shared-count-below-limit.md) |
+| N122 | **open** | [a resume across a routing's completion is reset](N122-resume-across-a-routing.md) |
 
 ### Without a number
 
