@@ -68,8 +68,7 @@ impl Project {
     fn wait_until(&self, description: &str, mut condition: impl FnMut() -> bool) {
         let deadline = Instant::now() + Duration::from_secs(60);
         while !condition() {
-            let read_log = || fs::read_to_string(self.get_path().join("up.log")).unwrap();
-            assert!(Instant::now() < deadline, "timed out waiting until {description}\n{}", read_log());
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
             std::thread::sleep(Duration::from_millis(20));
         }
     }
@@ -91,6 +90,14 @@ impl Project {
                     .json(&json!({"operations": [operation]}))
             })
         });
+    }
+}
+
+impl Drop for Project {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("{}", fs::read_to_string(self.get_path().join("up.log")).unwrap_or_default());
+        }
     }
 }
 
