@@ -269,6 +269,9 @@ impl LogServer {
             return Ok(false);
         }
         replica.admission.update_estimates(replica.storage.get_available_bytes(), &replica.peers, &replica.config);
+        if replica.consensus.needs_confirmation() {
+            self.recovery.get_or_insert_default();
+        }
         if is_tick {
             self.handle_tick(environment);
         }
@@ -276,7 +279,9 @@ impl LogServer {
             && recovery.poll(environment, &mut self.replica)?
         {
             tracing::info!(last_entry = ?self.replica.get_log().get_last_id(), "caught up with the other log servers");
-            self.replica.consensus.start(&self.replica.config);
+            if !self.replica.consensus.is_started() {
+                self.replica.consensus.start(&self.replica.config);
+            }
             self.recovery = None;
         }
         self.writers.acknowledge_parts(environment, &self.replica);

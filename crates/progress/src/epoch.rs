@@ -41,6 +41,11 @@ impl EpochHistory {
         }
     }
 
+    /// Returns whether an epoch after `writer_epoch` starts below `version`, which was the head during `writer_epoch`.
+    pub fn is_head_lost(&self, writer_epoch: u64, version: Version) -> bool {
+        self.0.iter().any(|start| start.writer_epoch > writer_epoch && start.previous_version < version)
+    }
+
     pub fn get_newest_id(&self) -> Option<u64> {
         self.0.last().map(|start| start.epoch_id)
     }

@@ -19,3 +19,8 @@ pub fn compute_lost_timeline(timeline: u32, unix_time_us: u64) -> u32 {
 pub fn compute_lost_counter_max(lost_timeline: u32) -> u64 {
     u64::from(lost_timeline) << COUNTER_BITS_PER_TIMELINE
 }
+
+/// Returns whether a loss may have been accepted between the two terms.
+pub fn has_skipped_terms(previous_term: u64, term: u64) -> bool {
+    term >> COUNTER_BITS_PER_TIMELINE > previous_term >> COUNTER_BITS_PER_TIMELINE
+}

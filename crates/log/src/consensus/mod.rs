@@ -27,6 +27,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 pub use accepted_loss::compute_lost_counter_max;
+use accepted_loss::has_skipped_terms;
 use acknowledgements::AcknowledgementFilter;
 pub use clean_stop::CleanStop;
 use confirmations::raise_read_indexes;
@@ -83,6 +84,8 @@ pub struct Consensus {
     acknowledgement_filter: AcknowledgementFilter,
     follower_commit: FollowerCommit,
     followers: Followers,
+    /// On a learner: the term of the leader that has confirmed its applied entries. Absent after an accepted loss.
+    confirmed_term: Option<u64>,
 }
 
 struct UnpersistedReady {
@@ -155,6 +158,7 @@ impl Consensus {
             acknowledgement_filter: AcknowledgementFilter::new(config.is_voter()),
             follower_commit: FollowerCommit::new(config),
             followers: Followers::default(),
+            confirmed_term: None,
         }
     }
 
@@ -168,6 +172,11 @@ impl Consensus {
 
     pub fn is_started(&self) -> bool {
         self.is_started
+    }
+
+    /// Returns whether this learner ignores Raft messages until `Recovery` has checked its applied entries again.
+    pub fn needs_confirmation(&self) -> bool {
+        self.node.raft.id > self.voter_count as u64 && self.confirmed_term.is_none()
     }
 
     pub fn get_log(&self) -> &RecordLog {
@@ -301,6 +310,10 @@ impl Consensus {
         let Ok(mut message) = Message::parse_from_carllerche_bytes(payload) else { return };
         let term = message.term;
         if !self.is_started || message.from != get_node_id(sender_index) {
+            return;
+        }
+        self.confirmed_term.take_if(|confirmed_term| has_skipped_terms(*confirmed_term, term));
+        if self.needs_confirmation() {
             return;
         }
         if !accepts_parts && let Some(index) = message.entries.iter().position(|entry| has_inline_parts(&entry.data)) {

@@ -18,7 +18,8 @@
 //!
 //! After a `CleanStop`, the reports of one peer can suffice.
 //!
-//! A learner acknowledges nothing that counts. It only checks its applied entries against the leader.
+//! A learner acknowledges nothing that counts. It only checks its applied entries against the leader, and does so again if
+//! the voters accept a loss while it runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -27,7 +28,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport, VoterProcess};
 
 use super::accepted_loss::{ACCEPTED_LOSS_DELAY, compute_lost_counter_max, compute_lost_timeline};
-use super::snapshot::{decode_snapshot, encode_snapshot};
+use super::snapshot::{decode_snapshot, encode_snapshot, is_head_lost};
 use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
 use crate::replica::Replica;
 use crate::storage::{Event, Sequence, Storage};
@@ -57,7 +58,6 @@ pub struct Recovery {
     sequence: Sequence,
     clean_stop: Option<CleanStop>,
     loss_accepted_at: Option<Instant>,
-    is_confirmed_by_leader: bool,
     /// Why the server cannot proceed without an operator.
     conflict: Option<String>,
 }
@@ -155,7 +155,12 @@ impl Recovery {
                 self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}{remedy}"));
             }
             CatchUp::Mismatch { .. } => self.cursor = Some(applied_id),
-            _ if !is_voter => self.is_confirmed_by_leader = report.is_leader,
+            CatchUp::Snapshot(bytes) if !is_voter && is_head_lost(log.get_state(), &bytes) => {
+                self.report_conflict(format!(
+                    "server {server_index} lacks this server's newest record{NON_VOTER_REMEDY}"
+                ));
+            }
+            _ if !is_voter => replica.consensus.confirmed_term = report.is_leader.then_some(report.term),
             _ if report.last_entry <= log.get_last_id() => {}
             CatchUp::Entries { after, mut entries } => {
                 let ids = (after.index + 1..).zip(&entries).map(|(index, entry)| EntryId { term: entry.term, index });
@@ -186,11 +191,11 @@ impl Recovery {
         if !replica.config.is_voter() {
             let leaders = self.reports.iter().filter(|(_, report)| report.is_leader);
             let leader_index = leaders.max_by_key(|(_, report)| report.term).map(|(index, _)| *index);
-            if let Some(server_index) = leader_index.filter(|_| !self.is_confirmed_by_leader) {
+            if let Some(server_index) = leader_index.filter(|_| replica.consensus.needs_confirmation()) {
                 self.reports.remove(&server_index);
                 self.request_entries(environment, replica, server_index, replica.get_log().get_applied_id());
             }
-            return Ok(self.is_confirmed_by_leader && prepare_directory(replica));
+            return Ok(!replica.consensus.needs_confirmation() && prepare_directory(replica));
         }
         let has_all_reports = self.process.is_some() || self.list_awaited_voters(&replica.config).next().is_none();
         if !(has_all_reports

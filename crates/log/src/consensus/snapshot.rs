@@ -5,7 +5,7 @@
 
 use livejoin_protocol::replication::EntryId;
 
-use super::{RecordLog, StateSnapshot};
+use super::{RecordLog, ReplicatedState, StateSnapshot};
 use crate::storage::{Event, encode_value};
 
 pub fn encode_snapshot(log: &RecordLog) -> Vec<u8> {
@@ -17,4 +17,12 @@ pub fn decode_snapshot(bytes: &[u8]) -> Option<(EntryId, Vec<Event>)> {
     let (snapshot, epochs, needed_entries): (Box<StateSnapshot>, _, _) = postcard::from_bytes(bytes).ok()?;
     let applied_id = snapshot.applied_id;
     Some((applied_id, vec![Event::Snapshot(snapshot), Event::Epochs(epochs), Event::SkippedEntries(needed_entries)]))
+}
+
+/// Returns whether the history of the snapshot in `bytes` is known to lack the newest record of `state`.
+pub fn is_head_lost(state: &ReplicatedState, bytes: &[u8]) -> bool {
+    let mut events = decode_snapshot(bytes).into_iter().flat_map(|(_, events)| events);
+    events.any(
+        |event| matches!(event, Event::Epochs(epochs) if epochs.is_head_lost(state.writer_epoch, state.head.version)),
+    )
 }

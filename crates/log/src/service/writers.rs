@@ -441,7 +441,10 @@ impl Writers {
 
     pub fn acknowledge_parts(&mut self, environment: &mut dyn Environment, replica: &Replica) {
         self.lease_expires_at.get_or_insert(environment.get_time() + WRITER_LEASE);
-        if !replica.consensus.is_started() || replica.storage.is_flush_behind() {
+        if !replica.consensus.is_started()
+            || replica.consensus.needs_confirmation()
+            || replica.storage.is_flush_behind()
+        {
             return;
         }
         let is_durable =

@@ -4,7 +4,7 @@ use livejoin_log::{FileSystem, MemoryDisk};
 
 use crate::cluster::{Cluster, Files};
 use crate::faults::get_seeds;
-use crate::scenarios::{restart_server, start_loaded_cluster};
+use crate::scenarios::{allow_leader_forks, restart_server, start_loaded_cluster};
 
 /// Returns a cluster with paused readers and writers, and copies of its voters that lack the newest commits.
 fn commit_after_copying_voters(seed: u64, server_count: usize) -> (Cluster, Vec<Files>) {
@@ -19,14 +19,14 @@ fn commit_after_copying_voters(seed: u64, server_count: usize) -> (Cluster, Vec<
     (cluster, copies)
 }
 
-/// Restarts all servers, and returns the status of server 0 once the voters are ready.
+/// Returns the status of server 0 once the voters are ready.
 fn restore_voters(cluster: &mut Cluster, copies: &[Files]) -> serde_json::Value {
-    (0..cluster.hosts.len()).for_each(|index| cluster.crash_server(index));
+    (0..copies.len()).for_each(|index| cluster.crash_server(index));
     for (host, files) in cluster.hosts.iter_mut().zip(copies) {
         host.disk = MemoryDisk::default();
         files.iter().for_each(|(name, bytes)| host.disk.write_file(name, &[bytes]).unwrap());
     }
-    for index in 0..cluster.hosts.len() {
+    for index in 0..copies.len() {
         cluster.hosts[index].config.accepts_data_loss = true;
         cluster.start_server(index).unwrap();
     }
@@ -60,19 +60,62 @@ fn reuse_no_epoch_that_the_lost_records_granted() {
     assert!(status["writer_epoch"].as_i64() > Some(lost_epoch), "epoch {lost_epoch} is lost: {status}");
 }
 
+#[track_caller]
+fn assert_conflict(cluster: &mut Cluster, index: usize) {
+    let status = cluster.list_statuses().remove(index);
+    assert!(status["recovery"]["conflict"].to_string().contains("empty data directory"), "{status}");
+    assert!(!cluster.is_ready(index), "{status}");
+}
+
 #[test]
 fn refuse_non_voters_with_lost_records_until_their_directories_are_empty() {
     let (mut cluster, copies) = commit_after_copying_voters(1, 5);
     let lost_term = cluster.list_statuses()[0]["term"].as_u64();
+    // Server 3 keeps running.
+    cluster.crash_server(4);
+    cluster.start_server(4).unwrap();
     let status = restore_voters(&mut cluster, &copies);
     assert!(status["term"].as_u64() > lost_term, "term {lost_term:?} is lost: {status}");
-    for index in 3..5 {
-        let conflict = cluster.list_statuses()[index]["recovery"]["conflict"].to_string();
-        assert!(conflict.contains("empty data directory"), "{conflict}");
-    }
+    (3..5).for_each(|index| assert_conflict(&mut cluster, index));
     (3..5).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
     cluster.wait_until_ready();
     assert!(cluster.list_statuses().iter().all(|other| other["version"] == status["version"]));
+}
+
+#[test]
+fn keep_running_non_voters_that_have_no_lost_record() {
+    for seed in get_seeds() {
+        let mut cluster = start_loaded_cluster(seed, 5);
+        cluster.verify_convergence();
+        cluster.paused_nodes.extend(5..cluster.get_replacement_node());
+        (0..3).for_each(|index| cluster.crash_server(index));
+        let copies = [0, 1, 2].map(|index| cluster.read_files(index, ""));
+        restore_voters(&mut cluster, &copies);
+        let fork_index = cluster.model.get_head().index as i64 + 1;
+        cluster.run_until(|cluster| cluster.hosts.iter().all(|host| host.metrics.head_index.get() >= fork_index));
+        cluster.wait_until_ready();
+    }
+}
+
+#[test]
+fn refuse_a_non_voter_with_lost_records_after_the_leader_has_trimmed_their_indexes() {
+    let mut cluster = Cluster::start_with_config(1, 4, |config| config.record_bytes_max = 2_000);
+    cluster.verify_convergence();
+    cluster.paused_nodes.extend(4..8);
+    (0..3).for_each(|index| cluster.crash_server(index));
+    let (copies, copied_count) = ([0, 1, 2].map(|index| cluster.read_files(index, "")), cluster.model.committed.len());
+    (0..3).for_each(|index| cluster.start_server(index).unwrap());
+    cluster.wait_for_commits(20);
+    cluster.stop_writers();
+    cluster.crash_server(3);
+    cluster.model.committed.truncate(copied_count);
+    allow_leader_forks(&mut cluster);
+    restore_voters(&mut cluster, &copies);
+    cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
+    cluster.wait_for_commits(500);
+    cluster.start_server(3).unwrap();
+    cluster.run_for(2000);
+    assert_conflict(&mut cluster, 3);
 }
 
 #[test]

@@ -68,6 +68,16 @@ fn copy_a_large_stream_in_files_of_bounded_size() {
     cluster.verify_convergence();
 }
 
+/// Adds to the model the forks that a leader may append in the next 3 s for a loss that is accepted from now on.
+pub fn allow_leader_forks(cluster: &mut Cluster) {
+    let start_time_us = cluster.network.get_endpoint(0).get_unix_time_us();
+    for time_us in (1..=3000).map(|elapsed_ms| start_time_us + 1000 * elapsed_ms) {
+        for timeline in start_time_us / 1_000_000..time_us / 1_000_000 {
+            cluster.model.allow_leader_fork(((timeline - 1) << 20) + 1, timeline as u32, time_us);
+        }
+    }
+}
+
 #[test]
 fn rebuild_two_erased_voters_from_the_third() {
     let mut cluster = start_loaded_cluster(1, 3);
@@ -75,14 +85,8 @@ fn rebuild_two_erased_voters_from_the_third() {
     cluster.stop_writers();
     cluster.hosts[..2].iter_mut().for_each(|host| host.config.accepts_data_loss = true);
     (0..2).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
-    let start_time_s = cluster.network.get_endpoint(0).get_unix_time_us() / 1_000_000;
-    for _ in 0..3000 {
-        let next_step_time_us = cluster.network.get_endpoint(0).get_unix_time_us() + 1000;
-        for timeline in start_time_s..next_step_time_us / 1_000_000 {
-            cluster.model.allow_leader_fork(((timeline - 1) << 20) + 1, timeline as u32, next_step_time_us);
-        }
-        cluster.run_for(1);
-    }
+    allow_leader_forks(&mut cluster);
+    cluster.run_for(3000);
     cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
     cluster.verify_convergence();
 }
