@@ -39,6 +39,8 @@ pub struct Model {
     pub committed: Vec<Rc<Proposal>>,
     /// The applications that the next proposals deploy instead of commits.
     pub queued_applications: Vec<Bytes>,
+    /// The size of the smallest generated row.
+    pub row_bytes_min: usize,
 }
 
 impl Model {
@@ -106,7 +108,7 @@ impl Model {
             let first_index = commits.len();
             for _ in 0..random.random_range(1..8) {
                 version.position += 1;
-                commits.push(Rc::new(generate_commit(random, version.position)));
+                commits.push(Rc::new(generate_commit(random, version.position, self.row_bytes_min)));
             }
             parts = build_parts(random, previous.index + 1, &commits[first_index..]);
             let build_entry = |part: &Part| PartEntry { stream: part.stream, checksum: part.compute_id().checksum };
@@ -120,10 +122,12 @@ impl Model {
 }
 
 /// Low stream numbers are busier.
-fn generate_commit(random: &mut impl Rng, position: u64) -> Commit {
+fn generate_commit(random: &mut impl Rng, position: u64, row_bytes_min: usize) -> Commit {
     let number_max = random.random_range(0..STREAM_COUNT);
     let stream = get_stream(random.random_range(0..=number_max));
-    let row = random.random_ratio(3, 4).then(|| (0..random.random_range(0..60)).map(|_| random.random()).collect());
+    let row = random
+        .random_ratio(3, 4)
+        .then(|| (0..row_bytes_min as i32 + random.random_range(0..60)).map(|_| random.random()).collect());
     Commit { position, stream, key: vec![random.random_range(0..40)], row }
 }
 
