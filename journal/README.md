@@ -284,8 +284,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
 | N101 | **partly fixed** | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
 | N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
-| N103 | **open** | [the log's disks fill while the live rows exceed the reserve of 48 MiB](../README.md#known-issues) |
-| N104 | **open** | [one transaction does not fit on the log's disks](../README.md#known-issues) |
+| N103 | **open** | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
+| N104 | **open** | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
 | N120 | **open** | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
 | N121 | **open** | [a shared count below a `LIMIT` makes a bulk insert quadratic](N121-shared-count-below-limit.md) |
 | N122 | **open** | [a resume across a routing's completion is reset](N122-resume-across-a-routing.md) |
