@@ -17,3 +17,7 @@ does not exclude a socket that binds 127.0.0.1:0.
 **Test.** `hold_the_udp_port_and_deliver_every_datagram_to_the_node` in `crates/runtime`.
 
 **Cost.** None.
+
+**One later failure.** On a machine that also ran other clusters, a log server of a test could not listen on its reserved TCP port. A
+reservation excludes automatic binds, but not an explicit one, and some of the other clusters' scripts choose a port, release it and bind it
+later. That is the likely cause, and it is unconfirmed. Runs in separate network namespaces have not shown it.

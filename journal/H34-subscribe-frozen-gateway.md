@@ -11,3 +11,6 @@
 **Test.** `move_subscription_away_from_a_frozen_gateway`.
 
 **Cost.** One heartbeat per 5 s.
+
+**One unexplained failure.** On a machine that also ran other clusters, a gateway's process was gone when the test signalled it. 82 further
+runs passed. The test now prints the nodes' log if it fails.

@@ -73,6 +73,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Failovers in quick succession](failover.md)
 - [Tail latency and CPU time of the read path](read-path.md)
 - [The runs at peak](peak-load.md)
+- [What the bug fixes cost](cost-of-fixes.md)
 
 ## Correctness
 
@@ -258,6 +259,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N43 | fixed | [a refused rewind withdraws routings](N43-refused-rewind-withdraws-routings.md) |
 | N44 | fixed | [the switch to or from a routing resets with `query_changed`](N44-routing-switch-resets.md) |
 | N45 | fixed | [a deployed column definition reset no query](N45-deployed-constraint.md) |
+| N46 | **open** | [a healthy gateway closes its connections during other nodes' faults](N46-cut-off-gateway-disconnects.md) |
 | N60 | fixed | [a first result was below the previous connection's version](N60-removed-resume.md) |
 | N61 | fixed | [waitForVersion confirmed a commit below a fork that the client had seen](N61-wait-below-seen-fork.md) |
 | N62 | documented cost | [an outdated guard withholds unguarded queries](N62-outdated-guard-withholds-queries.md) |

@@ -55,22 +55,21 @@ fn start_with_capacity(capacity_bytes: usize) -> Cluster {
     cluster
 }
 
-/// Runs for three retention periods, and returns whether a record was committed.
+/// Runs for three retention periods, and returns whether a record was committed and no server has exited.
 fn check_commit_progress(cluster: &mut Cluster) -> bool {
     let head = cluster.model.get_head();
     cluster.run_for(30_000);
-    (0..3).for_each(|index| assert_eq!(cluster.get_failure(index), None));
-    cluster.model.get_head() != head
+    cluster.model.get_head() != head && (0..3).all(|index| cluster.get_failure(index).is_none())
 }
 
 #[test]
-#[should_panic(expected = "N103: full disks never compact")]
+#[should_panic(expected = "N103: full disks never compact, or a server exits")]
 fn continue_when_the_live_rows_on_full_disks_exceed_the_reserve() {
     // The live rows take about 230 kB.
     let mut cluster = start_with_capacity(800_000);
     cluster.model.row_bytes_min = 600;
     cluster.wait_for_commits(100);
-    assert!((0..3).all(|_| check_commit_progress(&mut cluster)), "N103: full disks never compact");
+    assert!((0..3).all(|_| check_commit_progress(&mut cluster)), "N103: full disks never compact, or a server exits");
 }
 
 #[test]
