@@ -1,6 +1,6 @@
 import type { Int64 } from "livejoin";
 import { useLiveList, useLiveQuery } from "livejoin/react";
-import { type KeyboardEvent, useEffect, useRef, useState } from "react";
+import { type KeyboardEvent, useLayoutEffect, useRef, useState } from "react";
 
 import { useWrite } from "./activity.js";
 import { type IssueRow, type TeamMembersRow, queries } from "./queries.js";
@@ -16,12 +16,13 @@ export function IssueDetail({ issueId, members, onClose }: { issueId: Int64; onC
   const result = useLiveQuery(queries.issue, { issue_id: issueId });
   const sendWrite = useWrite();
   const panel = useRef<HTMLElement>(null);
-  useEffect(() => {
+  // Preact runs `useEffect` after the next frame, when the user may already be typing elsewhere.
+  useLayoutEffect(() => {
     const handleKey = ({ key }: { key: string }) => key === "Escape" && onClose();
     document.addEventListener("keydown", handleKey);
     return () => document.removeEventListener("keydown", handleKey);
   }, [onClose]);
-  useEffect(() => {
+  useLayoutEffect(() => {
     panel.current?.focus();
     // A card that has moved to another column is another element.
     return () => document.querySelector<HTMLElement>(`.card[data-id="${issueId}"]`)?.focus();

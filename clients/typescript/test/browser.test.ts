@@ -1,12 +1,13 @@
 /** The page of `livejoin demo` in headless Chromium. One tab runs the embedded bundle, and one a bundle with React. */
 
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { type IncomingMessage, createServer, get } from "node:http";
 import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
-import { afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import { afterEach, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
 
 import type { ClusterStatus } from "../demo/api.js";
 import { BUNDLE_PATH, bundlePage } from "../demo/build.js";
@@ -22,14 +23,27 @@ const READY_PATTERN = /Open (\S+) in a browser.\nThe dashboard is at (\S+) with 
 let dashboard: { url: string; token: string };
 let browser: Browser;
 let pageUrl: string;
+let temporaryDirectory: string;
 let tabs: [Page, Page];
 const pageErrors: Error[] = [];
 
 beforeAll(async () => {
-  const { match, stopProcess } = await startLivejoin(["demo"], READY_PATTERN);
+  temporaryDirectory = mkdtempSync(join(tmpdir(), "livejoin-browser-"));
+  const { match, stopProcess } = await startLivejoin(["demo"], READY_PATTERN, { TMPDIR: temporaryDirectory });
   pageUrl = match[1] as string;
   dashboard = { url: match[2] as string, token: match[3] as string };
-  return stopProcess;
+  return () => stopProcess().then(() => rmSync(temporaryDirectory, { recursive: true }));
+});
+
+beforeEach(({ onTestFailed }) => {
+  onTestFailed(async () => {
+    for (const name of readdirSync(temporaryDirectory))
+      console.error(readFileSync(join(temporaryDirectory, name, "nodes.log"), "utf8"));
+    const status = await fetchStatus();
+    console.error(JSON.stringify(status));
+    // A remaining hold would fail every later test.
+    for (const table of status.withheld_tables) await callApi("PUT", "withheld-streams", { table, is_withheld: false });
+  });
 });
 
 beforeAll(async () => {
@@ -181,6 +195,10 @@ describe("two tabs", () => {
     });
     await expect.poll(async () => (await fetchStatus()).withheld_tables.sort()).toEqual(["comments", "users"]);
     await tabs[0].locator("[data-table=comments][data-stalled=true]").waitFor();
+    // The page shows the engine that is furthest ahead, and the other one could still answer before the held change.
+    const isStalledOnAllEngines = async () =>
+      (await fetchStatus()).engines.every(({ frontiers }) => frontiers?.comments.is_stalled);
+    await expect.poll(isStalledOnAllEngines).toBe(true);
     await findCard(tabs[0], "Duplicate a swimlane").click();
     await tabs[0].getByText(/^Waiting, because .* is behind/).waitFor();
     await submitText(tabs[0], "Write a comment", "Written during the hold.");
@@ -218,6 +236,25 @@ describe("two tabs", () => {
       await page.locator(".card:focus", { hasText: `Typed offline ${index}` }).waitFor();
     },
   );
+
+  test.each([0, 1])("move the focus in the render that opens or closes the panel in tab %i", async (index) => {
+    await createIssue(`Type without a pause ${index}`);
+    const focusedClasses = await findCard(tabs[index] as Page, `Type without a pause ${index}`).evaluate(
+      async (card: HTMLElement) => {
+        const readFocusAfterRender = (action: () => void) =>
+          new Promise((resolve) => {
+            const observer = new MutationObserver(() => resolve(document.activeElement?.className));
+            observer.observe(document.querySelector("main") as Element, { childList: true });
+            action();
+          });
+        return [
+          await readFocusAfterRender(() => card.click()),
+          await readFocusAfterRender(() => document.querySelector<HTMLElement>("[aria-label=Close]")?.click()),
+        ];
+      },
+    );
+    expect(focusedClasses).toEqual(["issue-detail", "card"]);
+  });
 
   test.each([0, 1])("page through comments while new ones move them across pages in tab %i", async (index) => {
     const page = tabs[index] as Page;

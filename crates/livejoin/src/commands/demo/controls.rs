@@ -119,6 +119,7 @@ fn get_featured_partition() -> PartitionId {
 }
 
 async fn send_withheld_streams(demo: &Demo) {
+    let _guard = demo.withhold_lock.lock().await;
     for node in list_nodes(demo, Role::Engine).unwrap_or_default() {
         let tables = demo.lock_state().withheld_tables.clone();
         let streams: Vec<_> =

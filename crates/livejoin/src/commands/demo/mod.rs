@@ -56,6 +56,8 @@ struct Demo {
     gateway_urls: Vec<String>,
     primaries: Connection,
     state: Mutex<DemoState>,
+    /// Held while the withheld streams are sent, so that an older list cannot overtake a newer one.
+    withhold_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -153,6 +155,7 @@ async fn serve_boards(
         gateway_urls: manifest.gateway_urls,
         primaries,
         state: Mutex::default(),
+        withhold_lock: tokio::sync::Mutex::default(),
     });
     let initial_version = demo.commit_operations(data::list_initial_operations()).await?;
     demo.lock_state().initial_position = initial_version.position;
