@@ -113,7 +113,12 @@ export class LiveClient {
     { minimumVersion, signal }: FetchOptions = {},
   ): Promise<{ version: Version; rows: Row[]; staleness?: Staleness }> {
     if (this.#state.status === "closed") throw createClosedError();
-    const body = stringifyJson({ query, params, minimum_version: minimumVersion });
+    const body = stringifyJson({
+      query,
+      params,
+      minimum_version: minimumVersion,
+      previous: this.#store.highestVersion,
+    });
     const headers = { authorization: `Bearer ${await this.#tokens.getUsableToken()}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
     const answer = await fetch(url, { method: "POST", headers, body, signal })
@@ -233,7 +238,8 @@ export class LiveClient {
     } else if (message.type === "rewound") {
       this.#waiters.handleRewound(message.version);
     } else if (message.type === "error" && message.id !== undefined) {
-      this.#store.applyError(message.id, new LiveError(message.code, message.message));
+      const error = new LiveError(message.code, message.message);
+      this.#store.applyError(message.id, error, this.#requestQueue.areLimitsConfirmed);
     }
   }
 

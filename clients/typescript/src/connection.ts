@@ -3,6 +3,7 @@
  */
 
 import { LiveError, wrapError } from "./error.js";
+import { HandshakeLimiter } from "./handshake-limiter.js";
 import { parseJson, stringifyJson } from "./json.js";
 import { HIDDEN_HEARTBEAT_INTERVAL_MS, Liveness } from "./liveness.js";
 import type { ClientMessage, ServerMessage } from "./protocol.js";
@@ -64,6 +65,7 @@ export class Connection {
   readonly #options: ConnectionOptions;
   readonly #handlers: ConnectionHandlers;
   readonly #checkTimer = setInterval(() => this.#checkAttempt(), CHECK_INTERVAL_MS);
+  readonly #handshakeLimiter = new HandshakeLimiter();
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #attempt: Attempt | undefined;
   #failureCount = 0;
@@ -142,6 +144,8 @@ export class Connection {
   }
 
   async #openSocket(attempt: Attempt): Promise<void> {
+    if (HandshakeLimiter.isNeeded(this.#options.socketClass))
+      await this.#handshakeLimiter.admitHandshake(this.url, this.#getRoundCount());
     const initialToken = await this.#tokens.getUsableToken();
     if (attempt !== this.#attempt) return;
     // The token function has failed, and the token is the previous one.

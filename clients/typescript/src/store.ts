@@ -155,11 +155,13 @@ export class ResultStore {
     if (subscription) this.#holdRows(subscription, staleness);
   }
 
-  applyError(id: number, error: LiveError): void {
+  applyError(id: number, error: LiveError, areLimitsConfirmed: boolean): void {
     const subscription = this.#subscriptionsById.get(id);
     if (!subscription) return;
     this.#subscriptionsById.delete(id);
     subscription.id = undefined;
+    // It was requested before the gateway had stated its limit, and now waits for a free slot.
+    subscription.isRequestDue = error.code === "too_many_subscriptions" && areLimitsConfirmed;
     if (error.code === "forbidden") {
       this.#scheduleAccessRetry(subscription);
       if (subscription.result.error?.code === "forbidden") return;

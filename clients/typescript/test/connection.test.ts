@@ -40,6 +40,21 @@ describe("reconnecting", () => {
     expect(fixtures.every(({ getToken }) => getToken.mock.calls.length === 1)).toBe(true);
   });
 
+  test("Firefox, which delays handshakes after failures, waits for the end of an outage over HTTP", async () => {
+    const { socket, sockets, waitForSocket } = await createLiveClient();
+    const fetchResponse = vi.fn(() => Promise.resolve({ status: 502 }));
+    vi.stubGlobal("fetch", fetchResponse).stubGlobal("WebSocket", socket.constructor);
+    vi.stubGlobal("navigator", { userAgent: "Gecko/20100101 Firefox/140.0" });
+    onTestFinished(() => void vi.unstubAllGlobals());
+    const startTime = Date.now();
+    socket.emitEvent("close");
+    while (Date.now() < startTime + 5 * MINUTE_MS) (await waitForSocket()).emitEvent("close");
+    expect(sockets).toHaveLength(9);
+    fetchResponse.mockResolvedValue({ status: 400 });
+    const recoveryTime = Date.now();
+    expect((await waitForSocket()).creationTime - recoveryTime).toBeLessThanOrEqual(15_000);
+  });
+
   test("gateways are tried in turn, and the delay doubles after each round, up to 15 s", async () => {
     vi.spyOn(Math, "random").mockReturnValue(0.5);
     const { sockets, recordResults, waitForSocket } = createFakeClient("token", [

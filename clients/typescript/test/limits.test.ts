@@ -117,3 +117,17 @@ test("waits above the gateway's rate do not delay a subscription", async () => {
   await vi.advanceTimersByTimeAsync(1_000);
   expect(listIds(await socket.takeMessages())).toEqual([[2]]);
 });
+
+test("a query that exceeds a lower limit before the description is requested once a slot is free", async () => {
+  const { acceptSocket, recordResults } = createFakeClient();
+  const [first, second] = [recordResults("first"), recordResults("second")];
+  const socket = await acceptSocket();
+  expect(listIds(await socket.takeMessages())).toEqual([[1, 2]]);
+  socket.emitDescription({ max_subscriptions: 1 });
+  socket.emitMessage({ type: "error", id: 2, code: "too_many_subscriptions", message: "at most 1" });
+  expect(await socket.takeMessages()).toEqual([]);
+  expect(second.results.at(-1)?.error?.code).toBe("too_many_subscriptions");
+  first.unsubscribe();
+  await vi.advanceTimersByTimeAsync(1_000);
+  expect(listIds(await socket.takeMessages())).toEqual([[3]]);
+});

@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
+use livejoin_protocol::client::error_code;
 use livejoin_sql::JsonObject;
 use serde::Deserialize;
 use serde_json::Value;
+
+use crate::ClientError;
 
 /// RFC 7518 requires an HS256 key of at least the hash's size.
 const SECRET_BYTES_MIN: usize = 32;
@@ -61,6 +64,16 @@ pub enum TokenError {
     NotYetValid(u64),
     #[error("the key that signed the token was removed from the key set")]
     KeyRemoved,
+    #[error("the key set has not been fetched yet")]
+    KeySetPending,
+}
+
+impl From<TokenError> for ClientError {
+    /// Clients drop their rows on `unauthorized`, so that code needs a verdict on the token.
+    fn from(error: TokenError) -> Self {
+        let code = if error == TokenError::KeySetPending { error_code::UNAVAILABLE } else { error_code::UNAUTHORIZED };
+        Self::new(code, error)
+    }
 }
 
 /// The content of a verified token.
@@ -104,6 +117,8 @@ pub struct Authenticator {
     static_keys: Vec<Arc<Key>>,
     /// The keys of the JSON Web Key Set.
     key_set: Vec<Arc<Key>>,
+    /// Whether a key set is configured, and no fetch of it has succeeded.
+    is_key_set_pending: bool,
     /// When a fetch of the key set first failed, unless one has succeeded since.
     key_set_failed_at: Option<Instant>,
     issuers: Vec<String>,
@@ -140,6 +155,11 @@ impl Authenticator {
         Ok(())
     }
 
+    /// Until `replace_key_set`, a token that a key set could verify fails with `KeySetPending`.
+    pub fn expect_key_set(&mut self) {
+        self.is_key_set_pending = true;
+    }
+
     /// Replaces the JSON Web Key Set, and returns its number of usable keys, which may be 0. If `json` is not a key set,
     /// the old one stays.
     pub fn replace_key_set(&mut self, json: &[u8]) -> Result<usize, KeyError> {
@@ -152,6 +172,7 @@ impl Authenticator {
         let reuse_key = |key: Key| self.key_set.iter().find(|old| old.jwk == key.jwk).cloned().unwrap_or(Arc::new(key));
         self.key_set = keys.map(reuse_key).collect();
         self.key_set_failed_at = None;
+        self.is_key_set_pending = false;
         Ok(self.key_set.len())
     }
 
@@ -206,6 +227,9 @@ impl Authenticator {
                 Err(TokenError::InvalidSignature) => error = Some(TokenError::InvalidSignature),
                 result => return result.map(|token| (token.claims, KeyReference(Arc::downgrade(key)))),
             }
+        }
+        if self.is_key_set_pending && header.alg.family() != AlgorithmFamily::Hmac {
+            return Err(TokenError::KeySetPending);
         }
         Err(error.unwrap_or_else(|| TokenError::UnknownKey {
             algorithm: format!("{:?}", header.alg),

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
-use livejoin_gateway::{Authenticator, KeyError, TokenError};
+use livejoin_gateway::{Authenticator, ClientError, KeyError, TokenError};
 use rcgen::KeyPair;
 use serde_json::{Value, json};
 
@@ -190,5 +190,20 @@ fn drop_a_key_set_that_cannot_be_fetched_for_an_hour() {
         }
         assert_eq!(authenticator.verify_token(&token, NOW_S).is_ok(), is_kept, "{failure_minutes:?}");
         assert_eq!(identity.key.check_presence().is_ok(), is_kept);
+    }
+}
+
+#[test]
+fn answer_unavailable_until_the_key_set_is_fetched() {
+    let token = sign_token(Algorithm::ES256, &generate_key(Algorithm::ES256).0, None, json!({"exp": 2000}));
+    let forged_token = sign_with_secret(&[7; 32], json!({"exp": 2000}));
+    let mut authenticator = Authenticator::default();
+    authenticator.add_secret(SECRET).unwrap();
+    authenticator.add_public_key(generate_key(Algorithm::ES256).1.as_bytes()).unwrap();
+    authenticator.expect_key_set();
+    for expected_codes in [["unavailable", "unauthorized"], ["unauthorized", "unauthorized"]] {
+        let get_code = |token: &String| ClientError::from(authenticator.verify_token(token, NOW_S).unwrap_err()).code;
+        assert_eq!([&token, &forged_token].map(get_code), expected_codes);
+        authenticator.replace_key_set(br#"{"keys": []}"#).unwrap();
     }
 }

@@ -102,7 +102,9 @@ impl Connection {
         let table_wait = self.active_subscriptions.iter().find_map(Subscription::get_table_wait);
         let cause = match table_wait {
             Some(_) => Some(StaleCause::Table),
-            None => self.lag.is_at_least(threshold, services).then(|| services.find_stale_cause()),
+            None if self.lag.is_at_least(threshold, services) => Some(services.find_stale_cause()),
+            // The rows of a detached cursor are still those that were reported as stale.
+            None => self.lag.reported_cause.filter(|_| self.lag.detached_since.is_some()),
         };
         if std::mem::replace(&mut self.lag.reported_cause, cause) != cause {
             let staleness = table_wait.cloned().or(cause.map(Staleness::from));

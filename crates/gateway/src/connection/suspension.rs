@@ -51,7 +51,9 @@ impl Connection {
             subscriptions.extend(self.active_subscriptions.extract_if(.., |subscription| !is_current(subscription)));
         }
         for group in &mut self.pending_groups {
-            if is_overdue(group) && group.subscriptions.iter().any(is_current) {
+            // A client requests nothing else until its resume is answered, so a resume can delay unknown subscriptions.
+            let is_resume = !group.token_versions.is_empty();
+            if is_overdue(group) && (is_resume || group.subscriptions.iter().any(is_current)) {
                 subscriptions.extend(group.subscriptions.extract_if(.., |subscription| !is_current(subscription)));
             }
         }

@@ -64,6 +64,9 @@ impl AuthenticationOptions {
             let pem = std::fs::read(path).with_context(describe_file)?;
             authenticator.add_public_key(&pem).with_context(describe_file)?;
         }
+        if self.jwks_url.is_some() {
+            authenticator.expect_key_set();
+        }
         ensure!(
             authenticator.has_keys() || self.jwks_url.is_some(),
             "no key verifies clients: set LIVEJOIN_JWT_SECRET, --jwt-public-key or --jwks-url"

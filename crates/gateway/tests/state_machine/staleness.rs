@@ -1,9 +1,12 @@
 //! Staleness, heartbeats, and a gateway that is cut off.
 
+use std::time::Duration;
+
 use livejoin_cluster::Node;
 use livejoin_gateway::Termination;
 use livejoin_protocol::attestation::UpstreamState;
 use livejoin_protocol::client::{ClientMessage, StaleCause};
+use livejoin_protocol::view::EndCause;
 use serde_json::json;
 
 use crate::harness::{Cluster, Table, Upstream};
@@ -148,4 +151,20 @@ fn send_an_empty_update_instead_of_a_heartbeat() {
     let transcript = cluster.take_transcript(client);
     assert_eq!(transcript.lines().count(), 12, "{transcript}");
     assert!(transcript.matches("update").count() >= 3, "{transcript}");
+}
+
+#[test]
+fn stay_stale_until_a_refetched_view_is_answered() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.stall_list(0);
+    commit_for_ms(&mut cluster, 0, 5000);
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(1)));
+    cluster.end_views("items", 0, EndCause::Invalidated);
+    cluster.clear_stalls();
+    cluster.run_for_ms(900);
+    assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query)]);
+    cluster.run_for_ms(600);
+    cluster.assert_current(client);
+    assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query), None]);
 }

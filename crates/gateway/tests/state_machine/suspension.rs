@@ -4,7 +4,7 @@
 
 use expect_test::expect;
 use livejoin_cluster::Node;
-use livejoin_protocol::client::{ClientMessage, StaleCause};
+use livejoin_protocol::client::{ClientMessage, LogVersion, StaleCause};
 use livejoin_protocol::view::ResetReason;
 
 use crate::harness::{Cluster, QUERIES, Table};
@@ -169,6 +169,22 @@ fn split_a_subscribe_whose_stalled_view_delays_the_others() {
     cluster.run_for_ms(1800);
     assert_eq!(cluster.clients[client].suspensions, [(1, StaleCause::Query)]);
     assert!(cluster.clients[client].subscriptions[&2].is_active);
+    cluster.clear_stalls();
+    cluster.run_for_ms(300);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn suspend_a_resume_whose_only_view_is_stalled() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_suspending_client(&[("items", 0)]);
+    cluster.disconnect_client(client);
+    cluster.stall_list(0);
+    let previous = Some(LogVersion { log_tag: cluster.log.tag, version: cluster.commit_change(0) });
+    cluster.connect_client(client);
+    cluster.send_message(client, ClientMessage::Describe { previous });
+    cluster.run_for_ms(1800);
+    assert_eq!(cluster.clients[client].suspensions, [(1, StaleCause::Query)]);
     cluster.clear_stalls();
     cluster.run_for_ms(300);
     cluster.assert_current(client);
