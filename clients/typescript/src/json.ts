@@ -51,7 +51,9 @@ export function stringifyJson(value: unknown, name = ""): string {
   if (isOmitted(value)) return "null";
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
   // `toJSON` would give null, which switches an optional filter off.
-  if (value instanceof Date && Number.isNaN(value.getTime())) return '"Invalid Date"';
+  // `instanceof` would miss a date of another frame.
+  if (Object.prototype.toString.call(value) === "[object Date]" && Number.isNaN(Date.prototype.getTime.call(value)))
+    return '"Invalid Date"';
   if ("toJSON" in value && typeof value.toJSON === "function") return stringifyJson((value as Date).toJSON(), name);
   if (Array.isArray(value)) return `[${Array.from(value, (element) => stringifyJson(element, name)).join(",")}]`;
   const members = Object.entries(value).filter(([, member]) => !isOmitted(member));

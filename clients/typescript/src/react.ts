@@ -16,6 +16,7 @@ import {
 } from "react";
 
 import type { LiveClient } from "./client.js";
+import { type InheritedRows, applyInheritedRows, matchRows } from "./inherited-rows.js";
 import { RawJson } from "./json.js";
 import { serializeParams } from "./protocol.js";
 import { LOADING_RESULT } from "./store.js";
@@ -73,7 +74,12 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   if (!Number.isInteger(pageSize) || pageSize < 1)
     throw new RangeError(`pageSize must be a positive integer, got ${pageSize}`);
   const listKey = `${query} ${pageSize} ${params && serializeParams(params)}`;
-  const firstPage = { listKey, loadedCount: pageSize, requestedCount: pageSize };
+  const firstPage = {
+    listKey,
+    loadedCount: pageSize,
+    requestedCount: pageSize,
+    inheritedRows: new Map() as InheritedRows<Row>,
+  };
   const [storedCounts, setCounts] = useState(firstPage);
   let counts = storedCounts.listKey === listKey ? storedCounts : firstPage;
   // One additional row shows whether the list continues.
@@ -81,13 +87,23 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount));
   const requestedResult = useLiveQuery(query, addLimit(counts.requestedCount));
   const isExtended = counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined;
-  if (isExtended) counts = { ...counts, loadedCount: counts.requestedCount };
+  if (isExtended) {
+    const shownRows = applyInheritedRows(
+      loadedResult.rows ? loadedResult : { keys: [], rows: [] },
+      counts.inheritedRows,
+    );
+    counts = { ...counts, loadedCount: counts.requestedCount, inheritedRows: matchRows(shownRows, requestedResult) };
+  }
   if (counts !== storedCounts) setCounts(counts);
   const result = isExtended ? requestedResult : loadedResult;
-  const { loadedCount } = counts;
+  const { loadedCount, inheritedRows } = counts;
 
   return useMemo(() => {
     const hasMore = result.rows !== undefined && result.rows.length > loadedCount;
+    const requestNextPage = (current: typeof firstPage) =>
+      current.listKey === listKey && current.loadedCount === loadedCount
+        ? { ...current, requestedCount: loadedCount + pageSize }
+        : current;
     const paging = {
       hasMore,
       isLoadingMore: hasMore && requestedResult.status === "loading",
@@ -95,12 +111,13 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
       loadMore: () => {
         if (!hasMore) return;
         if (requestedResult.status === "error") requestedResult.retry();
-        else setCounts({ listKey, loadedCount, requestedCount: loadedCount + pageSize });
+        else setCounts(requestNextPage);
       },
     };
     if (!result.rows) return { ...result, ...paging };
-    return { ...result, rows: result.rows.slice(0, loadedCount), keys: result.keys.slice(0, loadedCount), ...paging };
-  }, [result, requestedResult, listKey, loadedCount, pageSize]);
+    const { keys, rows } = applyInheritedRows(result, inheritedRows);
+    return { ...result, rows: rows.slice(0, loadedCount), keys: keys.slice(0, loadedCount), ...paging };
+  }, [result, requestedResult, listKey, loadedCount, inheritedRows, pageSize]);
 }
 
 export function useConnectionState(): ConnectionState {

@@ -30,22 +30,27 @@ export function replaceRows(previous: RowSet | undefined, delta: ResultDelta): R
   if (!previous || JSON.stringify(previous.columns) !== JSON.stringify(next.columns)) return next;
   const previousRows = new Map(previous.keys.map((key, index) => [key, previous.rows[index]]));
   // A changed query or claim changes every key, so a row with a new key is matched by its values.
-  const removedRows = groupRemovedRows(previous, new Set(next.keys));
+  const nextKeys = new Set(next.keys);
+  const removedIndexes = groupIndexesByValue(previous.rows, (index) => !nextKeys.has(previous.keys[index] as string));
   const rows = next.rows.map((row, index) => {
-    const previousRow = previousRows.get(next.keys[index] as string) ?? removedRows.get(JSON.stringify(row))?.pop();
+    const previousRow =
+      previousRows.get(next.keys[index] as string) ??
+      previous.rows[removedIndexes.get(JSON.stringify(row))?.pop() ?? -1];
     return previousRow ? updateRow(previousRow, row) : row;
   });
   return { ...next, rows };
 }
 
-/** Returns the rows of `previous` whose key is not in `retainedKeys`, by their JSON. Each group is in reverse order. */
-function groupRemovedRows(previous: RowSet, retainedKeys: ReadonlySet<string>): Map<string, UntypedRow[]> {
-  const groups = new Map<string, UntypedRow[]>();
-  const removedRows = previous.rows.filter((_, index) => !retainedKeys.has(previous.keys[index] as string));
-  for (const row of removedRows.reverse()) {
-    const json = JSON.stringify(row);
+/** Returns the indexes of `rows` for which `isIncluded` holds, by the row's JSON. Each group is in reverse order. */
+export function groupIndexesByValue(
+  rows: readonly unknown[],
+  isIncluded: (index: number) => boolean,
+): Map<string, number[]> {
+  const groups = new Map<string, number[]>();
+  for (const index of [...rows.keys()].filter(isIncluded).reverse()) {
+    const json = JSON.stringify(rows[index]);
     const group = groups.get(json) ?? [];
-    group.push(row);
+    group.push(index);
     groups.set(json, group);
   }
   return groups;

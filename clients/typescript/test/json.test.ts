@@ -38,6 +38,9 @@ test("values without a bigint are serialized as by JSON.stringify", () => {
 
 test("an invalid date is not sent as null", () => {
   expect(stringifyJson({ since: new Date("yesterday") })).toBe('{"since":"Invalid Date"}');
+  // As a date of another realm, it is no instance of this realm's class.
+  const foreignDate: unknown = Object.setPrototypeOf(new Date(NaN), { toJSON: () => null });
+  expect(stringifyJson(foreignDate)).toBe('"Invalid Date"');
 });
 
 test("a subscription sends and receives every digit", async () => {

@@ -119,6 +119,31 @@ test("a list stays live while its next page loads, and then ends the shorter sub
   expect(await socket.takeMessages()).toEqual([{ type: "unsubscribe", ids: [1] }]);
 });
 
+test("loaded rows keep their objects and keys through further pages, and an old loadMore has no effect", async () => {
+  const lists: ReturnType<typeof useLiveList>[] = [];
+  function List() {
+    lists.push(useLiveList("first", {}, 2));
+    return null;
+  }
+  const { socket } = await renderClient(<List />);
+  const loadPage = async (id: number, ...values: number[]) => {
+    await socket.takeMessages();
+    const insert = Object.fromEntries(values.map((value, index) => [`${id}-${index}`, [value]]));
+    act(() => socket.emitSubscribed([1, id], { ...buildResult(id), insert }));
+    const list = lists.at(-1);
+    act(() => list?.loadMore());
+    return list;
+  };
+  const [first, second] = [await loadPage(1, 0, 0, 1), await loadPage(2, 0, 0, 1, 2, 3)];
+  await loadPage(3, 0, 0, 1, 2, 3);
+  act(() => socket.emitUpdate([1, 4], { id: 3, update: { "3-1": { value: 9 } } }));
+  act(() => first?.loadMore());
+  const { keys, rows } = lists.at(-1) ?? {};
+  expect(keys).toEqual(["1-0", "1-1", "1-2", "2-3", "2-4"]);
+  expect(rows).toEqual([0, 9, 1, 2, 3].map((value) => ({ value })));
+  expect([rows?.[0] === first?.rows?.[0], rows?.[3] === second?.rows?.[3]]).toEqual([true, true]);
+});
+
 test("a failed page keeps the list, and is requested again", async () => {
   const { commits, socket, loadMore } = await renderPages();
   loadMore();

@@ -85,7 +85,9 @@ impl PendingGroup {
     fn bind_request(&mut self, services: &mut Services, subscriber: &Subscriber, request: SubscriptionRequest) {
         match Subscription::open(services, subscriber, &request) {
             Ok(subscription) => {
-                self.token_versions.extend(request.resume.map(|token| (request.id, token.version)));
+                // No engine enforces the version of a malformed token, or of one from another log.
+                let version = find_resume_version(services.log_tag, std::slice::from_ref(&request));
+                self.token_versions.extend(request.resume.map(|_| (request.id, version.unwrap_or(Version::INITIAL))));
                 self.subscriptions.push(subscription);
             }
             Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),

@@ -40,6 +40,22 @@ fn answer_a_client_whose_previous_version_was_discarded() {
 }
 
 #[test]
+fn keep_the_previous_version_beside_an_unusable_token() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.disconnect_client(client);
+    cluster.stall_list(0);
+    let (version, log_tag) = (cluster.commit_change(0), cluster.log.tag);
+    let token = cluster.clients[client].subscriptions.get_mut(&1).unwrap().resume.as_mut().unwrap();
+    (token.handle, token.version) = ("malformed".into(), version);
+    cluster.take_transcript(client);
+    cluster.connect_client(client);
+    cluster.send_message(client, ClientMessage::Describe { previous: Some(LogVersion { log_tag, version }) });
+    cluster.run_for_ms(200);
+    assert!(!cluster.take_transcript(client).contains("subscribed"));
+}
+
+#[test]
 fn keep_the_previous_version_after_the_entry_with_its_token_is_removed() {
     let mut cluster = Cluster::start();
     let client = cluster.add_client(&[("items", 0)]);
