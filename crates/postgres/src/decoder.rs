@@ -201,13 +201,22 @@ impl Decoder {
 
 /// Returns the id of the transaction that `message` shows to have committed: that of a Begin or a Stream Commit.
 pub(crate) fn find_committed_xid(message: &[u8]) -> Option<u32> {
-    let xid_offset = match (message.first()?, message.get(DATA_HEADER_BYTES)?) {
+    match get_message_tag(message)? {
         // The tag, the commit's LSN and its time precede the id.
-        (b'w', b'B') => 17,
-        (b'w', b'c') => 1,
-        _ => return None,
-    };
-    message.get(DATA_HEADER_BYTES + xid_offset..)?.first_chunk().copied().map(u32::from_be_bytes)
+        b'B' => read_message_xid(message, 17),
+        b'c' => read_message_xid(message, 1),
+        _ => None,
+    }
+}
+
+/// Returns the tag of the `pgoutput` message in `message`, or `None` for a keepalive.
+pub(crate) fn get_message_tag(message: &[u8]) -> Option<u8> {
+    message.get(DATA_HEADER_BYTES).copied().filter(|_| message[0] == b'w')
+}
+
+/// Returns the transaction id that starts `offset` bytes after the tag of `message`.
+pub(crate) fn read_message_xid(message: &[u8], offset: usize) -> Option<u32> {
+    message.get(DATA_HEADER_BYTES + offset..)?.first_chunk().copied().map(u32::from_be_bytes)
 }
 
 impl Proof {

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use crate::error::SourceError;
 
 /// The value of `pg_current_snapshot()`, reduced to the 32-bit ids that the replication stream has.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct XidSnapshot {
     /// No transaction from this id on had ended.
     pub end_xid: u32,

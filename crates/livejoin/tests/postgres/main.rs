@@ -17,6 +17,7 @@ mod own_writes;
 mod recorder;
 mod routing;
 mod row_file;
+mod savepoints;
 mod schema_races;
 mod script;
 mod setup;

@@ -13,6 +13,7 @@ mod revert_guard;
 mod schema_guard;
 mod snapshot;
 mod stream;
+mod subtransactions;
 mod table_reader;
 mod target;
 

@@ -153,7 +153,8 @@ impl SchemaGuard {
             let objects = changes.filter(|change| undecided_xids.contains(&change.xid)).map(|change| change.object_id);
             altered_table_ids = self.list_tables(objects);
         }
-        let check = CatalogCheck { snapshot: get_text(&result, 0, 3)?.parse()?, altered_table_ids };
+        let check =
+            CatalogCheck { snapshot: get_text(&result, 0, 3)?.parse()?, altered_table_ids, ..CatalogCheck::default() };
         Ok(GuardOutcome {
             check,
             has_changed: get_text(&result, 0, 0)? != self.fingerprint,

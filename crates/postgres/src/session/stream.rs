@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Session;
 use super::catalog_watcher::CatalogWatcher;
+use super::subtransactions::SubtransactionTracker;
 use crate::connection::Connection;
 use crate::decoder::{KEEPALIVE_TAG, PROTOCOL_VERSION, find_committed_xid};
 use crate::error::{Reload, Result};
@@ -198,6 +199,7 @@ impl Session<'_> {
         control.execute(MARKER_SQL).await?;
 
         let mut stream = Stream { connection: replication, batch: Batch::default(), confirmed_lsn: 0 };
+        let mut subtransactions = SubtransactionTracker::default();
         let mut batch_at = Instant::now();
         let mut feedback_at = batch_at + FEEDBACK_INTERVAL;
         loop {
@@ -208,8 +210,10 @@ impl Session<'_> {
                 let is_behind = stream.batch.is_full();
                 let messages = std::mem::take(&mut stream.batch).messages;
                 let apply_batch = async {
-                    let check = watcher.check_catalog(control, link, config).await?;
+                    let mut check = watcher.check_catalog(control, link, config).await?;
                     wait_for_visibility(control, &messages, &check.snapshot).await?;
+                    check.unreported_rollback_xids =
+                        subtransactions.find_unreported_rollbacks(control, &messages).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
                     let mut outcome =

@@ -1,6 +1,5 @@
 //! The steps of the simulated session.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -268,7 +267,7 @@ impl Step<'_, '_> {
             self.ingest.set_sources(self.compile_sources(&sources))?;
             stream.catalog_revision = Some(catalog_revision);
         }
-        let check = CatalogCheck { snapshot: snapshot_text.parse()?, altered_table_ids: BTreeSet::new() };
+        let check = CatalogCheck { snapshot: snapshot_text.parse()?, ..CatalogCheck::default() };
         self.ingest.apply_messages(std::mem::take(&mut stream.batch), check)?;
         while self.ingest.has_suspended_batch() && !self.ingest.has_router_overflowed() {
             self.ingest.continue_batch()?;

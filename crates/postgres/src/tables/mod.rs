@@ -42,11 +42,13 @@ pub(crate) struct Mappings {
 }
 
 /// What the session found in the catalog after it had received a batch of messages.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct CatalogCheck {
     pub snapshot: XidSnapshot,
     /// PostgreSQL's ids of the tables that a transaction has altered which may have committed without being visible.
     pub altered_table_ids: BTreeSet<u32>,
+    /// The transactions that commit in the batch, and whose delivered changes include rolled-back ones.
+    pub unreported_rollback_xids: BTreeSet<u32>,
 }
 
 pub(crate) struct Tables {
@@ -101,10 +103,7 @@ impl Tables {
             mappings: mappings.clone(),
             routes: FxHashMap::default(),
             relation_columns: FxHashMap::default(),
-            check: CatalogCheck {
-                snapshot: XidSnapshot { end_xid: 0, running_xids: Vec::new() },
-                altered_table_ids: BTreeSet::new(),
-            },
+            check: CatalogCheck::default(),
             transactions: DeliveredTransactions::default(),
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
@@ -326,6 +325,17 @@ impl Tables {
     pub fn prepare_commit(&mut self, replica: &mut Replica, commit: &Commit) {
         let has_passed_catalog = commit.end_lsn >= self.mappings.current.catalog_lsn;
         let (xid, mut has_changed) = (commit.transaction_id, false);
+        if self.check.unreported_rollback_xids.contains(&xid) {
+            let changed_ids = self.transactions.open_relation_ids.get(&xid).cloned().unwrap_or_default();
+            self.update_copies(replica, |copy, _| {
+                let is_changed = copy.list_relation_ids().any(|id| changed_ids.contains(&id));
+                if is_changed {
+                    Err("PostgreSQL did not report the rollback of a savepoint".to_owned())
+                } else {
+                    Ok(())
+                }
+            });
+        }
         for copy in &mut self.copies {
             has_changed |= copy.prepare_commit(replica, xid, &self.check.snapshot);
         }
