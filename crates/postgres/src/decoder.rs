@@ -24,7 +24,7 @@ use crate::visibility::is_xid_before;
 pub(crate) const PROTOCOL_VERSION: u32 = 2;
 pub(crate) const KEEPALIVE_TAG: u8 = b'k';
 /// A tag, two LSNs and a time precede each `pgoutput` message.
-const DATA_HEADER_BYTES: usize = 25;
+pub(crate) const DATA_HEADER_BYTES: usize = 25;
 
 /// Identifies one commit record in one history of a database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

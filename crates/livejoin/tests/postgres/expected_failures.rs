@@ -2,14 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_runtime::ReservedPort;
-use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal, write_query};
-use crate::database::{Database, query_flush_lsn, query_integer, query_status_parameters};
+use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal, write_query};
+use crate::database::{Database, query_flush_lsn, query_integer};
 use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
+use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 
@@ -27,66 +26,6 @@ fn is_met_before_timeout(mut condition: impl FnMut() -> bool) -> bool {
         std::thread::sleep(Duration::from_millis(10));
     }
     true
-}
-
-/// Writes `padding_bytes` of WAL before the row. Returns the parameters of `/v1/status` for the commit.
-fn insert_row(database: &Database, id: u32, padding_bytes: usize) -> String {
-    let mut client = database.server.connect();
-    let padding_sql = format!("SELECT pg_logical_emit_message(false, 'test', repeat(' ', {padding_bytes}))");
-    client.batch_execute(&format!("{padding_sql}; INSERT INTO items VALUES ({id}, 1)")).unwrap();
-    query_status_parameters(&mut client)
-}
-
-fn create_disk_copy(database: &Database) -> TestPostgres {
-    database.server.stop("fast");
-    let copy = database.server.create_disk_copy();
-    database.server.resume();
-    copy
-}
-
-/// Replaces the database's server with the stopped `standby`, on a new PostgreSQL timeline.
-fn promote_standby(database: &mut Database, mut standby: TestPostgres) {
-    database.server.stop("fast");
-    let side_port = ReservedPort::reserve(0).unwrap();
-    standby.write_file("standby.signal", b"");
-    standby.resume_on_port(side_port.get_address().port());
-    standby.run_program("pg_ctl", &["promote"]);
-    standby.stop("fast");
-    standby.resume_on_port(database.port.get_address().port());
-    database.server = standby;
-}
-
-/// Returns the rows at or above the commit that `status_parameters` name, or `None` for `rewound`.
-fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Option<Value> {
-    let body = json!({"query": "result", "minimum_version": cluster.wait_for_status(status_parameters).sync_version});
-    cluster.wait_for("the query is answered", || {
-        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
-        let request = request.bearer_auth(create_token()).json(&body);
-        let response: Value = block_on(async { request.send().await?.json().await }).ok()?;
-        let is_final = response["rows"].is_array() || response["error"]["code"] == "rewound";
-        is_final.then(|| response.get("rows").cloned())
-    })
-}
-
-#[test]
-#[should_panic(expected = "N95: a failover after a disk restore confirms a lost commit")]
-fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
-    let mut database = Database::start(SCHEMA);
-    let copy = create_disk_copy(&database);
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let lost_parameters = insert_row(&database, 1, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1]])));
-    cluster.restart(QUERY, || {
-        database.server.stop("fast");
-        database.server = copy;
-        database.server.resume_on_port(database.port.get_address().port());
-        insert_row(&database, 2, 4 << 20);
-        let standby = create_disk_copy(&database);
-        promote_standby(&mut database, standby);
-    });
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[2], [3]])));
-    let rows = query_rows_after_commit(&cluster, &lost_parameters);
-    assert_eq!(rows, None, "N95: a failover after a disk restore confirms a lost commit");
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod migrations;
 mod names;
 mod own_writes;
 mod recorder;
+mod restores;
 mod routing;
 mod row_file;
 mod savepoints;

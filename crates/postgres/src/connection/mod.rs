@@ -201,7 +201,12 @@ impl Connection {
         let slot_name = quote_identifier(slot_name);
         let command =
             format!("START_REPLICATION SLOT {slot_name} LOGICAL {} ({})", format_lsn(lsn), options.join(", "));
-        self.wire.send_messages(|output| frontend::query(&command, output)).await?;
+        self.start_copy(&command).await
+    }
+
+    /// Sends `command`, a `START_REPLICATION`. `receive_copy_data` then returns its messages.
+    pub async fn start_copy(&mut self, command: &str) -> Result<()> {
+        self.wire.send_messages(|output| frontend::query(command, output)).await?;
         while !matches!(self.wire.receive_message().await?, Message::CopyOutResponse(_)) {}
         Ok(())
     }

@@ -16,6 +16,7 @@ mod stream;
 mod subtransactions;
 mod table_reader;
 mod target;
+mod wal_proof;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -155,7 +156,13 @@ async fn replicate_tables(
             guard.prepare_statement(&mut session.control).await?;
             (compiled, guard, Some(proof))
         }
-        Err(reload) => {
+        Err(mut reload) => {
+            reload.surviving_lsn =
+                reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
+            let proven_lsn = match switch_lsn {
+                Some(switch_lsn) => session.prove_history(old_timeline, switch_lsn).await?,
+                None => u64::MAX,
+            };
             let mut mapping = compiled.current;
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && link.call(move |ingest| ingest.adopt_deploy(id)).await?
@@ -164,6 +171,7 @@ async fn replicate_tables(
                 sources.current = source;
             }
             session.start_reload(&mapping, reload).await?;
+            link.call(move |ingest| ingest.limit_surviving_lsn(proven_lsn)).await?;
             retry.reload = None;
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
@@ -204,6 +212,12 @@ async fn watch_newest_zone_rules(
 }
 
 impl Session<'_> {
+    /// Returns the LSN up to which the server, which has left `timeline` at `switch_lsn`, provably has the log's commits.
+    async fn prove_history(&mut self, timeline: u32, switch_lsn: u64) -> Result<u64> {
+        let commits = self.link.call(move |ingest| ingest.list_known_commits(switch_lsn)).await?;
+        Ok(wal_proof::read_proven_lsn(&self.config.url, timeline, &commits, switch_lsn).await)
+    }
+
     /// Refuses the slot of another log. Ends the connection by which a previous source of this log, which may be paused,
     /// still holds the slot.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {

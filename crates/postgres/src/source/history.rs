@@ -10,12 +10,17 @@ use livejoin_protocol::record::LogState;
 use serde::{Deserialize, Serialize};
 
 use super::{ServerIdentity, Snapshot, Source};
+use crate::decoder::Commit;
 
 /// Above every real position, and exact as a JavaScript number.
 const UNREACHED_POSITION: u64 = (1 << 53) - (1 << 32);
 
 /// An LSN of an older run counts as lost.
 const EARLIER_RUN_COUNT_MAX: usize = 16;
+
+/// The default size of a WAL file. A server that has the file of a switch point then also has a sampled commit.
+const SAMPLE_INTERVAL_BYTES: u64 = 16 << 20;
+const SAMPLED_COMMIT_COUNT_MAX: usize = 64;
 
 /// For this long after a reload, an LSN without a run is refused up to the end of the lost WAL. The new server may need days
 /// to pass that end, so afterwards such an LSN above the snapshot is taken for one of its own.
@@ -28,6 +33,9 @@ pub(super) struct History {
     /// The oldest first.
     earlier_runs: VecDeque<EarlierRun>,
     losses: Vec<Loss>,
+    /// Recent commits by which `session::wal_proof` recognizes the log's history, the oldest first.
+    #[serde(default)]
+    pub sampled_commits: VecDeque<Commit>,
     /// Set from the start of a reload to its end.
     pub reload: Option<PendingReload>,
 }
@@ -80,6 +88,21 @@ impl PendingReload {
 }
 
 impl History {
+    /// Keeps `commit` if it is the first of its run or of its `SAMPLE_INTERVAL_BYTES`. Returns whether it did.
+    pub fn sample_commit(&mut self, commit: Commit) -> bool {
+        let get_group = |commit: &Commit| {
+            (commit.start_lsn / SAMPLE_INTERVAL_BYTES, Some(commit.get_unix_time_us()) >= self.server_start_us)
+        };
+        if self.sampled_commits.back().is_some_and(|last| get_group(last) == get_group(&commit)) {
+            return false;
+        }
+        if self.sampled_commits.len() == SAMPLED_COMMIT_COUNT_MAX {
+            self.sampled_commits.pop_front();
+        }
+        self.sampled_commits.push_back(commit);
+        true
+    }
+
     /// Continues with the run `server_start_us`, which has the commits of the previous one up to `surviving_lsn`.
     pub fn set_run(&mut self, server_start_us: Option<i64>, surviving_lsn: u64) {
         let previous = std::mem::replace(&mut self.server_start_us, server_start_us);
@@ -108,6 +131,7 @@ impl History {
             return None;
         }
         self.earlier_runs.iter_mut().for_each(|run| run.surviving_lsn = run.surviving_lsn.min(surviving_lsn));
+        self.sampled_commits.retain(|commit| commit.end_lsn <= surviving_lsn);
         let head_lsn = reload.server.head_lsn;
         self.losses.push(Loss { surviving_lsn, head_lsn, snapshot_lsn, snapshot_unix_time_us: unix_time_us });
         // Below the replaced snapshot, the offset is not known, and is at least 0.

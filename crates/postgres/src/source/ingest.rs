@@ -523,6 +523,7 @@ impl Ingest<'_> {
             self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
             self.active.is_origin_changed = true;
         }
+        self.active.is_origin_changed |= self.active.origin.history.sample_commit(commit);
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {

@@ -19,6 +19,7 @@ use super::checkpoint::{ServerIdentity, Snapshot, StoredTable, TableState};
 use super::deployment::DeployId;
 use super::history::PendingReload;
 use super::ingest::Ingest;
+use crate::decoder::Commit;
 use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::revision::TableRevision;
@@ -33,7 +34,7 @@ impl Ingest<'_> {
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         let pending = &mut self.active.origin.history.reload;
         *pending = snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, head.position)).or(*pending);
-        pending.iter_mut().for_each(|pending| pending.surviving_lsn = pending.surviving_lsn.min(reload.surviving_lsn));
+        self.limit_surviving_lsn(reload.surviving_lsn);
         self.active.anchor = None;
         self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
@@ -54,6 +55,19 @@ impl Ingest<'_> {
         for table in self.active.origin.stored_tables.iter_mut().filter(|table| table.state == TableState::Deleted) {
             table.state = TableState::Obsolete;
         }
+    }
+
+    /// Makes the current reload count the commits above `lsn` as lost. It does not move the fork.
+    pub fn limit_surviving_lsn(&mut self, lsn: u64) {
+        if let Some(reload) = &mut self.active.origin.history.reload {
+            reload.surviving_lsn = reload.surviving_lsn.min(lsn);
+        }
+    }
+
+    /// Returns the commits of the checkpoint that end at or below `lsn`, the newest first.
+    pub fn list_known_commits(&self, lsn: u64) -> Vec<Commit> {
+        let commits = self.active.origin.history.sampled_commits.iter().chain(&self.active.anchor);
+        commits.rev().copied().filter(|commit| commit.end_lsn <= lsn).collect()
     }
 
     fn mark_all_tables_waiting(&mut self, position: u64) {

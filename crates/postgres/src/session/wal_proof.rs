@@ -1,0 +1,123 @@
+//! Proves that a promoted server descends from the history that the log has followed, by reading its physical WAL.
+//!
+//! The switch point of a timeline does not show that: a restored disk keeps its timeline, and writes other commits at the
+//! same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from the same run
+//! up to the next shutdown checkpoint, with which every start of a server begins or the previous run has ended.
+
+use pg_walstream::format_lsn;
+
+use crate::connection::{Connection, PostgresUrl};
+use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
+use crate::error::Result;
+
+/// Bounds the delay of the reload.
+const SCANNED_BYTES_MAX: u64 = 1 << 30;
+
+// The format, from `xlog_internal.h` and `xlogrecord.h`. Records and page headers are aligned to a word.
+const WORD_BYTES: usize = 8;
+const SHORT_PAGE_HEADER_WORD_COUNT: usize = 3;
+const LONG_PAGE_HEADER_WORD_COUNT: usize = 5;
+const XLP_LONG_HEADER: u8 = 0x02;
+/// Set after a crash within a record.
+const XLP_FIRST_IS_OVERWRITE_CONTRECORD: u8 = 0x08;
+const RECORD_XID_OFFSET: usize = 4;
+/// Of `xl_info`, which `xl_rmid` follows.
+const RECORD_TYPE_OFFSET: usize = 16;
+const SHUTDOWN_CHECKPOINT_TYPE: [u8; 2] = [0, 0];
+/// Includes the time of a commit record, with or without a replication origin.
+const RECORD_PREFIX_BYTES: usize = 48;
+
+/// Returns the LSN, at most `switch_lsn`, up to which the server's WAL of `timeline` is that of the run which wrote the
+/// first of `commits` that it has. Returns 0 if it has none of them, or does not provide that WAL.
+pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &[Commit], switch_lsn: u64) -> u64 {
+    for &commit in commits {
+        let mut scan = WalScan::new(commit);
+        let result = scan.read_wal(url, timeline, switch_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
+        let result =
+            result.inspect_err(|error| tracing::warn!("cannot read the WAL that precedes the failover: {error}"));
+        if result.is_err() || scan.proven_lsn > 0 {
+            return scan.proven_lsn.min(switch_lsn);
+        }
+    }
+    0
+}
+
+struct WalScan {
+    commit: Commit,
+    /// Of the next word.
+    lsn: u64,
+    /// The unread words of the current page header and record.
+    header_word_count: usize,
+    record_word_count: usize,
+    record_prefix: Vec<u8>,
+    /// 0 until `commit` is found.
+    proven_lsn: u64,
+}
+
+impl WalScan {
+    fn new(commit: Commit) -> Self {
+        let (lsn, record_prefix) = (commit.start_lsn, Vec::new());
+        Self { commit, lsn, header_word_count: 0, record_word_count: 0, record_prefix, proven_lsn: 0 }
+    }
+
+    async fn read_wal(&mut self, url: &PostgresUrl, timeline: u32, end_lsn: u64) -> Result<()> {
+        let mut connection = Connection::open_for_replication(url, "livejoin-history").await?;
+        let page_bytes = connection.query_json("SHOW wal_block_size").await?;
+        connection
+            .start_copy(&format!("START_REPLICATION PHYSICAL {} TIMELINE {timeline}", format_lsn(self.lsn)))
+            .await?;
+        while self.lsn < end_lsn {
+            let message = connection.receive_copy_data().await?;
+            let wal = message.get(DATA_HEADER_BYTES..).filter(|_| message[0] != KEEPALIVE_TAG).unwrap_or_default();
+            if !wal.as_chunks().0.iter().all(|word| self.scan_word(word, page_bytes)) {
+                return Ok(());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false once nothing further can be proven.
+    fn scan_word(&mut self, word: &[u8; WORD_BYTES], page_bytes: u64) -> bool {
+        if self.lsn.is_multiple_of(page_bytes) {
+            let page_flags = word[2];
+            if page_flags & XLP_FIRST_IS_OVERWRITE_CONTRECORD != 0 {
+                return false;
+            }
+            let is_long = page_flags & XLP_LONG_HEADER != 0;
+            self.header_word_count = if is_long { LONG_PAGE_HEADER_WORD_COUNT } else { SHORT_PAGE_HEADER_WORD_COUNT };
+        }
+        self.lsn += WORD_BYTES as u64;
+        if self.header_word_count > 0 {
+            self.header_word_count -= 1;
+            return true;
+        }
+        if self.record_word_count == 0 {
+            // The zeros that follow a switch of the WAL file count as records of one word.
+            let record_bytes = u64::from_le_bytes(*word) as u32 as usize;
+            self.record_word_count = record_bytes.div_ceil(WORD_BYTES).max(1);
+            self.record_prefix.clear();
+        }
+        if self.record_prefix.len() < RECORD_PREFIX_BYTES {
+            self.record_prefix.extend(word);
+        }
+        self.record_word_count -= 1;
+        self.record_word_count > 0 || self.finish_record()
+    }
+
+    /// Returns whether the record that ends at `lsn` is proven.
+    fn finish_record(&mut self) -> bool {
+        let (prefix, Commit { end_lsn, transaction_id, time_us, .. }) = (&self.record_prefix, self.commit);
+        let has_field = |offset, bytes: &[u8]| prefix.get(offset..).is_some_and(|rest: &[u8]| rest.starts_with(bytes));
+        let is_proven = if self.proven_lsn == 0 {
+            self.lsn == end_lsn
+                && has_field(RECORD_XID_OFFSET, &transaction_id.to_le_bytes())
+                && (0..prefix.len()).any(|offset| has_field(offset, &time_us.to_le_bytes()))
+        } else {
+            !has_field(RECORD_TYPE_OFFSET, &SHUTDOWN_CHECKPOINT_TYPE)
+        };
+        if is_proven {
+            self.proven_lsn = self.lsn;
+        }
+        is_proven
+    }
+}
