@@ -18,6 +18,13 @@ impl XidSnapshot {
     pub fn has_ended(&self, xid: u32) -> bool {
         is_xid_before(xid, self.end_xid) && !self.running_xids.contains(&xid)
     }
+
+    /// Returns the transactions that had ended for this snapshot, but not for `other`.
+    pub fn list_xids_hidden_from(&self, other: &Self) -> Vec<u32> {
+        let later_xids = (0..).map(|offset| other.end_xid.wrapping_add(offset));
+        let later_xids = later_xids.take_while(|&xid| is_xid_before(xid, self.end_xid));
+        other.running_xids.iter().copied().chain(later_xids).filter(|&xid| self.has_ended(xid)).collect()
+    }
 }
 
 /// Compares as PostgreSQL does across a wraparound.

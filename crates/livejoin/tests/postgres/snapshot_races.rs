@@ -88,3 +88,38 @@ fn discard_a_snapshot_that_read_a_temporary_partition() {
         "ALTER TABLE items DETACH PARTITION spare",
     );
 }
+
+#[test]
+fn deploy_a_snapshot_only_once_its_commits_are_visible() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    database.server.stop("fast");
+    database.server.append_settings(&[("synchronous_standby_names", "absent"), ("synchronous_commit", "local")]);
+    database.server.resume();
+    let query_sql = "SELECT id FROM items";
+    let mut first = OpenTransaction::start(&database, "SELECT txid_current()");
+    let cluster = Cluster::spawn(create_application(query_sql), &database.server.get_url(), SMALL_CLUSTER);
+    first.wait_for_blocked_source(&cluster);
+    let mut second = OpenTransaction::start(&database, "SELECT txid_current()");
+    first.commit();
+    second.wait_for_blocked_source(&cluster);
+
+    let (mut writer, mut client) = (database.server.connect(), database.server.connect());
+    let thread = std::thread::spawn(move || {
+        writer.batch_execute("SET synchronous_commit = on; INSERT INTO items VALUES (1, 1)")
+    });
+    let waiters_sql = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    cluster
+        .wait_until("the commit waits", || query_integer(&mut client, &format!("SELECT count(*) {waiters_sql}")) > 0);
+    second.commit();
+    cluster.wait_until("the source waits for the commit", || {
+        let log = cluster.read_file("up.log");
+        assert!(!log.contains("the snapshot is complete"), "a snapshot with an invisible commit was deployed");
+        log.contains("waiting for a commit to become visible")
+    });
+    database.execute(&format!("SELECT pg_cancel_backend(pid) {waiters_sql}"));
+    thread.join().unwrap().unwrap();
+    cluster.wait_for_manifest();
+    let mut script = Script::attach(database, cluster, query_sql);
+    script.check_followed("INSERT INTO items VALUES (2, 1)");
+    script.check_results();
+}

@@ -10,6 +10,7 @@ use super::Session;
 use super::catalog_watcher::read_mapping;
 use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
+use super::stream::{read_xid_snapshot, wait_for_visibility};
 use super::table_reader::{TableReader, check_copied_tables};
 use crate::connection::{format_id_array, get_lsn};
 use crate::error::{Reload, Result, SourceError};
@@ -89,7 +90,11 @@ impl Session<'_> {
             self.replication.execute("ROLLBACK TO table_copy; RELEASE table_copy").await?;
         }
         progress.bar.finish_and_clear();
+        // The slot's snapshot has every flushed commit, also one that still waits for a synchronous standby.
+        let slot_snapshot = read_xid_snapshot(&mut self.replication).await?;
         self.replication.execute("COMMIT").await?;
+        let hidden_xids = slot_snapshot.list_xids_hidden_from(&read_xid_snapshot(&mut self.control).await?);
+        wait_for_visibility(&mut self.control, hidden_xids).await?;
         omitted_ids.extend(guard.list_suspect_tables(&mut self.control).await?);
         for omitted in mapping.list_replicable_tables().filter(|it| omitted_ids.contains(&it.upstream.id)) {
             tracing::info!(table = omitted.table.name, "the snapshot omits a table that a migration has touched");

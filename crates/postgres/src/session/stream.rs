@@ -88,12 +88,10 @@ fn apply_step<'a>(ingest: &mut Ingest<'a>, step: impl FnOnce(&mut Ingest<'a>) ->
     })
 }
 
-/// Waits until PostgreSQL's sessions see every commit among `messages`. `snapshot` is from after they were received.
+/// Waits until PostgreSQL's sessions see the commits of `hidden_xids`.
 ///
 /// A commit is decoded once it is flushed, but becomes visible only when the synchronous standbys have it.
-async fn wait_for_visibility(control: &mut Connection, messages: &[Bytes], snapshot: &XidSnapshot) -> Result<()> {
-    let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
-    let mut hidden_xids: Vec<u32> = committed_xids.filter(|&xid| !snapshot.has_ended(xid)).collect();
+pub(super) async fn wait_for_visibility(control: &mut Connection, mut hidden_xids: Vec<u32>) -> Result<()> {
     let started_at = Instant::now();
     let mut warn_at = Some(started_at + IDLE_CHECK_INTERVAL);
     while let Some(xid) = hidden_xids.first() {
@@ -104,10 +102,14 @@ async fn wait_for_visibility(control: &mut Connection, messages: &[Bytes], snaps
         if delay >= VISIBILITY_POLL_INTERVAL_MIN {
             tokio::time::sleep(delay).await;
         }
-        let snapshot: XidSnapshot = control.query_text("SELECT pg_current_snapshot()").await?.parse()?;
+        let snapshot = read_xid_snapshot(control).await?;
         hidden_xids.retain(|&xid| !snapshot.has_ended(xid));
     }
     Ok(())
+}
+
+pub(super) async fn read_xid_snapshot(connection: &mut Connection) -> Result<XidSnapshot> {
+    connection.query_text("SELECT pg_current_snapshot()").await?.parse()
 }
 
 /// The replication connection while it streams.
@@ -211,7 +213,9 @@ impl Session<'_> {
                 let messages = std::mem::take(&mut stream.batch).messages;
                 let apply_batch = async {
                     let mut check = watcher.check_catalog(control, link, config).await?;
-                    wait_for_visibility(control, &messages, &check.snapshot).await?;
+                    let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
+                    let hidden_xids = committed_xids.filter(|&xid| !check.snapshot.has_ended(xid)).collect();
+                    wait_for_visibility(control, hidden_xids).await?;
                     check.unreported_rollback_xids =
                         subtransactions.find_unreported_rollbacks(control, &messages).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
