@@ -35,6 +35,8 @@ pub(crate) struct Mapping {
 pub(crate) struct TableMapping {
     pub table: Table,
     pub upstream: CatalogTable,
+    /// See `Mapping::catalog_lsn`.
+    pub catalog_lsn: u64,
     /// The ascending indexes of the columns that are read from PostgreSQL.
     pub copied_columns: Vec<usize>,
     pub generated_columns: Vec<(usize, Expr<usize>)>,
@@ -91,7 +93,7 @@ impl Mapping {
             let upstream = catalog.tables.iter().find(|upstream| upstream.name == table.name);
             let upstream = upstream.expect("the schema was built from the catalog");
             let declared_name = upstream.sql_name.find_declaration(&declarations);
-            let mut mapping = TableMapping::build(&application, table, upstream);
+            let mut mapping = TableMapping::build(&application, table, upstream, catalog.lsn);
             if (upstream.has_row_security || declared_name.is_some_and(|name| declarations.declares_row_security(name)))
                 && let Some(problem) = find_row_security_problem(source, application.get_schema(), &table.name)?
             {
@@ -176,7 +178,7 @@ impl Mapping {
 }
 
 impl TableMapping {
-    fn build(application: &Application, table: &Table, upstream: &CatalogTable) -> Self {
+    fn build(application: &Application, table: &Table, upstream: &CatalogTable, catalog_lsn: u64) -> Self {
         let keys = table.primary_key.iter().copied().chain(table.partition_column);
         let used_columns: BTreeSet<usize> = application.get_used_columns(table.id).into_iter().chain(keys).collect();
         let (mut copied_columns, mut generated_columns) = (BTreeSet::new(), Vec::new());
@@ -209,6 +211,7 @@ impl TableMapping {
             key_columns: list_key_columns(application, table),
             table: table.clone(),
             upstream: upstream.clone(),
+            catalog_lsn,
             interval_modifiers: generated_columns.iter().filter_map(|(index, _)| find_modifier(*index)).collect(),
             private_columns,
             copied_columns,

@@ -29,6 +29,9 @@ pub(crate) struct TableRevision {
     pub relations: BTreeMap<u32, RelationRevision>,
     /// The stored columns, by index.
     pub columns: BTreeMap<usize, ColumnRevision>,
+    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collation_change_lsn: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +49,8 @@ pub(crate) struct ColumnRevision {
     data_type: DataType,
     /// The id of an enum, or of a type that is read as text.
     type_id: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    collation: Option<String>,
     /// Stays true, since the stream may still have NULLs from before a `SET NOT NULL`.
     pub is_nullable: bool,
     /// Whether an unreadable value was stored since the table was copied. A later query may be unable to look rows up by the column.
@@ -96,6 +101,7 @@ impl TableRevision {
                 name: column.name.clone(),
                 data_type: table.columns[index].data_type.remove_constraints(),
                 type_id: (!is_built_in).then_some(column.data_type.id),
+                collation: column.collation.clone(),
                 is_nullable: column.is_nullable,
                 has_unreadable_value: false,
                 is_private: mapping.private_columns.contains(&index),
@@ -113,6 +119,7 @@ impl TableRevision {
             stream_count: mapping.stream_count,
             relations: upstream.relations.iter().map(|relation| (relation.id, relation.into())).collect(),
             columns: mapping.list_stored_columns().map(describe_column).collect(),
+            collation_change_lsn: None,
         }
     }
 
@@ -121,7 +128,7 @@ impl TableRevision {
     /// The result lacks new partitions: only the stream can tell whether they started empty.
     pub fn advance_to(&self, mapping: &TableMapping) -> Result<Self, String> {
         mapping.check_replicable()?;
-        let mut next = Self::new(mapping);
+        let mut next = Self { collation_change_lsn: self.collation_change_lsn, ..Self::new(mapping) };
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
         }
@@ -154,6 +161,9 @@ impl TableRevision {
             let old = old.ok_or_else(|| format!("column \"{}\" is not stored", new.name))?;
             if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index)) {
                 return Err(format!("column \"{}\" {change}", old.name));
+            }
+            if new.collation != old.collation {
+                next.collation_change_lsn = Some(mapping.catalog_lsn);
             }
             new.is_nullable |= old.is_nullable;
             new.has_unreadable_value = old.has_unreadable_value;

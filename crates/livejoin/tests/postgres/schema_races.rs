@@ -478,6 +478,24 @@ fn apply_a_not_null_constraint_to_no_earlier_version() {
 }
 
 #[test]
+fn apply_a_collation_to_no_earlier_version() {
+    let schema_sql = format!("{UNPARTITIONED_SCHEMA} INSERT INTO items VALUES (100, 1, 'Zero')");
+    let mut script = Script::start(&schema_sql, "SELECT id FROM items ORDER BY status LIMIT 1", &[]);
+    let source = pause_source(&mut script);
+    // Each of these fills a batch of the stream.
+    for _ in 0..40 {
+        script.commit_transaction(
+            "UPDATE items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script.commit_transaction(r#"ALTER TABLE items ALTER status TYPE text COLLATE "en-x-icu""#);
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    assert_eq!(script.cluster.count_copies(), 1);
+    script.check_results();
+}
+
+#[test]
 fn copy_after_a_reverted_change_of_a_column_with_writes_in_between() {
     let mut script =
         start_unpartitioned_script("ALTER TABLE items ALTER status SET NOT NULL, ADD note text DEFAULT ''");

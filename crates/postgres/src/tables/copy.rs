@@ -411,6 +411,15 @@ impl TableCopy {
         }
     }
 
+    /// Returns whether `commit` is the first from which the collations of the mapping are known to apply.
+    pub fn finish_collation_change(&mut self, commit: &Commit) -> bool {
+        let is_finished = self.revision.collation_change_lsn.is_some_and(|lsn| lsn <= commit.end_lsn);
+        if is_finished {
+            Arc::make_mut(&mut self.revision).collation_change_lsn = None;
+        }
+        is_finished
+    }
+
     pub fn has_pending_writes(&self) -> bool {
         self.committed_writes.len() > 0 || !self.spilled_writes.is_empty()
     }

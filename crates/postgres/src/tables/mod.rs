@@ -126,7 +126,9 @@ impl Tables {
     }
 
     pub fn needs_commit(&self) -> bool {
-        self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || copy.has_unreported_partition())
+        let is_behind_catalog =
+            |copy: &TableCopy| copy.has_unreported_partition() || copy.revision.collation_change_lsn.is_some();
+        self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || is_behind_catalog(copy))
     }
 
     pub fn has_copy(&self, id: TableId) -> bool {
@@ -350,7 +352,10 @@ impl Tables {
     pub fn start_commit(&mut self, commit: &Commit) {
         let xid = commit.transaction_id;
         self.transactions.committed_xids.extend(self.transactions.open_relation_ids.remove(&xid).map(|_| xid));
-        self.copies.iter_mut().for_each(|copy| copy.start_commit(commit));
+        for copy in &mut self.copies {
+            copy.start_commit(commit);
+            self.is_deploy_due |= copy.finish_collation_change(commit);
+        }
     }
 
     /// Applies up to `row_count_max` writes of the newest commit or of a spilled transaction. Returns the number of changes

@@ -234,7 +234,8 @@ impl Tables {
         let mapping = self.mappings.current.find_table(name)?;
         let Some(copy) = self.find_copy(name, true) else { return Some(mapping.describe_missing_rows()) };
         let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
-        copy.find_wait_reason().or(is_altered.then_some("an open transaction has altered it"))
+        let collation_reason = copy.revision.collation_change_lsn.map(|_| "the collation of a column has changed");
+        copy.find_wait_reason().or(collation_reason).or(is_altered.then_some("an open transaction has altered it"))
     }
 
     /// Returns why queries wait, by the name of the table.
