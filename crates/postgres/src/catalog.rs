@@ -1,6 +1,6 @@
 //! PostgreSQL's description of its tables, as `catalog.sql` returns it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{DataType, EnumType, Names, ObjectName, Schema};
@@ -170,6 +170,14 @@ impl Catalog {
         catalog.settings = read_settings(connection, &catalog, source).await?;
         catalog.text = TextCatalog::read(connection, &source.list_collation_names()).await?;
         Ok(catalog)
+    }
+
+    /// Returns the ids of the enums whose names occur in `sql`, in any case and context.
+    pub fn list_named_enums(&self, sql: &str) -> BTreeSet<u32> {
+        let types = self.tables.iter().flat_map(|table| &table.columns).map(|column| &column.data_type);
+        let names: BTreeMap<_, _> = types.filter_map(|it| Some((it.id, &it.enum_name.as_ref()?.name))).collect();
+        let sql = sql.to_ascii_lowercase().replace("\"\"", "\"");
+        names.into_iter().filter(|(_, name)| sql.contains(&name.to_ascii_lowercase())).map(|(id, _)| id).collect()
     }
 
     pub fn build_names(&self) -> Names {

@@ -26,6 +26,8 @@ pub(crate) struct Mapping {
     pub application: Arc<Application>,
     /// The tables that queries read.
     pub tables: Vec<Arc<TableMapping>>,
+    /// The enums that a query may name, also if no replicated column has them.
+    pub named_enum_ids: BTreeSet<u32>,
     /// Every commit that the catalog reflects ends at or below this LSN.
     pub catalog_lsn: u64,
     pub publication: Option<Publication>,
@@ -107,6 +109,7 @@ impl Mapping {
         Ok(Self {
             application,
             tables,
+            named_enum_ids: catalog.list_named_enums(&source.queries_sql),
             publication: catalog.publication,
             settings: catalog.settings,
             catalog_lsn: catalog.lsn,

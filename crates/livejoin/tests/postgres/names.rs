@@ -113,3 +113,16 @@ fn refuse_row_level_security_until_the_application_replaces_it() {
     cluster.wait_for_manifest();
     Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut try_connect(&url).unwrap(), QUERY_SQL));
 }
+
+#[test]
+fn refuse_a_query_once_an_enum_that_no_replicated_column_has_is_renamed() {
+    let schema_sql = "CREATE TYPE status AS ENUM ('open');
+        CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, unread status)";
+    let script = Script::start(schema_sql, "SELECT id, 'open'::status AS state FROM items", &[]);
+    script.recorder.expect_refusal();
+    script.database.execute("ALTER TYPE status RENAME TO phase; INSERT INTO items VALUES (1, 1)");
+    script.cluster.wait_until("the query is refused", || {
+        assert!(script.recorder.get_rows().is_empty());
+        script.recorder.get_refusal().is_some()
+    });
+}

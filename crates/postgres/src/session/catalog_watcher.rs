@@ -178,9 +178,9 @@ pub(super) async fn compile_sources(
         target = Some((*id, separate_refusal(read_mapping(connection, config, source, previous, true).await)?));
         connection.execute("ROLLBACK TO target").await?;
     }
-    let target_tables = target.iter().flat_map(|(_, result)| result).flat_map(|mapping| &mapping.tables);
-    let tables: Vec<_> = current.tables.iter().chain(target_tables).cloned().collect();
-    let guard = SchemaGuard::read(connection, &tables, &config.slot_name, table_states).await?;
+    let target_mapping = target.as_ref().and_then(|(_, result)| result.as_deref().ok());
+    let mappings = Vec::from_iter([&*current].into_iter().chain(target_mapping));
+    let guard = SchemaGuard::read(connection, &mappings, &config.slot_name, table_states).await?;
     connection.execute("COMMIT").await?;
 
     if sources.is_first_deploy {

@@ -14,7 +14,6 @@
 //! [`NameGuard`] finds a relation that shadows a table.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -26,7 +25,7 @@ use super::target::build_role_settings_sql;
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::error::{Result, SourceError};
-use crate::mapping::TableMapping;
+use crate::mapping::Mapping;
 use crate::setup::SlotName;
 use crate::tables::CatalogCheck;
 
@@ -75,14 +74,15 @@ pub(super) struct GuardOutcome {
 }
 
 impl SchemaGuard {
-    /// Must run in the transaction that has read the catalog of `tables`.
+    /// Must run in the transaction that has read the catalog of `mappings`.
     pub async fn read(
         connection: &mut Connection,
-        tables: &[Arc<TableMapping>],
+        mappings: &[&Mapping],
         publication: &SlotName,
         table_states: TableStates,
     ) -> Result<Self> {
         let mut table_ids: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
+        let tables = &Vec::from_iter(mappings.iter().flat_map(|mapping| &mapping.tables).cloned());
         let (mut relation_ids, mut enum_ids) = (BTreeSet::new(), BTreeSet::new());
         for mapping in tables {
             let types = mapping.list_stored_columns().map(|index| &mapping.upstream.get_column(index).data_type);
@@ -92,6 +92,12 @@ impl SchemaGuard {
             let relations = relations.inspect(|id| _ = relation_ids.insert(*id));
             for object_id in relations.chain(enums).chain([ALL_TABLES_OBJECT_ID]) {
                 table_ids.entry(object_id).or_default().insert(mapping.upstream.id);
+            }
+        }
+        // A query of any table may cast to an enum that no replicated column has.
+        for &id in mappings.iter().flat_map(|mapping| &mapping.named_enum_ids) {
+            if enum_ids.insert(id) {
+                table_ids.insert(id, tables.iter().map(|mapping| mapping.upstream.id).collect());
             }
         }
         let reverts = RevertGuard::new(tables, publication, table_states);

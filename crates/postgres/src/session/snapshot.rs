@@ -63,7 +63,7 @@ impl Session<'_> {
         let refusals = mapping.application.get_schema().query_refusals.clone();
         let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict).await?;
         let mapping = mapping.refuse_queries(refusals);
-        let mut guard = SchemaGuard::read(&mut self.replication, &mapping.tables, publication, table_states).await?;
+        let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
