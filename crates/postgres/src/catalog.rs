@@ -35,7 +35,8 @@ pub(crate) struct Catalog {
 pub(crate) struct Publication {
     pub id: u32,
     pub name: String,
-    /// Whether it sends every change, unfiltered, and under the id of the partition that holds the row.
+    /// Whether it sends every kind of change, under the id of the partition that holds the row. In a `Mapping`, it also
+    /// filters no table that queries read.
     pub is_complete: bool,
 }
 
@@ -52,6 +53,9 @@ pub(crate) struct CatalogTable {
     pub has_inheritance: bool,
     /// Whether the table or one of its partitions has row level security enabled.
     pub has_row_security: bool,
+    /// Whether the publication has a row filter or a column list for the table or one of its partitions.
+    #[serde(default)]
+    pub is_filtered: bool,
     /// Whether the table's policies apply to the source's role.
     pub is_row_security_active: bool,
     pub is_schema_usable: bool,

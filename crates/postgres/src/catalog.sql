@@ -11,6 +11,9 @@ WITH publication AS (
     WHERE c.relkind IN ('r', 'p') AND (puballtables
         OR c.oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM publication))
         OR c.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = (SELECT oid FROM publication)))
+), filtered (oid) AS (
+    SELECT prrelid FROM pg_publication_rel
+    WHERE prpubid = (SELECT oid FROM publication) AND (prqual IS NOT NULL OR prattrs IS NOT NULL)
 ), visible (oid) AS (
     SELECT DISTINCT ON (relname) c.oid FROM :search_path path
     JOIN pg_namespace n ON nspname = path.name JOIN pg_class c ON relnamespace = n.oid
@@ -29,8 +32,7 @@ SELECT json_build_object(
         SELECT json_build_object(
             'id', oid::bigint,
             'name', pubname,
-            'is_complete', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND NOT EXISTS (
-                SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND (prqual IS NOT NULL OR prattrs IS NOT NULL)))
+            'is_complete', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot)
         FROM publication p),
     'tables', ARRAY(
         SELECT json_build_object(
@@ -43,6 +45,7 @@ SELECT json_build_object(
             'lacks_event_trigger', needs_event_trigger AND NOT EXISTS (TABLE event_trigger),
             'has_inheritance', c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
             'has_row_security', tree.has_row_security,
+            'is_filtered', tree.is_filtered,
             'is_row_security_active', row_security_active(c.oid),
             'is_schema_usable', has_schema_privilege(n.oid, 'USAGE'),
             'estimated_row_count', tree.estimated_row_count,
@@ -144,6 +147,7 @@ SELECT json_build_object(
                             SELECT FROM pg_attribute WHERE attrelid = m.oid AND attgenerated <> '' AND NOT attisdropped)))
                     ORDER BY m.oid) AS relations,
                 bool_or(relrowsecurity) AS has_row_security,
+                bool_or(m.oid IN (TABLE filtered)) AS is_filtered,
                 array_agg(m.oid) FILTER (WHERE m.relispartition) AS partition_ids,
                 string_agg(concat_ws(' ', attachment_xid, :relation_revision), ' ' ORDER BY m.oid) AS revision,
                 coalesce(sum(reltuples) FILTER (WHERE relkind = 'r' AND reltuples > 0), 0)::bigint AS estimated_row_count

@@ -105,12 +105,15 @@ impl Mapping {
             }
             Ok(Arc::new(mapping))
         };
-        let tables = used_ids.iter().map(map_table).collect::<Result<_>>()?;
+        let tables: Vec<_> = used_ids.iter().map(map_table).collect::<Result<_>>()?;
+        let is_filtered = tables.iter().any(|mapping| mapping.upstream.is_filtered);
         Ok(Self {
             application,
             tables,
             named_enum_ids: catalog.list_named_enums(&source.queries_sql),
-            publication: catalog.publication,
+            publication: catalog
+                .publication
+                .map(|it| Publication { is_complete: it.is_complete && !is_filtered, ..it }),
             settings: catalog.settings,
             catalog_lsn: catalog.lsn,
         })
@@ -265,6 +268,9 @@ fn find_table_problem(table: &CatalogTable, copied_columns: &[usize]) -> Option<
     }
     if table.is_row_security_active {
         problems.push("row level security would hide rows from the snapshot; run ALTER ROLE ... BYPASSRLS".to_owned());
+    }
+    if table.is_filtered {
+        problems.push("it must be published with no row filter or column list".to_owned());
     }
     if table.has_inheritance {
         problems.push("it has inheritance children; only declarative partitioning is supported".to_owned());

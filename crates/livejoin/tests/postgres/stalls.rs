@@ -317,3 +317,21 @@ fn check_a_standby_with_the_deployed_queries() {
         nodes.iter().any(|node| node["name"] == "further-source" && node["state"] == "ready")
     });
 }
+
+#[test]
+fn ignore_a_row_filter_until_a_deploy_reads_its_table() {
+    let mut script = Script::start(SCHEMA, QUERY, &[]);
+    let source = script.cluster.wait_for_source("streaming");
+    script.cluster.pause_node(&source);
+    let lsn = script
+        .commit_transaction("ALTER PUBLICATION livejoin ADD TABLE notes WHERE (id < 0); INSERT INTO items VALUES (1)");
+    // The lock keeps the source from removing the unread table from the publication.
+    let _holder = OpenTransaction::start(&script.database, "LOCK notes IN SHARE MODE");
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    let application = create_application(QUERIES);
+    let mut command = create_command(&script.cluster.get_path(""));
+    let output = command.args(["deploy", "--app"]).arg(application.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no row filter"), "{output:?}");
+    assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
+}
