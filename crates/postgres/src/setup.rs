@@ -74,6 +74,16 @@ pub(crate) async fn check_version(connection: &mut Connection) -> Result<()> {
     Ok(())
 }
 
+/// Turns `track_counts` on for `connection`, or fails. The catalog checks count the index entries of deleted rows with it.
+pub(crate) async fn enable_statistics(connection: &mut Connection) -> Result<()> {
+    let sql = "SELECT CASE WHEN has_parameter_privilege('track_counts', 'SET')
+        THEN set_config('track_counts', 'on', false) ELSE current_setting('track_counts') END";
+    if connection.query_text(sql).await? == "on" {
+        return Ok(());
+    }
+    Err(SourceError::Setup("track_counts is off; as a superuser, run ALTER ROLE ... SET track_counts = on".to_owned()))
+}
+
 /// Checks the server's settings, and returns the slot if it exists.
 pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotName) -> Result<Option<Slot>> {
     check_version(connection).await?;
@@ -92,7 +102,7 @@ pub(crate) async fn check_server(connection: &mut Connection, slot_name: &SlotNa
                 FROM pg_replication_slots WHERE slot_name = '{name}'))"
     );
     let settings: ServerSettings = connection.query_json(&sql).await?;
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(enable_statistics(connection).await.err().map(|error| error.to_string()));
     if settings.wal_level != "logical" {
         let level = settings.wal_level;
         problems

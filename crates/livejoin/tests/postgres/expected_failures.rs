@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal, write_query};
-use crate::database::{Database, query_flush_lsn, query_integer};
+use crate::database::{Database, query_integer};
 use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
@@ -44,24 +44,6 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 8 << 20)), Some(json!([[2], [3]])));
     let rows = query_rows_after_commit(&cluster, lost_parameters.split_once('&').unwrap().0);
     assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
-}
-
-#[test]
-#[should_panic(expected = "A7: a source without track_counts misses a table that briefly shadowed another")]
-fn copy_a_briefly_shadowed_table_if_the_source_has_no_statistics() {
-    let database =
-        Database::start(&format!("{SCHEMA} CREATE SCHEMA postgres; ALTER ROLE postgres SET track_counts = off"));
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
-    cluster.restart(QUERY, || {
-        database.execute("CREATE TABLE postgres.items (LIKE public.items)");
-        database.execute("INSERT INTO public.items VALUES (2, 1)");
-        database.execute("DROP TABLE postgres.items");
-    });
-    insert_row(&database, 3, 0);
-    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
-    let is_copied = cluster.read_file("up.log").contains("\"copying a table\"");
-    assert!(is_copied, "A7: a source without track_counts misses a table that briefly shadowed another");
 }
 
 /// Calls `insert_item` while a table with a generated column is locked. Returns whether that row is delivered.

@@ -434,6 +434,14 @@ fn copy_after_a_table_was_shadowed_between_two_checks() {
 }
 
 #[test]
+fn copy_a_briefly_shadowed_table_if_the_source_has_no_statistics() {
+    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres; ALTER ROLE postgres SET track_counts = off");
+    let create_sql = "CREATE TABLE postgres.items (LIKE public.items)";
+    check_reverted_change(&mut script, &[create_sql, "UPDATE public.items SET id = 5", "DROP TABLE postgres.items"]);
+    script.check_results();
+}
+
+#[test]
 fn copy_after_an_inheritance_child_of_a_session_without_statistics() {
     let mut script = start_unpartitioned_script("");
     script.client.batch_execute("SET track_counts = off").unwrap();

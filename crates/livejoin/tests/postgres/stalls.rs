@@ -159,6 +159,12 @@ fn name_a_revoked_function_privilege() {
 }
 
 #[test]
+fn refuse_a_role_that_cannot_turn_statistics_on() {
+    let database = Database::start(&format!("{SCHEMA} {ROLE_SQL} ALTER ROLE source SET track_counts = off"));
+    check_refusal(QUERY, &build_url(&database, "source"), "SET track_counts = on");
+}
+
+#[test]
 fn copy_a_table_whose_index_calls_an_unqualified_function() {
     let sql = "CREATE FUNCTION negate(bigint) RETURNS bigint IMMUTABLE RETURN -$1;
         CREATE FUNCTION compute_rank(bigint) RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT public.negate($1)';

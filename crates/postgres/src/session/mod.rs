@@ -34,7 +34,7 @@ pub(crate) use self::target::run_probe;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
-use crate::setup::{Slot, SlotName, check_server};
+use crate::setup::{Slot, SlotName, check_server, enable_statistics};
 use crate::source::{CompiledSources, Source};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -114,6 +114,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
     let mut replication = Connection::open_for_replication(&config.url, &application_name).await?;
+    enable_statistics(&mut replication).await?;
     let target = Target::read(&mut control).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
     let server_start_us = target.server_start_us;

@@ -30,7 +30,7 @@ use crate::catalog::expand_sql;
 use crate::connection::{Connection, format_id_array};
 use crate::error::Result;
 use crate::mapping::TableMapping;
-use crate::setup::SlotName;
+use crate::setup::{SlotName, enable_statistics};
 
 /// Bounds the cost of each batch's check in a database with one schema per tenant. `check_tables` has no limit.
 const SAME_NAME_COUNT_MAX: usize = 8;
@@ -130,6 +130,8 @@ impl RevertGuard {
     /// `connection` must be outside a transaction, in which PostgreSQL would cache the statistics.
     pub async fn check_tables(&mut self, connection: &mut Connection) -> Result<()> {
         let (next_states, current_states) = self.read_states(connection).await?;
+        // A reload of the server's configuration can turn them off for a role that cannot set them.
+        enable_statistics(connection).await?;
         for (id, state) in &current_states {
             let old = self.states.get(id);
             if !old.is_some_and(|old| state.excludes_child_since(old))
