@@ -2,7 +2,7 @@
 //!
 //! The system id and the timeline do not reveal a restored disk copy, and PostgreSQL silently skips ahead when asked for
 //! an LSN that the slot has passed. So the slot is kept just before the newest commit in the log, the *anchor*, and a
-//! session starts there. It yields nothing until that commit has been replayed with the same LSNs, transaction id and
+//! session starts there. It yields no commit until that commit has been replayed with the same LSNs, transaction id and
 //! commit time, which proves both that the history is the same and that no commit was skipped.
 //!
 //! PostgreSQL sends a large transaction in segments while it is still open, so that the commits after it need not wait
@@ -133,11 +133,11 @@ impl Decoder {
             }
             message => return self.handle_control_message(message),
         };
-        // The log already has the changes of the anchor, and PostgreSQL sends nothing before it.
-        if self.proof.is_some() {
+        let xid = self.get_current_xid()?;
+        // The log already has the changes of the anchor. Segments of transactions that are still open can precede it.
+        if self.proof.as_ref().is_some_and(|proof| proof.anchor.transaction_id == xid) {
             return Ok(None);
         }
-        let xid = self.get_current_xid()?;
         let subtransaction_xid = parsed.xid.unwrap_or(xid);
         if !matches!(change, Change::Report(_)) {
             let oldest_xid = self.oldest_writer_xids.entry(xid).or_insert(subtransaction_xid);
