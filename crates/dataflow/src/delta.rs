@@ -7,8 +7,9 @@ use rustc_hash::FxHashMap;
 
 use crate::Limits;
 
-/// An opaque identifier of a result row. It is the same on every replica, and discloses no value.
-pub type RowKey = u64;
+/// An opaque identifier of a result row. It is the same on every replica, and discloses no value. Two rows of the
+/// largest result have the same key with a probability below 1e-19.
+pub type RowKey = [u8; 12];
 
 /// The difference between two results of one view. A whole result is its difference from the empty result, with the
 /// inserted rows in result order. A key appears at most once among the inserted, updated and deleted rows.

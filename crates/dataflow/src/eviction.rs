@@ -8,6 +8,7 @@ use slab::Slab;
 use crate::arrangement::{Arrangement, PositionRange};
 use crate::circuit::Resources;
 use crate::collections::Slot;
+use crate::hash::KeyHash;
 use crate::instance::Instance;
 use crate::tuple::RowId;
 
@@ -25,7 +26,7 @@ pub(crate) struct KeyUse {
 #[derive(Clone, Copy)]
 pub(crate) struct KeyId {
     pub index_number: usize,
-    pub hash: u64,
+    pub hash: KeyHash,
 }
 
 #[derive(Default)]

@@ -14,6 +14,7 @@ use crate::Limits;
 use crate::arrangement::{IndexDefinition, IndexKey, Layout};
 use crate::hash::KeyedHasher;
 use crate::stored_row::StoredRow;
+use crate::tuple::RowId;
 
 /// The columns and indexes that an application needs of one input. Any thread can use it.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ impl StoredLayout {
     }
 
     /// Returns the id of a row. Its big-endian bytes end the row's position in every index.
-    pub fn compute_row_id(&self, primary_key: &[u8]) -> u64 {
+    pub fn compute_row_id(&self, primary_key: &[u8]) -> RowId {
         self.hasher.hash_bytes(primary_key)
     }
 

@@ -8,6 +8,7 @@ use livejoin_data::{Comparison, Datum, EncodedValue, EvaluationError, Expr, Expr
 
 use crate::bytes::are_bytes_equal;
 use crate::collections::{NO_SLOT, Slot, prefetch_address};
+use crate::hash::KeyHash;
 use crate::stored_row::StoredRow;
 
 /// `None` stands for a row of NULLs, such as the missing side of a left join.
@@ -80,7 +81,7 @@ pub(crate) type Scalar = Expr<Location>;
 
 /// Identifies a row among those that an operator yields for one binding. A keyed hash of the primary keys, group keys
 /// and union branches that the row derives from, so it depends only on the data.
-pub(crate) type RowId = u64;
+pub type RowId = KeyHash;
 
 /// The id of the row of an operator that yields at most one.
 pub(crate) const SINGLE_ROW_ID: RowId = 0;

@@ -69,8 +69,8 @@ fn append_entries(writer: &mut ChangeWriter, delta: &Delta, column_names: &Colum
     }
 }
 
-fn encode_row_key(key: RowKey) -> [u8; 11] {
-    let mut text = [0; 11];
-    URL_SAFE_NO_PAD.encode_slice(key.to_le_bytes(), &mut text).expect("8 bytes take 11 characters");
+fn encode_row_key(key: RowKey) -> [u8; 16] {
+    let mut text = [0; 16];
+    URL_SAFE_NO_PAD.encode_slice(key, &mut text).expect("12 bytes take 16 characters");
     text
 }

@@ -18,7 +18,7 @@ use crate::error::Result;
 use crate::{StoreConfig, StoreError, StoreMetrics};
 
 /// Covers all files of a store. Those of another version are deleted.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 const MAGIC: &[u8; 4] = b"LJSR";
 const FILE_NAME_PREFIX: &str = "runs-";
 const WRITE_CHUNK_BYTES: usize = 1 << 20;

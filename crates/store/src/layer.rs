@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use livejoin_dataflow::StoredIndex;
+use livejoin_dataflow::{RowId, StoredIndex};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -42,28 +42,28 @@ impl IndexRun {
 
 /// Row ids in memory, which count toward the store's memory while they exist.
 pub(crate) struct IdSet {
-    ids: FxHashSet<u64>,
+    ids: FxHashSet<RowId>,
     total_bytes: Arc<AtomicU64>,
 }
 
 impl IdSet {
-    pub fn new(ids: FxHashSet<u64>, context: JobContext<'_>) -> Self {
+    pub fn new(ids: FxHashSet<RowId>, context: JobContext<'_>) -> Self {
         let set = Self { ids, total_bytes: context.shared.id_bytes.clone() };
         set.total_bytes.fetch_add(set.get_allocated_bytes(), Ordering::Relaxed);
         set
     }
 
     #[inline]
-    pub fn contains(&self, id: u64) -> bool {
+    pub fn contains(&self, id: RowId) -> bool {
         self.ids.contains(&id)
     }
 
-    pub fn iter_ids(&self) -> impl Iterator<Item = u64> {
+    pub fn iter_ids(&self) -> impl Iterator<Item = RowId> {
         self.ids.iter().copied()
     }
 
     fn get_allocated_bytes(&self) -> u64 {
-        (self.ids.capacity() * (size_of::<u64>() + 1)) as u64
+        (self.ids.capacity() * (size_of::<RowId>() + 1)) as u64
     }
 }
 
@@ -196,10 +196,10 @@ impl Layer {
 }
 
 /// Returns a cursor over `ids` as the entries of an index with an empty key, no order and no values.
-pub(crate) fn sort_row_ids(mut ids: Vec<u64>) -> RunCursor {
+pub(crate) fn sort_row_ids(mut ids: Vec<RowId>) -> RunCursor {
     ids.sort_unstable();
     let mut entries = Block::default();
-    let mut key = [0; 1 + size_of::<u64>()];
+    let mut key = [0; 1 + size_of::<RowId>()];
     for id in ids {
         key[1..].copy_from_slice(&id.to_be_bytes());
         entries.push_entry(Entry { key: &key, value: &[] });
@@ -207,7 +207,7 @@ pub(crate) fn sort_row_ids(mut ids: Vec<u64>) -> RunCursor {
     RunCursor::from_entries(entries, &[])
 }
 
-pub(crate) fn write_id_run(mut ids: Vec<u64>, file: &mut FileWriter<'_>) -> Result<Run> {
+pub(crate) fn write_id_run(mut ids: Vec<RowId>, file: &mut FileWriter<'_>) -> Result<Run> {
     ids.sort_unstable();
     ids.dedup();
     let mut writer = RunWriter::new(file);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Datum, InputId, Row, TableId};
-use livejoin_dataflow::{IndexEntry, StoredIndex, StoredLayout};
+use livejoin_dataflow::{IndexEntry, RowId, StoredIndex, StoredLayout};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Block, Entry, append_varint, take_varint};
@@ -17,7 +17,7 @@ use crate::block::{Block, Entry, append_varint, take_varint};
 pub(crate) struct RowFormat {
     columns: Vec<usize>,
     /// Differs if the secret behind the row ids does.
-    empty_key_id: u64,
+    empty_key_id: RowId,
 }
 
 impl RowFormat {
@@ -124,6 +124,6 @@ pub(crate) fn get_key_prefix(entry_key: &[u8]) -> &[u8] {
 }
 
 #[inline]
-pub(crate) fn get_row_id(entry_key: &[u8]) -> u64 {
-    u64::from_be_bytes(*entry_key.last_chunk().expect("a position ends with the row id"))
+pub(crate) fn get_row_id(entry_key: &[u8]) -> RowId {
+    RowId::from_be_bytes(*entry_key.last_chunk().expect("a position ends with the row id"))
 }

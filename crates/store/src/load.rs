@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId};
+use livejoin_dataflow::RowId;
 use livejoin_disk::Lane;
 use rustc_hash::FxHashMap;
 
@@ -196,7 +197,7 @@ fn write_chunk(chunk: &Chunk, layout: &Layout, is_only_chunk: bool, context: Job
 /// Returns the layers of `chunks`, each of which hides the earlier rows with its keys. Memory holds only repeated keys.
 fn stack_chunks(chunks: Vec<WrittenChunk>, context: JobContext<'_>) -> Result<Layers> {
     let repeated_ids = find_repeated_ids(&chunks, context)?;
-    let stack_chunk = |(chunk, ids): (WrittenChunk, Vec<u64>)| {
+    let stack_chunk = |(chunk, ids): (WrittenChunk, Vec<RowId>)| {
         if ids.is_empty() {
             return Ok(chunk.layer);
         }
@@ -210,15 +211,15 @@ fn stack_chunks(chunks: Vec<WrittenChunk>, context: JobContext<'_>) -> Result<La
 }
 
 /// Returns, for each chunk, the ids that it has last and that an earlier chunk has too.
-fn find_repeated_ids(chunks: &[WrittenChunk], context: JobContext<'_>) -> Result<Vec<Vec<u64>>> {
+fn find_repeated_ids(chunks: &[WrittenChunk], context: JobContext<'_>) -> Result<Vec<Vec<RowId>>> {
     let id_runs = chunks.iter().map(|chunk| chunk.id_run.clone().expect("one of several chunks has its ids"));
     let range_count = id_runs.clone().map(|run| run.entry_count).sum::<u64>() / IDS_PER_RANGE + 1;
     let mut cursors = id_runs.map(|run| RunCursor::scan(run, context)).collect::<Result<Vec<_>>>()?;
     let mut repeated_ids = vec![Vec::new(); chunks.len()];
-    let mut last_chunks: FxHashMap<u64, usize> = FxHashMap::default();
+    let mut last_chunks: FxHashMap<RowId, usize> = FxHashMap::default();
     // Ids are uniformly distributed, so equal ranges of them have similar sizes.
     for range_number in 1..=range_count {
-        let last_id = (u128::from(u64::MAX) * u128::from(range_number) / u128::from(range_count)) as u64;
+        let last_id = RowId::MAX - RowId::MAX / RowId::from(range_count) * RowId::from(range_count - range_number);
         last_chunks.clear();
         for (chunk_index, cursor) in cursors.iter_mut().enumerate().rev() {
             while let Some(id) = cursor.get_entry().map(|entry| get_row_id(entry.key)).filter(|&id| id <= last_id) {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use livejoin_data::{Change, ChangeReader};
-use livejoin_dataflow::StoredIndex;
+use livejoin_dataflow::{RowId, StoredIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::StoreConfig;
@@ -34,7 +34,7 @@ const SCANNED_IDS_PER_CHANGE_MAX: u64 = 256;
 pub(crate) struct NetChanges<'a> {
     /// In the order of their source, which keeps the memory accesses of a pass sequential. `None` is a delete.
     rows: Vec<Option<KeyedRow<'a>>>,
-    indexes_by_id: FxHashMap<u64, usize>,
+    indexes_by_id: FxHashMap<RowId, usize>,
 }
 
 impl<'a> NetChanges<'a> {
@@ -49,11 +49,11 @@ impl<'a> NetChanges<'a> {
         changes
     }
 
-    pub fn iter_ids(&self) -> impl Iterator<Item = u64> {
+    pub fn iter_ids(&self) -> impl Iterator<Item = RowId> {
         self.indexes_by_id.keys().copied()
     }
 
-    fn list_put_ids(&self) -> Vec<u64> {
+    fn list_put_ids(&self) -> Vec<RowId> {
         self.indexes_by_id.iter().filter(|(_, index)| self.rows[**index].is_some()).map(|(id, _)| *id).collect()
     }
 
@@ -75,7 +75,7 @@ pub(crate) struct LayerRewrite<'a> {
     pub layers: &'a [Arc<Layer>],
     pub changes: &'a NetChanges<'a>,
     /// If present, no other id of `changes` is that of a lower row.
-    pub replacing_ids: Option<&'a FxHashSet<u64>>,
+    pub replacing_ids: Option<&'a FxHashSet<RowId>>,
     /// Whether the result has no lower rows to hide.
     pub is_bottom: bool,
 }
@@ -127,7 +127,7 @@ impl LayerRewrite<'_> {
         }
         let new_ids = self.changes.iter_ids().filter(|id| self.replacing_ids.is_none_or(|ids| ids.contains(id)));
         let ids = id_sets.iter().flatten().flat_map(|ids| ids.iter_ids()).chain(new_ids);
-        let ids: Vec<u64> = if self.is_bottom { Vec::new() } else { ids.collect() };
+        let ids: Vec<RowId> = if self.is_bottom { Vec::new() } else { ids.collect() };
         let replaced_id_run = (!ids.is_empty()).then(|| write_id_run(ids, file)).transpose()?;
         Ok(Arc::new(Layer::new(runs, replaced_id_run, row_id_run).expect("a layout has an index with all rows")))
     }
@@ -186,16 +186,16 @@ fn find_replacing_ids(
     layers: &[Arc<Layer>],
     parts: &[Bytes],
     context: JobContext<'_>,
-) -> Result<Option<FxHashSet<u64>>> {
+) -> Result<Option<FxHashSet<RowId>>> {
     let changes = parts.iter().flat_map(|part| ChangeReader::new(part));
     let row_count: u64 = layers.iter().map(|layer| layer.get_row_count()).sum();
     let change_count_min = context.shared.config.large_row_count_min.max(row_count / SCANNED_IDS_PER_CHANGE_MAX);
     if (changes.clone().count() as u64) < change_count_min {
         return Ok(None);
     }
-    let mut ids: Vec<u64> = changes.map(|change| layout.source.compute_row_id(change.key)).collect();
+    let mut ids: Vec<RowId> = changes.map(|change| layout.source.compute_row_id(change.key)).collect();
     ids.sort_unstable();
-    let mut replacing_ids: FxHashSet<u64> =
+    let mut replacing_ids: FxHashSet<RowId> =
         ids.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
     for layer in layers {
         let mut cursor = layer.scan_row_ids(context)?;

@@ -4,12 +4,13 @@
 
 use super::Cursor;
 use crate::collections::prefetch_address;
+use crate::hash::KeyHash;
 
 const NO_CURSOR: Cursor = Cursor::MAX;
 
 #[derive(Clone, Copy)]
 pub(super) struct ChangedKey {
-    hash: u64,
+    hash: KeyHash,
     /// `NO_CURSOR` in a vacant entry.
     last_update: Cursor,
     /// The first update since the base, if its old row was not in memory and no fill has found it. Otherwise `NO_CURSOR`.
@@ -46,25 +47,25 @@ impl ChangedKeys {
     }
 
     #[inline]
-    pub fn prefetch_key(&self, hash: u64) {
+    pub fn prefetch_key(&self, hash: KeyHash) {
         let entry = self.entries.as_ptr().wrapping_add(self.get_home_index(hash));
         prefetch_address(entry);
         prefetch_address(entry.wrapping_byte_add(64));
     }
 
     #[inline]
-    pub fn find_key(&self, hash: u64) -> Option<&ChangedKey> {
+    pub fn find_key(&self, hash: KeyHash) -> Option<&ChangedKey> {
         self.entries.get(self.find_index(hash)).filter(|entry| entry.is_occupied())
     }
 
     #[inline]
-    pub fn find_key_mut(&mut self, hash: u64) -> Option<&mut ChangedKey> {
+    pub fn find_key_mut(&mut self, hash: KeyHash) -> Option<&mut ChangedKey> {
         self.entries.get_mut(self.find_index(hash)).filter(|entry| entry.is_occupied())
     }
 
     /// `is_unresolved` counts only for the first update of a key.
     #[inline]
-    pub fn record_update(&mut self, hash: u64, cursor: Cursor, is_unresolved: bool) {
+    pub fn record_update(&mut self, hash: KeyHash, cursor: Cursor, is_unresolved: bool) {
         if (self.occupied_count + 1) * 4 > self.entries.len() * 3 {
             self.rebuild_table(0, self.entries.len() * 3 / 2 + 4);
         }
@@ -84,13 +85,13 @@ impl ChangedKeys {
     }
 
     #[inline]
-    fn get_home_index(&self, hash: u64) -> usize {
-        ((u128::from(hash) * self.entries.len() as u128) >> 64) as usize
+    fn get_home_index(&self, hash: KeyHash) -> usize {
+        (((hash >> 64) * self.entries.len() as u128) >> 64) as usize
     }
 
     /// Returns the index of the entry with `hash`, or else the index at which the search ended.
     #[inline]
-    fn find_index(&self, hash: u64) -> usize {
+    fn find_index(&self, hash: KeyHash) -> usize {
         let mut index = self.get_home_index(hash);
         while self.entries.get(index).is_some_and(|entry| entry.is_occupied() && entry.hash != hash) {
             index = if index + 1 == self.entries.len() { 0 } else { index + 1 };
@@ -121,9 +122,10 @@ mod tests {
     #[test]
     fn find_the_keys_whose_last_update_is_not_removed() {
         let rng = &mut StdRng::seed_from_u64(1);
-        let hashes: Vec<u64> = (0..60).map(|index| ((rng.random_range(-8..4i64) << 58) + index) as u64).collect();
+        let hashes: Vec<KeyHash> =
+            (0..60).map(|index| ((rng.random_range(-8..4i128) << 122) + index) as KeyHash).collect();
         let mut keys = ChangedKeys::default();
-        let mut expected: BTreeMap<u64, (Cursor, Option<Cursor>)> = BTreeMap::new();
+        let mut expected: BTreeMap<KeyHash, (Cursor, Option<Cursor>)> = BTreeMap::new();
         for cursor in 0..20_000 {
             let hash = *hashes.choose(rng).unwrap();
             let is_unresolved = rng.random();

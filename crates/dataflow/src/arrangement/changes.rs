@@ -14,7 +14,7 @@ use super::index::SlotChange;
 use super::{Arrangement, RecordId, Update};
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot, get_or_grow, prefetch_element, prefetch_value};
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyHash, KeyedHasher};
 use crate::stored_row::StoredRow;
 
 struct StagedChange {
@@ -23,7 +23,7 @@ struct StagedChange {
     record: Option<RecordId>,
     position: u64,
     /// Of the primary key.
-    hash: u64,
+    hash: KeyHash,
     new: Option<StoredRow>,
     /// A range of [`ChangeBatch::deleted_keys`]. Empty if `new` holds the key.
     deleted_key: Range<usize>,

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use rustc_hash::FxHashMap;
 
 use super::SortPosition;
+use crate::hash::KeyHash;
 
 /// From an inclusive start to an exclusive end, or to the end of the key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,46 +61,46 @@ impl RangeSet {
     }
 }
 
-/// Keys are identified by their 64-bit keyed hashes, as rows are.
+/// Keys are identified by their keyed hashes, as rows are.
 #[derive(Default)]
 pub(super) struct FilledKeys {
     /// Every key that is filled wholly or partly, with whether it was read since eviction last considered it.
-    keys: FxHashMap<u64, bool>,
-    partial_keys: FxHashMap<u64, RangeSet>,
+    keys: FxHashMap<KeyHash, bool>,
+    partial_keys: FxHashMap<KeyHash, RangeSet>,
 }
 
 impl FilledKeys {
     #[inline]
-    pub fn is_partial(&self, hash: u64) -> bool {
+    pub fn is_partial(&self, hash: KeyHash) -> bool {
         self.partial_keys.contains_key(&hash)
     }
 
-    pub fn is_whole(&self, hash: u64) -> bool {
+    pub fn is_whole(&self, hash: KeyHash) -> bool {
         self.keys.contains_key(&hash) && !self.is_partial(hash)
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.keys.capacity() * (size_of::<(u64, bool)>() + 1)
+        self.keys.capacity() * (size_of::<(KeyHash, bool)>() + 1)
     }
 
-    pub fn list_keys(&self) -> impl Iterator<Item = u64> {
+    pub fn list_keys(&self) -> impl Iterator<Item = KeyHash> {
         self.keys.keys().copied()
     }
 
     /// Notes a read of the key. Returns false if no part of it is filled.
     #[inline]
-    pub fn record_read(&mut self, hash: u64) -> bool {
+    pub fn record_read(&mut self, hash: KeyHash) -> bool {
         self.keys.get_mut(&hash).map(|is_recent| *is_recent = true).is_some()
     }
 
     /// Returns whether the key was read since the last call.
-    pub fn take_recent_read(&mut self, hash: u64) -> bool {
+    pub fn take_recent_read(&mut self, hash: KeyHash) -> bool {
         self.keys.get_mut(&hash).is_some_and(std::mem::take)
     }
 
     /// Returns the filled range that contains a position. Computes that only for a partial key.
     #[inline]
-    pub fn find_range(&self, hash: u64, get_position: impl FnOnce() -> SortPosition) -> Option<PositionRange> {
+    pub fn find_range(&self, hash: KeyHash, get_position: impl FnOnce() -> SortPosition) -> Option<PositionRange> {
         let Some(ranges) = self.partial_keys.get(&hash) else {
             return self.keys.contains_key(&hash).then_some(PositionRange::WHOLE_KEY);
         };
@@ -107,7 +108,7 @@ impl FilledKeys {
         ranges.find_preceding(&position).filter(|range| range.end.as_ref().is_none_or(|end| position < *end))
     }
 
-    pub fn insert_range(&mut self, hash: u64, range: PositionRange) {
+    pub fn insert_range(&mut self, hash: KeyHash, range: PositionRange) {
         let was_filled = self.keys.insert(hash, true).is_some();
         let ranges = self.partial_keys.remove(&hash);
         if range == PositionRange::WHOLE_KEY || (was_filled && ranges.is_none()) {
@@ -121,7 +122,7 @@ impl FilledKeys {
     }
 
     /// Keeps only the parts of a key that lie in one of `ranges`.
-    pub fn retain_ranges(&mut self, hash: u64, ranges: Vec<PositionRange>) {
+    pub fn retain_ranges(&mut self, hash: KeyHash, ranges: Vec<PositionRange>) {
         if self.keys.remove(&hash).is_none() {
             return;
         }

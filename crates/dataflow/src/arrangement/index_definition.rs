@@ -16,10 +16,10 @@ use crate::stored_row::StoredRow;
 use crate::tuple::{Environment, Scalar};
 
 /// Raise it when keys, sort keys, row ids or the results of functions change. Every release also changes the fingerprints.
-const ENTRY_FORMAT_VERSION: u32 = 1;
+const ENTRY_FORMAT_VERSION: u32 = 2;
 
 /// The sort key of a row followed by its big-endian id, or a bound between two of them. It is unique within a key.
-pub(crate) type SortPosition = SmallVec<[u8; 24]>;
+pub(crate) type SortPosition = SmallVec<[u8; 32]>;
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct IndexDefinition {

@@ -33,7 +33,7 @@ use super::{Arrangement, Cursor, IndexDefinition, IndexKey, PositionRange, SortP
 use crate::Limits;
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot};
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::{IndexEntry, ReadRequest, ReadResponse, StoredIndex, UnmergedChanges};
 use crate::stored_row::StoredRow;
 
@@ -116,12 +116,12 @@ impl Residency {
 
     /// Returns whether a row that is not in memory may be in the base.
     #[inline]
-    pub(super) fn is_row_unknown(&self, primary_hash: u64) -> bool {
+    pub(super) fn is_row_unknown(&self, primary_hash: KeyHash) -> bool {
         !self.is_complete && !self.has_changed(primary_hash)
     }
 
     #[inline]
-    pub(super) fn has_changed(&self, primary_hash: u64) -> bool {
+    pub(super) fn has_changed(&self, primary_hash: KeyHash) -> bool {
         self.changed_keys.find_key(primary_hash).is_some()
     }
 
@@ -184,7 +184,7 @@ pub(crate) struct KeyDemand<'a> {
 impl Arrangement {
     /// Returns whether memory holds all rows of the key with `hash`. Requests nothing.
     #[inline]
-    pub fn is_key_filled(&mut self, index_number: usize, hash: u64) -> bool {
+    pub fn is_key_filled(&mut self, index_number: usize, hash: KeyHash) -> bool {
         let Some(residency) = &self.residency else { return true };
         let filled_keys = &mut self.indexes[index_number].as_mut().expect("an index outlives its scans").filled_keys;
         let is_filled = filled_keys.record_read(hash) && !filled_keys.is_partial(hash);
@@ -312,7 +312,7 @@ impl Arrangement {
     }
 
     /// Returns whether the fills of other indexes have already established invariant 3 for a whole `key`.
-    fn are_rows_in_memory(&self, index_number: usize, key: &[u8], hash: u64) -> bool {
+    fn are_rows_in_memory(&self, index_number: usize, key: &[u8], hash: KeyHash) -> bool {
         let index_key = &self.get_index(index_number).definition.key;
         if *index_key != IndexKey::Primary {
             return self.indexes.iter().flatten().any(|index| {
@@ -327,14 +327,14 @@ impl Arrangement {
         }
     }
 
-    fn has_row(&self, primary_key: &[u8], hash: u64) -> bool {
+    fn has_row(&self, primary_key: &[u8], hash: KeyHash) -> bool {
         self.primary_index
             .find(hash as u32, |slot| are_bytes_equal(self.get_row(slot).get_key(), primary_key))
             .is_some()
     }
 
     #[inline]
-    fn prefetch_base_row(&self, hash: u64) {
+    fn prefetch_base_row(&self, hash: KeyHash) {
         self.primary_index.prefetch(hash as u32);
         self.residency.iter().for_each(|residency| residency.changed_keys.prefetch_key(hash));
     }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 use super::unreadable_rows::has_unreadable_value;
 use super::{Arrangement, KeyDemand, SortPosition};
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::ReadResponse;
 use crate::stored_row::StoredRow;
 use crate::tuple::RowId;
@@ -20,7 +20,7 @@ use crate::tuple::RowId;
 const RESPONSE_COUNT_MAX: usize = 64;
 
 /// The index number, key hash and start of a request.
-pub(super) type RequestKey = (usize, u64, SortPosition);
+pub(super) type RequestKey = (usize, KeyHash, SortPosition);
 
 #[derive(Default)]
 pub(super) struct SparseReads {

@@ -141,7 +141,7 @@ impl Instance {
     pub fn add_view(&mut self, id: ViewId, parameters: &[u8], tenant: &Tenant) -> Slot {
         let hasher = &self.circuit.program.output.hasher;
         let (binding, _) = self.circuit.bindings.acquire_binding(ROOT_SCOPE, parameters, hasher);
-        let salt = hasher.hash_one_way([self.plan.fingerprint, hasher.hash_bytes(parameters)]);
+        let salt = hasher.hash_one_way(self.plan.fingerprint, hasher.hash_bytes(parameters)) as u64;
         self.views.insert_view(binding, id, ViewResult::new(salt, hasher), tenant);
         binding
     }

@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::view_result::ResultUpdate;
 use crate::collections::Slot;
-use crate::tuple::RowChange;
+use crate::tuple::{RowChange, RowId};
 
 /// Larger buffers are freed after use.
 const RETAINED_CHANGES_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct Consolidator {
-    /// The binding, id and index of each change as one number, which sorts without branches.
-    sort_keys: Vec<u128>,
+    /// The binding, id and index of each change.
+    sort_keys: Vec<(Slot, RowId, u32)>,
     /// Sorted by root binding. A change may have neither side.
     net_changes: Vec<RowChange>,
     /// The changes before this index belong to views that are updated.
@@ -59,14 +59,13 @@ impl Consolidator {
             return self.net_changes.extend(changes.pop_front());
         }
         let change_count = u32::try_from(changes.len()).expect("a record has fewer than 2^32 changes");
-        self.sort_keys.extend(changes.iter().zip(0..change_count).map(|(change, index)| {
-            (u128::from(change.binding) << u64::BITS | u128::from(change.id)) << u32::BITS | u128::from(index)
-        }));
+        self.sort_keys
+            .extend(changes.iter().zip(0..change_count).map(|(change, index)| (change.binding, change.id, index)));
         self.sort_keys.sort_unstable();
         self.net_changes.reserve(changes.len());
-        for keys in self.sort_keys.chunk_by(|left, right| left >> u32::BITS == right >> u32::BITS) {
-            let new = changes[keys[keys.len() - 1] as u32 as usize].new.take();
-            let first = &mut changes[keys[0] as u32 as usize];
+        for keys in self.sort_keys.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+            let new = changes[keys[keys.len() - 1].2 as usize].new.take();
+            let first = &mut changes[keys[0].2 as usize];
             self.net_changes.push(RowChange::new(first.binding, first.id, first.old.take(), new));
         }
         self.sort_keys.clear();

@@ -18,7 +18,7 @@ use crate::hash::combine_hashes;
 use crate::tuple::{Environment, Location, RowChange, RowId, Source, Tuple, copy_tuple};
 
 /// Stands for the right row id of an unmatched left row.
-pub(super) const UNMATCHED_ID: RowId = u64::MAX;
+pub(super) const UNMATCHED_ID: RowId = RowId::MAX;
 
 /// The shape of an operator's output.
 #[derive(Clone, Copy)]

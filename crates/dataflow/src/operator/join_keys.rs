@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use crate::collections::{Slot, get_or_grow};
-use crate::hash::KeyedHasher;
+use crate::hash::{KeyHash, KeyedHasher};
 use crate::tuple::{Environment, Location};
 
 /// A right binding, and the hash of the key columns.
-pub(super) type MatchKey = (Slot, u64);
+pub(super) type MatchKey = (Slot, KeyHash);
 
 /// The rows of one side, as slots of its table.
 #[derive(Clone)]

@@ -48,6 +48,6 @@ impl Operator for Project {
     fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
         let old = old.and_then(|tuple| self.project_row(binding, tuple, RETRACT, context));
         let new = new.and_then(|tuple| self.project_row(binding, tuple, INSERT, context));
-        context.emit(binding, self.union_branch.map_or(id, |branch| combine_hashes(id, branch)), old, new);
+        context.emit(binding, self.union_branch.map_or(id, |branch| combine_hashes(id, branch.into())), old, new);
     }
 }

@@ -40,7 +40,7 @@ impl OrderEntry {
 fn encode_key<'a>(order: &RowOrder, id: RowId, tuple: &[Source], buffer: &'a mut Vec<u8>) -> &'a [u8] {
     buffer.clear();
     order.append_sort_key(buffer, tuple);
-    buffer.extend_from_slice(&(u128::from(id) << RowId::BITS).to_be_bytes());
+    buffer.extend_from_slice(&id.to_be_bytes());
     buffer
 }
 

@@ -22,7 +22,6 @@ pub(crate) struct SortedRow {
     pub tuple: Tuple,
 }
 
-/// Two words instead of `u128`, whose alignment would pad every element.
 pub(crate) type SortPrefix = (u64, u64);
 
 impl SortedRow {

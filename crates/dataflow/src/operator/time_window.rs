@@ -57,7 +57,7 @@ impl TimeWindow {
     /// Emits a new row for `binding` in place of `old`.
     fn create_window(&mut self, binding: Slot, old: Option<StoredRow>, horizon_us: i64, context: &mut Context<'_>) {
         let hash = context.hasher.hash_bytes(context.bindings.get_values(context.scope, binding).unwrap_or_default());
-        let duration_us = horizon_us + (hash % horizon_us as u64) as i64;
+        let duration_us = horizon_us + (hash as u64 % horizon_us as u64) as i64;
         let computed = context.try_compute(binding, &[], INSERT, |environment, buffers| {
             let (mut values, mut extents) = (Vec::new(), Vec::new());
             for thresholds in &self.thresholds {

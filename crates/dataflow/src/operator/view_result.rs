@@ -18,7 +18,7 @@ use crate::tuple::{Location, RowChange, RowId, Source, Tuple, copy_tuple};
 use crate::{Delta, Limits, RowKey, ViewError};
 
 /// Stands for the missing neighbor of the first and last rows.
-const BOUNDARY_ID: RowId = u64::MAX;
+const BOUNDARY_ID: RowId = RowId::MAX;
 
 /// A first result of at most this many slices is loaded with one sort, which does not yield.
 const SORTED_SLICE_COUNT_MAX: usize = 8;
@@ -127,7 +127,7 @@ pub(crate) struct ViewResult {
 
 impl ViewResult {
     pub fn new(salt: u64, hasher: &KeyedHasher) -> Self {
-        let checksum = hasher.hash_one_way([salt, 0, 0]);
+        let checksum = hasher.hash_one_way(salt, 0) as u64;
         Self { rows: ResultRows::default(), salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
     }
 
@@ -390,7 +390,7 @@ impl ViewResult {
         let salt = self.salt;
         let changed_columns = output.columns.iter().enumerate().filter_map(|(column, location)| {
             let (old_value, value) = location.find_change(old, new)?;
-            let seed = combine_hashes(id ^ salt, column as u64);
+            let seed = compute_value_seed(salt, id, column);
             self.add_value(seed, old_value, -1);
             self.add_value(seed, value, 1);
             *changed_value_bytes += value.as_bytes().len();
@@ -400,9 +400,8 @@ impl ViewResult {
     }
 
     fn add_values(&mut self, id: RowId, tuple: &[Source], weight: isize, output: &OutputDefinition) {
-        let salted_id = id ^ self.salt;
         for (column, location) in output.columns.iter().enumerate() {
-            self.add_value(combine_hashes(salted_id, column as u64), location.read(tuple), weight);
+            self.add_value(compute_value_seed(self.salt, id, column), location.read(tuple), weight);
         }
     }
 
@@ -415,7 +414,8 @@ impl ViewResult {
     }
 
     fn update_checksum(&mut self, output: &OutputDefinition) {
-        self.checksum = output.hasher.hash_one_way([self.salt, self.value_sum, self.order_sum]);
+        let sums = u128::from(self.value_sum) << 64 | u128::from(self.order_sum);
+        self.checksum = output.hasher.hash_one_way(self.salt, sums) as u64;
     }
 
     fn compute_key(&self, id: RowId, output: &OutputDefinition) -> RowKey {
@@ -454,15 +454,21 @@ pub(crate) fn prefetch_results<'a>(
 /// Returns the amount by which inserting row `id` between two rows increases `order_sum`.
 #[inline]
 fn hash_insertion(previous: RowId, id: RowId, next: RowId, output: &OutputDefinition) -> u64 {
+    let hash_pair = |first, second| combine_hashes(first, second) as u64;
     if !output.is_ordered {
-        return combine_hashes(id, BOUNDARY_ID);
+        return hash_pair(id, BOUNDARY_ID);
     }
-    combine_hashes(previous, id).wrapping_add(combine_hashes(id, next)).wrapping_sub(combine_hashes(previous, next))
+    hash_pair(previous, id).wrapping_add(hash_pair(id, next)).wrapping_sub(hash_pair(previous, next))
+}
+
+#[inline]
+fn compute_value_seed(salt: u64, id: RowId, column: usize) -> u64 {
+    combine_hashes(id ^ RowId::from(salt), column as RowId) as u64
 }
 
 #[inline]
 fn compute_row_key(salt: u64, id: RowId, output: &OutputDefinition) -> RowKey {
-    output.hasher.hash_one_way([salt, id])
+    *output.hasher.hash_one_way(salt, id).to_le_bytes().first_chunk().expect("a hash is longer than a key")
 }
 
 #[inline]

@@ -138,7 +138,7 @@ fn encode_a_delta_of_few_wide_rows_in_several_steps() {
     let limits = Limits { slice_rows_max: 64, ..Limits::default() };
     let mut delta = crate::Delta::default();
     let row = livejoin_data::encode_row(["x".repeat(limits.get_slice_bytes_max() / 2).as_str().into()]);
-    (0..10).for_each(|key| delta.add_inserted_row(key, livejoin_data::Row::new(&row).iter_encoded()));
+    (0..10).for_each(|key| delta.add_inserted_row([key; 12], livejoin_data::Row::new(&row).iter_encoded()));
     assert_eq!(delta.find_slice_length(&limits), Some(2));
 }
 
@@ -206,17 +206,13 @@ fn quote_no_value_of_a_row_that_a_later_condition_may_exclude() {
     assert!(message.contains("invalid input") && !message.contains("secret"), "{message}");
 }
 
-/// The two keys have the same hash under the fixture's secret. Finding them took about 2^32 hashes.
+/// The two keys have the same 64-bit XXH3 hash under a seed from the fixture's secret. The search took 2^32 hashes.
 #[test]
-#[should_panic(expected = "K18: two rows with the same 64-bit id are merged")]
 fn keep_two_rows_whose_ids_collide() {
-    let outcome = std::panic::catch_unwind(|| {
-        let mut fixture = Fixture::from_query("SELECT name FROM users ORDER BY name");
-        let view = fixture.subscribe("main", "");
-        fixture.commit("put users 6393530091555669257 1 ann 1; put users 5016971454383618214 1 bob 1");
-        fixture.format_result(view)
-    });
-    assert!(outcome.is_ok_and(|result| result == "ann; bob"), "K18: two rows with the same 64-bit id are merged");
+    let mut fixture = Fixture::from_query("SELECT name FROM users ORDER BY name");
+    let view = fixture.subscribe("main", "");
+    fixture.commit("put users 6393530091555669257 1 ann 1; put users 5016971454383618214 1 bob 1");
+    assert_eq!(fixture.format_result(view), "ann; bob");
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn remove_all_inputs_when_the_log_changes() {
 #[test]
 fn delete_the_files_of_another_format_version() {
     let mut driver = start_loaded_store();
-    driver.disk.write_range("manifest", 4, &2u32.to_le_bytes()).unwrap();
+    driver.disk.write_range("manifest", 4, &1u32.to_le_bytes()).unwrap();
     assert_eq!(driver.restart(IDENTITY), []);
     driver.run_for(2 * SECOND);
     assert_eq!(driver.list_run_files(), [""; 0]);

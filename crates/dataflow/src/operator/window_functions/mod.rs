@@ -14,10 +14,11 @@ use self::partition::{Partition, PartitionContext};
 use super::sorted_rows::{LimitedRows, SortedRows};
 use super::{Context, Operator};
 use crate::collections::{Slot, get_or_grow};
+use crate::hash::KeyHash;
 use crate::tuple::{RowChange, Source};
 
 /// A binding, and a keyed hash of the values of `PARTITION BY`. Like a row id, it is compared without those values.
-type PartitionKey = (Slot, u64);
+type PartitionKey = (Slot, KeyHash);
 
 #[derive(Clone)]
 pub(crate) struct WindowFunctions {
@@ -70,7 +71,7 @@ impl Operator for WindowFunctions {
     }
 
     fn remove_binding(&mut self, binding: Slot) {
-        let keys = (binding, 0)..=(binding, u64::MAX);
+        let keys = (binding, 0)..=(binding, KeyHash::MAX);
         self.partitions.extract_if(keys.clone(), |_, _| true).for_each(drop);
         self.dirty_partitions.extract_if(keys, |_| true).for_each(drop);
     }

@@ -21,7 +21,7 @@ use super::definition::{Key, ScanDefinition};
 use super::page::add_slack;
 use crate::arrangement::{Arrangement, PositionRange, SortPosition, Update};
 use crate::collections::{Lists, MultiIndex, NO_SLOT, Slot, get_or_grow, prefetch_element};
-use crate::hash::{KeyedHasher, combine_hashes};
+use crate::hash::{KeyHash, KeyedHasher, combine_hashes};
 use crate::operator::row_table::{RowHeader, RowTable};
 use crate::operator::sorted_rows::LimitedRows;
 use crate::operator::{Context, INSERT, RETRACT};
@@ -39,7 +39,7 @@ const BLOCKED_READS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 struct LeftState {
-    key_hash: u64,
+    key_hash: KeyHash,
     /// Whether the row has emitted its matches, or a queued merge will.
     is_read: bool,
 }
@@ -126,7 +126,7 @@ impl JoinedPages {
     }
 
     /// Returns the bindings that have a left row with the key of `row`, each with whether its page has `position`.
-    pub fn list_bindings(&self, key_hash: u64, position: &SortPosition) -> impl Iterator<Item = (Slot, bool)> {
+    pub fn list_bindings(&self, key_hash: KeyHash, position: &SortPosition) -> impl Iterator<Item = (Slot, bool)> {
         self.iter_left_slots(key_hash).map(move |slot| {
             let binding = self.left.get_header(slot).binding;
             (binding, self.pages[&binding].contains_position(position))
@@ -293,7 +293,7 @@ impl JoinedPages {
         }
     }
 
-    fn iter_left_slots(&self, key_hash: u64) -> impl Iterator<Item = Slot> {
+    fn iter_left_slots(&self, key_hash: KeyHash) -> impl Iterator<Item = Slot> {
         self.left_by_key.iter(key_hash as u32).filter(move |&slot| self.left_states[slot as usize].key_hash == key_hash)
     }
 
