@@ -3,13 +3,15 @@
 //! Output is that of PostgreSQL's `to_json`, except that numeric values and integers beyond ±(2^53 - 1) are strings,
 //! so that JavaScript loses no digit.
 
+use std::borrow::Cow;
+
 use bumpalo::Bump;
 use serde_json::value::RawValue;
 
 use crate::error::{Result, abbreviate_input};
 use crate::jsonb::JsonNode;
 use crate::text::collect_array;
-use crate::{DataType, Datum, EvaluationError, Row, append_text, datetime, parse_text};
+use crate::{DataType, Datum, EvaluationError, Row, append_text, datetime, parse_text, unescape_reserved_keys};
 
 const SAFE_INTEGER_MAX: u64 = (1 << 53) - 1;
 
@@ -23,7 +25,10 @@ pub fn parse_json<'a>(json: &'a RawValue, data_type: &DataType, arena: &'a Bump)
 fn parse_json_text<'a>(json: &'a str, data_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
     use DataType::*;
     if matches!(data_type, Json | Jsonb) && json != "null" {
-        return parse_text(json, data_type, arena);
+        return match unescape_reserved_keys(json) {
+            Cow::Borrowed(text) => parse_text(text, data_type, arena),
+            Cow::Owned(text) => parse_text(arena.alloc_str(&text), data_type, arena),
+        };
     }
     match (JsonNode::parse(json)?, data_type) {
         (JsonNode::Null, _) => Ok(Datum::Null),
@@ -31,7 +36,7 @@ fn parse_json_text<'a>(json: &'a str, data_type: &DataType, arena: &'a Bump) -> 
         (JsonNode::Number(number), SmallInt | Integer | BigInt | Numeric(_) | Real | Double) => {
             parse_text(number, data_type, arena)
         }
-        (JsonNode::String(std::borrow::Cow::Borrowed(text)), _) => parse_text(text, data_type, arena),
+        (JsonNode::String(Cow::Borrowed(text)), _) => parse_text(text, data_type, arena),
         (JsonNode::String(text), _) => parse_text(arena.alloc_str(&text), data_type, arena),
         (JsonNode::Array(elements), Array(element_type)) => {
             collect_array(elements.into_iter().map(|element| parse_json_text(element, element_type, arena)), arena)

@@ -21,6 +21,7 @@ mod key;
 mod names;
 mod numeric;
 mod prefetch;
+mod reserved_json_key;
 mod routing;
 mod row;
 mod schema;
@@ -55,6 +56,7 @@ pub use key::{append_key, encode_key};
 pub use names::{DEFAULT_SCHEMA_NAME, Names, ObjectName, truncate_name};
 pub use numeric::NUMERIC_DIGITS_MAX;
 pub use prefetch::{prefetch_address, prefetch_value};
+pub use reserved_json_key::{escape_reserved_keys, unescape_reserved_keys};
 pub use routing::{FanOut, ReplicatedRoute, Route, RouteLink, Routing};
 pub use row::{
     EncodedValue, EncodedValues, MalformedRow, Row, append_datum, build_array, build_unreadable, encode_row,

@@ -5,6 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
+use livejoin_data::unescape_reserved_keys;
 use livejoin_load::client::Outcome;
 use serde_json::value::RawValue;
 
@@ -93,7 +94,7 @@ fn fit_widths(mut widths: Vec<usize>, line_width: usize) -> Vec<usize> {
 fn format_value(json: &RawValue) -> String {
     match serde_json::from_str::<Option<String>>(json.get()) {
         Ok(text) => escape_control_characters(&text.unwrap_or_default()),
-        Err(_) => escape_control_characters(&json.get().replace(['\n', '\r', '\t'], " ")),
+        Err(_) => escape_control_characters(&unescape_reserved_keys(json.get()).replace(['\n', '\r', '\t'], " ")),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use livejoin_data::escape_reserved_keys;
 use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, ServerMessage, error_code};
 
@@ -21,8 +22,8 @@ impl Connection {
         if text.len() > services.config.max_message_bytes {
             return Err(ClientError::for_oversized_message(services.config.max_message_bytes));
         }
-        let message =
-            serde_json::from_str(text).map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+        let message = serde_json::from_str(&escape_reserved_keys(text))
+            .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
         let request_count = match &message {
             ClientMessage::Subscribe { subscriptions } => subscriptions.len().max(1),
             _ => 1,

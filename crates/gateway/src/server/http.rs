@@ -15,6 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use livejoin_data::escape_reserved_keys;
 use livejoin_protocol::client::error_code;
 use serde_json::json;
 use tokio::sync::oneshot;
@@ -112,7 +113,9 @@ async fn run_query(server: &Server, request: Request<Incoming>) -> Result<Respon
     let (_, token) = credentials
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| ClientError::new(error_code::UNAUTHORIZED, "expected the header Authorization: Bearer JWT"))?;
-    let request = serde_json::from_slice(&read_body(body, server.config.max_message_bytes).await?)
+    let body = read_body(body, server.config.max_message_bytes).await?;
+    let text = str::from_utf8(&body).map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
+    let request = serde_json::from_str(&escape_reserved_keys(text))
         .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
     let (sender, receiver) = oneshot::channel();
     let _query = server.gateway.call(|gateway, environment| {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::bail;
+use livejoin_data::unescape_reserved_keys;
 use livejoin_load::client::{ClientEvent, Column, Outcome};
 use livejoin_progress::Version;
 use livejoin_runtime::wait_for_termination;
@@ -99,7 +100,11 @@ pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u6
         let rows = result.iterate_rows().collect();
         let printed = PrintedResult { columns: result.get_columns(), rows, version: subscription.version };
         // A `json` value keeps its line breaks, which JSON allows only between tokens.
-        match writeln!(stdout(), "{}", serde_json::to_string(&printed)?.replace(['\n', '\r'], " ")) {
+        match writeln!(
+            stdout(),
+            "{}",
+            unescape_reserved_keys(&serde_json::to_string(&printed)?).replace(['\n', '\r'], " ")
+        ) {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             result => result?,
         }

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use livejoin_data::escape_reserved_keys;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::local::{DEFAULT_DATA_DIRECTORY, JWT_SECRET_VARIABLE, read_secret};
@@ -45,6 +46,8 @@ pub fn sign_development_token(
 /// Parses `NAME=VALUE`. The value is JSON if it parses as JSON, and otherwise a string.
 pub fn parse_assignment(text: &str) -> Result<Assignment, String> {
     let (name, value) = text.split_once('=').filter(|(name, _)| !name.is_empty()).ok_or("expected NAME=VALUE")?;
-    let json = serde_json::from_str(value).or_else(|_| to_raw_value(value)).map_err(|error| error.to_string())?;
+    let json = serde_json::from_str(&escape_reserved_keys(value))
+        .or_else(|_| to_raw_value(value))
+        .map_err(|error| error.to_string())?;
     Ok((name.to_owned(), json))
 }

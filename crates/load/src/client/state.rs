@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use livejoin_data::{escape_reserved_keys, unescape_reserved_keys};
 use livejoin_progress::Version;
 use serde::Serialize;
 use serde_json::json;
@@ -139,7 +140,8 @@ impl<C: Cell, T> ClientState<C, T> {
             subscriptions.push(SubscriptionRequest { id: *id, query, params, resume });
         }
         if !subscriptions.is_empty() {
-            send_text(&serde_json::to_string(&SubscribeMessage { subscriptions }).expect("requests serialize to JSON"));
+            let text = serde_json::to_string(&SubscribeMessage { subscriptions }).expect("requests serialize to JSON");
+            send_text(&unescape_reserved_keys(&text));
         }
         if !self.unsent_unsubscribe_ids.is_empty() {
             let ids = std::mem::take(&mut self.unsent_unsubscribe_ids);
@@ -149,7 +151,8 @@ impl<C: Cell, T> ClientState<C, T> {
 
     /// Applies one message. After an error the results are unspecified, and the subscriptions must be replaced.
     pub fn handle_message(&mut self, text: &str) -> Result<ClientEvent, ProtocolError> {
-        let message: ServerMessage<'_> = serde_json::from_str(text)?;
+        let text = escape_reserved_keys(text);
+        let message: ServerMessage<'_> = serde_json::from_str(&text)?;
         let is_update = match &*message.kind.0 {
             "update" => true,
             "subscribed" => false,

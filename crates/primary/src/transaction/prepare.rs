@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use livejoin_data::{Bump, Column, Datum, Row, Schema, Table, Value, append_datum, append_key, parse_json};
+use livejoin_data::{
+    Bump, Column, Datum, Row, Schema, Table, Value, append_datum, append_key, escape_reserved_keys, parse_json,
+};
 use serde_json::value::RawValue;
 
 use super::json::{Fields, LoadJson, OperationJson, OperationKind, TransactionJson};
@@ -17,7 +19,8 @@ pub(super) fn prepare_operations(
     json: &[u8],
     request: &mut Option<IdempotentRequest>,
 ) -> Result<Operations, ApiError> {
-    let transaction: TransactionJson<'_> = serde_json::from_str(decode_utf8(json)?)?;
+    let json = escape_reserved_keys(decode_utf8(json)?);
+    let transaction: TransactionJson<'_> = serde_json::from_str(&json)?;
     if let (None, Some(key)) = (*request, &transaction.idempotency_key) {
         *request = Some(IdempotentRequest::new(IdempotencyKey::new(key.0.as_bytes())?));
     }
@@ -36,7 +39,8 @@ pub(super) fn prepare_load(
     json: &[u8],
     request: &mut Option<IdempotentRequest>,
 ) -> Result<Operations, ApiError> {
-    let load: LoadJson<'_> = serde_json::from_str(decode_utf8(json)?)?;
+    let json = escape_reserved_keys(decode_utf8(json)?);
+    let load: LoadJson<'_> = serde_json::from_str(&json)?;
     if let Some(request) = request {
         request.operations_hash = load.compute_operations_hash();
     }
