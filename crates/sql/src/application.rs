@@ -112,11 +112,11 @@ impl Application {
         let schema_sql = strip_byte_order_mark(&source.schema_sql);
         let config_toml = strip_byte_order_mark(source.config_toml.as_deref().unwrap_or_default());
         let attach_schema = |error: SqlError| error.attach_source(SCHEMA_FILE_NAME, schema_sql);
-        let mut file = SchemaFile::parse(schema_sql).map_err(attach_schema)?;
+        let previous_schema = previous.map(|application| application.schema.clone()).unwrap_or_default();
+        let mut file = SchemaFile::parse(schema_sql, &previous_schema).map_err(attach_schema)?;
         let partitioning = parse_partitioning(config_toml, &file)
             .map_err(|error| error.attach_source(CONFIG_FILE_NAME, config_toml))?;
         file.separate_unsupported(partitioning.column.as_deref());
-        let previous_schema = previous.map(|application| application.schema.clone()).unwrap_or_default();
         let mut schema = build_schema(&file, &partitioning, &previous_schema).map_err(attach_schema)?;
         schema.collations = define_system_collations(&schema, source);
         let warnings = file.warnings.into_iter().map(attach_schema).collect();

@@ -64,3 +64,26 @@ fn redact_errors_of_a_nested_subquery_before_the_tenant_condition() {
     );
     assert!(application.get_query("result").unwrap().plan.may_fail_on_excluded_rows);
 }
+
+#[test]
+fn keep_the_stored_table_of_each_schema_in_any_order_of_declarations() {
+    let compile_schemas = |schema_names: &[&str], previous: Option<&Application>| {
+        let declare_table = |name| format!("SET search_path TO {name}; CREATE TABLE issues (id int PRIMARY KEY);");
+        let schema_sql = schema_names.iter().map(declare_table).collect();
+        Application::compile(&ApplicationSource { schema_sql, queries_sql: String::new(), config_toml: None }, previous)
+            .unwrap()
+    };
+    let find_table = |application: &Application, schema_name: &str| {
+        let schema = application.get_schema();
+        let name = schema.names.as_ref().unwrap().find_table(&[schema_name.to_owned(), "issues".to_owned()]).unwrap();
+        (name.key.clone(), schema.find_table(&name.key).unwrap().id)
+    };
+    let first = compile_schemas(&["public"], None);
+    let second = compile_schemas(&["archive", "public"], Some(&first));
+    assert_eq!(find_table(&second, "public"), find_table(&first, "public"));
+    assert_ne!(find_table(&second, "archive").1, find_table(&first, "public").1);
+    for schema_names in [&["public", "archive"][..], &["archive", "public"], &["archive"], &["public"]] {
+        let third = compile_schemas(schema_names, Some(&second));
+        schema_names.iter().for_each(|name| assert_eq!(find_table(&third, name), find_table(&second, name)));
+    }
+}

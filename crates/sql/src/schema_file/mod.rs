@@ -12,7 +12,7 @@ mod unenforced;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Collations, DataType, EnumType, Names, UnsupportedObject};
+use livejoin_data::{Collations, DataType, EnumType, Names, Schema, UnsupportedObject};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(crate) use self::evolution::build_schema;
@@ -54,9 +54,15 @@ pub(crate) struct SchemaFile {
 }
 
 impl SchemaFile {
-    pub fn parse(text: &str) -> Result<Self> {
+    /// The tables of `previous` keep their keys.
+    pub fn parse(text: &str, previous: &Schema) -> Result<Self> {
+        let file = Self::parse_with_names(text, DeclaredNames::default())?;
+        file.declared_names.reserve_stored_keys(previous).map_or(Ok(file), |names| Self::parse_with_names(text, names))
+    }
+
+    fn parse_with_names(text: &str, declared_names: DeclaredNames) -> Result<Self> {
         let tokens = strip_meta_commands(tokenize_text(text)?);
-        let mut file = Self::default();
+        let mut file = Self { declared_names, ..Self::default() };
         let mut cursor = Cursor::new(&tokens);
         while !cursor.is_empty() {
             let statement = read_statement(&mut cursor);

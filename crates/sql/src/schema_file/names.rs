@@ -1,6 +1,6 @@
 //! The names that `schema.sql` declares, under the search path that it sets.
 
-use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, Names, ObjectName};
+use livejoin_data::{DEFAULT_SCHEMA_NAME, DataType, Names, ObjectName, Schema};
 use sqlparser::tokenizer::Token;
 
 use crate::error::{Result, bail};
@@ -11,9 +11,29 @@ pub(super) struct DeclaredNames {
     pub names: Names,
     /// Empty until `SET search_path`. `public` is searched last, since `pg_dump` omits it.
     search_path: Vec<String>,
+    /// The stored tables that the file declares. Each keeps its key, wherever its declaration is.
+    stored_tables: Vec<ObjectName>,
 }
 
 impl DeclaredNames {
+    /// Returns the names with which the file must be read again, if a table of `previous` did not get its stored key.
+    pub fn reserve_stored_keys(&self, previous: &Schema) -> Option<Self> {
+        let mut stored_tables = Vec::new();
+        let mut has_changed_key = false;
+        for table in &previous.tables {
+            let stored_name = previous.names.iter().flat_map(|names| &names.tables).find(|it| it.key == table.name);
+            let (schema_name, name) = match stored_name {
+                Some(object) => (object.get_schema_name(), object.name.as_str()),
+                None => table.name.split_once('.').unwrap_or((DEFAULT_SCHEMA_NAME, &table.name)),
+            };
+            if let Some(declared) = self.names.find_table(&[schema_name.to_owned(), name.to_owned()]) {
+                has_changed_key |= declared.key != table.name;
+                stored_tables.push(ObjectName { key: table.name.clone(), ..declared.clone() });
+            }
+        }
+        has_changed_key.then(|| Self { stored_tables, ..Self::default() })
+    }
+
     /// Applies the list of schemas that follows `SET search_path TO`.
     pub fn set_search_path(&mut self, mut cursor: Cursor<'_>) -> Result<()> {
         self.search_path.clear();
@@ -31,14 +51,14 @@ impl DeclaredNames {
 
     /// Reads the name of a new table, and returns its key. A repeated declaration returns the same key.
     pub fn declare_table(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
-        let table = declare_object(&mut self.names.tables, &self.search_path, cursor)?;
+        let table = declare_object(&mut self.names.tables, &self.stored_tables, &self.search_path, cursor)?;
         self.update_visibility(|name| name == table.name);
         Ok(table.key)
     }
 
     /// As [`Self::declare_table`], for an enum or a domain.
     pub fn declare_type(&mut self, cursor: &mut Cursor<'_>) -> Result<String> {
-        let data_type = declare_object(&mut self.names.types, &self.search_path, cursor)?;
+        let data_type = declare_object(&mut self.names.types, &[], &self.search_path, cursor)?;
         self.update_visibility(|name| name == data_type.name);
         Ok(data_type.key)
     }
@@ -72,9 +92,10 @@ fn find_visible_index(objects: &[ObjectName], name: &str, schema_names: &[&str])
     })
 }
 
-/// The key is the name as it is written, without `public`, because stored rows are matched to tables by key.
+/// Stored rows are matched to tables by key. A new key is the name as it is written, without `public`, unless it is taken.
 fn declare_object(
     objects: &mut Vec<ObjectName>,
+    stored_objects: &[ObjectName],
     search_path: &[String],
     cursor: &mut Cursor<'_>,
 ) -> Result<ObjectName> {
@@ -91,7 +112,9 @@ fn declare_object(
     if let Some(declared) = objects.iter().find(|other| other.is_named(&qualified_parts)) {
         return Ok(declared.clone());
     }
-    if objects.iter().any(|other| other.key == object.key) {
+    if let Some(stored) = stored_objects.iter().find(|stored| stored.is_named(&qualified_parts)) {
+        object.key.clone_from(&stored.key);
+    } else if objects.iter().chain(stored_objects).any(|other| other.key == object.key) {
         object.key = format!("{:?}.{name:?}", object.get_schema_name());
     }
     objects.push(object.clone());
