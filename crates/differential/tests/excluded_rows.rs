@@ -140,13 +140,24 @@ fn fail_on_an_invalid_value_that_no_condition_excludes() {
 }
 
 #[test]
-#[should_panic(expected = "N80: a nested subquery fails on a row that a later subquery excludes")]
 fn ignore_an_invalid_value_that_a_later_fallible_subquery_excludes() {
+    let statements = [
+        "SELECT f.id FROM $fields f WHERE f.value::int IN (SELECT id FROM sizes) AND $conditions OR f.id = 0",
+        "SELECT f.id FROM $fields f WHERE (SELECT id FROM sizes WHERE id = f.value::int) = 5 AND $conditions OR f.id = 0",
+        "SELECT f.id FROM $fields f WHERE NOT (f.value::int NOT IN (SELECT id FROM sizes) OR NOT ($conditions))",
+    ];
+    let conditions = [
+        ("", "f.team_id = (SELECT team_id FROM members WHERE user_id = :jwt_sub)"),
+        ("", "(SELECT user_id FROM members m WHERE m.team_id = f.team_id) = :jwt_sub"),
+        ("", "EXISTS (SELECT FROM members m WHERE m.team_id + 0 = f.team_id AND m.user_id = :jwt_sub)"),
+    ];
+    check_statements(&statements, &conditions, &[ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2"]);
+}
+
+#[test]
+fn fail_in_a_nested_subquery_that_no_operand_excludes() {
     let statement =
-        "SELECT f.id FROM $fields f WHERE f.value::int IN (SELECT id FROM sizes) AND $conditions OR f.id = 0";
+        "SELECT f.id FROM $fields f WHERE 1 / (f.id - 1) IN (SELECT id FROM sizes) AND $conditions OR f.id = 0";
     let condition = ("", "f.team_id = (SELECT team_id FROM members WHERE user_id = :jwt_sub)");
-    let transactions = [ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2"];
-    check_statements(&[statement], &[condition], &transactions[..1]);
-    let outcome = std::panic::catch_unwind(|| check_statements(&[statement], &[condition], &transactions));
-    assert!(outcome.is_ok(), "N80: a nested subquery fails on a row that a later subquery excludes");
+    check_statements(&[statement], &[condition], &[ROWS]);
 }

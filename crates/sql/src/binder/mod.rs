@@ -9,6 +9,7 @@ mod clock;
 mod collation;
 mod derivation;
 mod expression;
+mod fallible_operands;
 mod from;
 mod operator;
 mod order;
