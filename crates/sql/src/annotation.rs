@@ -100,6 +100,8 @@ pub(crate) struct QueryNames {
     pub all: BTreeSet<String>,
     /// The queries that are used as a guard, or have the form of one.
     pub guards: BTreeSet<String>,
+    /// The queries that read a claim.
+    pub claim_readers: BTreeSet<String>,
 }
 
 /// Returns the guards that a normalized comment, which is not an annotation, appears to request.
@@ -112,8 +114,10 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
         (key, rest) = split_prefix(&rest[start..], char::is_alphabetic);
         let starts_sentence = key.starts_with(char::is_uppercase) && key.ends_with(char::is_lowercase);
         let key = normalize_key(key);
-        let is_key = resembles_allow(&key) || is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
-        if is_key && let Some(operand) = Operand::parse(rest, query_names) {
+        let is_synonym = is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
+        if (is_synonym || resembles_allow(&key))
+            && let Some(operand) = Operand::parse(rest, query_names)
+        {
             let is_intended = if query_names.guards.contains(operand.name) {
                 operand.has_separator || is_first_word
             } else if query_names.all.contains(operand.name) {
@@ -122,7 +126,13 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
                     && (starts_sentence || !operand.has_separator)
                     && operand.has_following_words
                     && !operand.name.contains('_');
-                !is_prose && (operand.has_separator || is_first_word && operand.is_last_word)
+                // Of the synonyms, only "access" also describes what a query reads.
+                let is_requirement = match is_synonym {
+                    true if key == "access" && !operand.has_separator => false,
+                    true => operand.is_last_word || query_names.claim_readers.contains(operand.name),
+                    false => is_first_word && !starts_sentence && operand.is_last_word,
+                };
+                is_requirement || !is_prose && (operand.has_separator || is_first_word && operand.is_last_word)
             } else {
                 is_first_word && key == "allow" && operand.has_separator
             };

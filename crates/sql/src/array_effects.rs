@@ -131,6 +131,7 @@ impl Analysis {
                 self.analyze_comparison(*comparison, [left, right], [effects[0], effects[1]]),
                 self.analyze_comparison(comparison.swap_operands(), [right, left], [effects[1], effects[0]]),
             ]),
+            _ if function.get_name() == "string_to_array" => effects[0],
             _ => Effect::NONE,
         }
     }

@@ -1,12 +1,13 @@
 //! Refuses guards that a client could satisfy with other values than the guarded query reads.
 
-use livejoin_data::{DataType, Function};
+use livejoin_data::DataType;
 use sqlparser::tokenizer::Location;
 
 use crate::array_effects::can_element_remove_rows;
 use crate::error::{Result, bail, format_suggestion};
 use crate::guard_rows::{always_has_row, may_return_false};
-use crate::plan::{JoinKind, Node, Operator, Scalar, Variable};
+use crate::parameter_uses::{is_list, is_optional};
+use crate::plan::{JoinKind, Node, Operator, Variable};
 use crate::query::{Parameter, Query};
 
 /// `declared_names` are the parameters after `with` in the annotation of `guarded`, which is at `location`.
@@ -78,10 +79,10 @@ fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
     left == right || left.is_integer() && right.is_integer() || is_unbounded_string(left) && is_unbounded_string(right)
 }
 
-/// Returns whether the parameter `name` is an array, and no condition of `guard` fails because of one more element.
+/// Returns whether the parameter `name` is a list, and no condition of `guard` fails because of one more element.
 fn is_one_element_sufficient(guard: &Query, name: &str) -> bool {
     let parameter = get_parameter_variable(guard, name);
-    matches!(guard.plan.get_type(parameter), DataType::Array(_))
+    (matches!(guard.plan.get_type(parameter), DataType::Array(_)) || is_list(&guard.plan.root, parameter))
         && !can_element_remove_rows(&guard.plan.root, parameter)
 }
 
@@ -97,30 +98,6 @@ fn can_test_absence(node: &Node) -> bool {
     ) || node.list_inputs().into_iter().any(can_test_absence)
 }
 
-/// Returns whether `query` treats the parameter `name` as optional, with `IS NULL` or `coalesce`.
 fn tests_for_null(query: &Query, name: &str) -> bool {
-    has_null_test(&query.plan.root, get_parameter_variable(query, name))
-}
-
-fn has_null_test(node: &Node, parameter: Variable) -> bool {
-    let scalars: Vec<&Scalar> = match &node.operator {
-        Operator::Scan(scan) => scan.key.iter().map(|(_, value)| value).chain(&scan.filter).collect(),
-        Operator::Elements { array, .. } => vec![array],
-        Operator::Filter { predicate, .. } => vec![predicate],
-        Operator::CompareTime { comparison, .. } => vec![&comparison.operand, &comparison.bound.value],
-        Operator::Map { columns, .. } => columns.iter().map(|(_, value)| value).collect(),
-        Operator::Reduce { aggregates, .. } => aggregates.iter().flat_map(|aggregate| &aggregate.filter).collect(),
-        _ => Vec::new(),
-    };
-    scalars.into_iter().any(|scalar| contains_null_test(scalar, parameter))
-        || node.list_inputs().into_iter().any(|input| has_null_test(input, parameter))
-}
-
-fn contains_null_test(scalar: &Scalar, parameter: Variable) -> bool {
-    let Some((function, arguments)) = scalar.as_call() else { return false };
-    let mut tested_variables = Vec::new();
-    if let (Function::IsNull | Function::Coalesce, [tested, ..]) = (function, arguments) {
-        tested.visit_columns(&mut |&variable, _| tested_variables.push(variable));
-    }
-    tested_variables == [parameter] || arguments.iter().any(|argument| contains_null_test(argument, parameter))
+    is_optional(&query.plan.root, get_parameter_variable(query, name))
 }

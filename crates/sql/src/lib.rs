@@ -20,6 +20,7 @@ mod limits;
 mod names;
 mod optimizer;
 mod pages;
+mod parameter_uses;
 mod parser;
 pub mod plan;
 mod query;

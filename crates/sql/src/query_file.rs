@@ -6,6 +6,7 @@ use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Whitespace};
 
 use crate::annotation::{Annotation, QueryNames, list_intended_guards, normalize_comment, parse_annotation, split_key};
 use crate::error::{Result, SqlError, bail};
+use crate::query::has_claim_prefix;
 use crate::tokens::tokenize_text;
 
 pub(crate) struct QueryText {
@@ -117,6 +118,7 @@ fn refuse_malformed_annotations(queries: &mut [QueryText], comments: Vec<Comment
     let query_names = QueryNames {
         all: queries.iter().map(|query| query.name.clone()).collect(),
         guards: used_guards.chain(possible_guards).cloned().collect(),
+        claim_readers: queries.iter().filter(|query| query.reads_claim()).map(|query| query.name.clone()).collect(),
     };
     for Comment { text, location, query_indexes, error } in comments {
         let end = query_indexes.end.min(queries.len());
@@ -149,6 +151,12 @@ impl QueryText {
             other => matches!(other, Token::Number(..)),
         });
         selects_constant && self.tokens.iter().any(|token| matches!(token.token, Token::Placeholder(_)))
+    }
+
+    fn reads_claim(&self) -> bool {
+        let is_claim =
+            |token: &Token| matches!(token, Token::Placeholder(name) if has_claim_prefix(name.trim_start_matches(':')));
+        self.tokens.iter().any(|token| is_claim(&token.token))
     }
 
     fn append_token(&mut self, token: TokenWithSpan) -> Result<()> {

@@ -80,6 +80,27 @@ fn refuse_a_malformed_annotation_whose_guard_starts_with_punctuation() {
 }
 
 #[test]
+fn refuse_a_requirement_that_names_a_query_which_guards_no_other() {
+    let has_guard_after = |comment: &str| {
+        has_guard(&format!("SELECT 1;\n-- name: members\nSELECT user_id {MEMBERS};\n-- name: second\n{comment}"))
+    };
+    let comments = [
+        "-- requires members, see above",
+        "-- Requires members (see above)",
+        "-- Guarded by members. See above.",
+        "-- Requires members to return a row",
+        "-- Access: members, see above",
+        "-- Policy: members may read this",
+        "-- allowed members, see above",
+        "-- requires other, see above",
+    ];
+    assert_eq!(Vec::from_iter(comments.into_iter().filter(|it| has_guard_after(it).is_some())), [""; 0]);
+    for comment in ["-- Access members, newest first", "-- Requires other tables", "-- Allows members to search"] {
+        assert_eq!(has_guard_after(comment), Some(false), "{comment}");
+    }
+}
+
+#[test]
 fn accept_prose_about_guards() {
     for comment in [
         "-- Allow every user to read this.",
@@ -148,5 +169,46 @@ fn accept_a_guard_whose_condition_removes_its_rows() {
         "SELECT 1 WHERE (SELECT count(*) $members GROUP BY is_admin) IS NOT NULL",
     ] {
         compile_guarded("-- allow: is_member", guard).unwrap_or_else(|error| panic!("{guard}: {error}"));
+    }
+}
+
+#[test]
+fn refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies() {
+    let compile_condition = |condition: &str| {
+        let queries_sql = format!(
+            "-- name: result\n-- allow: guard\nSELECT is_admin FROM members WHERE {condition};
+             -- name: guard\nSELECT 1 WHERE EXISTS (SELECT {MEMBERS} AND ({condition}))"
+        );
+        Application::compile(&ApplicationSource { schema_sql: SCHEMA.to_owned(), queries_sql, config_toml: None }, None)
+    };
+    let cases = [
+        ("coalesce(user_id = :value, true)", "is NULL"),
+        ("(user_id = :value) IS NOT FALSE", "is NULL"),
+        ("(user_id <> :value) IS NOT TRUE", "is NULL"),
+        ("NOT coalesce(user_id <> :value, false)", "is NULL"),
+        ("user_id = :value OR :value IS NOT DISTINCT FROM NULL", "is NULL"),
+        ("CASE WHEN :value > '' THEN user_id = :value ELSE true END", "is NULL"),
+        ("user_id = 'root' OR is_admin AND coalesce(user_id = :value, true)", "is NULL"),
+        ("user_id = ANY(string_to_array(:value, ','))", "one element"),
+        ("length(user_id) = ANY(string_to_array(:value, ',')::integer[])", "one element"),
+        (":value::jsonb @> to_jsonb(user_id)", "one element"),
+        ("to_jsonb(user_id) <@ :value", "one element"),
+        (":value::jsonb ? user_id", "one element"),
+    ];
+    let is_refused =
+        |(condition, cause): &(&str, &str)| compile_condition(condition).is_err_and(|it| it.message.contains(cause));
+    assert_eq!(Vec::from_iter(cases.into_iter().filter(|case| !is_refused(case))), []);
+    for condition in [
+        "coalesce(user_id = :value, false)",
+        "(user_id = :value) IS TRUE",
+        "user_id IS NOT DISTINCT FROM :value",
+        "user_id = :value AND user_id::integer > 0",
+        "user_id IN (:value, 'root')",
+        "user_id = :value OR is_admin = (SELECT is_admin FROM members)",
+        "CASE WHEN user_id = :value THEN is_admin ELSE false END",
+        "to_jsonb(user_id) @> :value",
+        "user_id = ALL(string_to_array(:value, ','))",
+    ] {
+        compile_condition(condition).unwrap_or_else(|error| panic!("{condition}: {error}"));
     }
 }
