@@ -126,7 +126,7 @@ pub(crate) fn parse_instant(input: &str, zone: &ZoneRules) -> Result<i64> {
 
 fn parse_fields(text: &str) -> Option<Fields> {
     let (mut text, is_before_christ) = text.strip_suffix("bc").map_or((text, false), |rest| (rest, true));
-    let year = take_number(&mut text, 4..=6).filter(|&year| year > 0)? as i32;
+    let year = take_number(&mut text, 4..=9).filter(|&year| year > 0)? as i32;
     let mut fields = Fields { year: if is_before_christ { 1 - year } else { year }, ..Fields::default() };
     for field in [&mut fields.month, &mut fields.day] {
         text = text.strip_prefix(['-', '/'])?;

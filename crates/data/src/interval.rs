@@ -131,8 +131,19 @@ impl Builder {
         Some(())
     }
 
+    /// Adds `[±]YEARS-MONTHS`, the form of standard SQL. PostgreSQL counts it as a number of months.
+    fn add_years_and_months(&mut self, field: &str) -> Option<()> {
+        self.mark_unit(TimeUnit::Month)?;
+        let (years, months) = field.strip_prefix(['+', '-']).unwrap_or(field).split_once('-')?;
+        let [years, months] =
+            [years, months].map(|digits| digits.parse::<u32>().ok().filter(|_| !digits.contains('+')));
+        let total = i128::from(years?) * 12 + i128::from(months.filter(|&months| months < 12)?);
+        self.months += if field.starts_with('-') { -total } else { total };
+        Some(())
+    }
+
     fn add_postgres_fields(&mut self, text: &str) -> Option<()> {
-        let mut text = text.strip_prefix('@').unwrap_or(text).trim_ascii();
+        let mut text = text.trim_ascii();
         while !text.is_empty() {
             let number = take_prefix(&mut text, |byte| byte.is_ascii_digit() || b"+-.:".contains(&byte));
             // Only a unit of one letter may be followed directly by the next number, as in `1h30m`.
@@ -142,6 +153,7 @@ impl Builder {
             let precedes_time = text.split(' ').next().is_some_and(|field| field.contains(':'));
             match unit_name {
                 "" if number.contains(':') => self.add_time(number)?,
+                "" if number.trim_start_matches('-').contains('-') => self.add_years_and_months(number)?,
                 "" if precedes_time => self.add_quantity(number, TimeUnit::Day)?,
                 "" if text.is_empty() => self.add_quantity(number, TimeUnit::Second)?,
                 _ => self.add_quantity(number, TimeUnit::from_name(unit_name)?)?,
@@ -172,12 +184,17 @@ fn take_prefix<'a>(text: &mut &'a str, predicate: impl Fn(u8) -> bool) -> &'a st
     prefix
 }
 
+/// PostgreSQL skips the punctuation that no field of an interval can contain.
+fn is_separator(character: char) -> bool {
+    character.is_ascii_whitespace() || character.is_ascii_punctuation() && !"+-.:/".contains(character)
+}
+
 pub(crate) fn parse_interval(input: &str) -> Result<Interval> {
-    let text = input.trim_ascii().to_ascii_lowercase();
+    let text = input.replace(is_separator, " ").trim_ascii().to_ascii_lowercase();
     let (text, sign) = text.strip_suffix(" ago").map_or((text.as_str(), 1), |rest| (rest, -1));
     let mut builder = Builder { is_iso: text.starts_with('p'), ..Builder::default() };
     let parsed = match text.strip_prefix('p') {
-        Some(fields) => builder.add_iso_fields(fields).filter(|()| !input.contains(char::is_whitespace)),
+        Some(fields) => builder.add_iso_fields(fields).filter(|()| !input.contains(is_separator)),
         None => builder.add_postgres_fields(text),
     };
     if parsed.is_none() || builder.used_units == 0 {

@@ -60,17 +60,38 @@ fn may_evaluate_unused_rows(plan: &Plan) -> bool {
     plan.may_fail_on_excluded_rows || has_early_exit(&plan.root)
 }
 
+/// PostgreSQL's answer for one view at one version.
+pub struct Expectation {
+    pub outcome: Outcome,
+    /// That of `QueryCase::infallible_sql`, if `outcome` is an error.
+    pub infallible_outcome: Option<Outcome>,
+}
+
+/// Returns whether `message` is one of the errors that `QueryCase::infallible_sql` prevents.
+fn is_order_dependent(case: &QueryCase, message: &str) -> bool {
+    let messages =
+        ["division by zero", "smallint out of range", "more than one row returned by a subquery used as an expression"];
+    case.infallible_sql.is_some() && messages.contains(&message)
+}
+
 pub fn compare_view(
     case: &QueryCase,
     query: &Query,
-    expected: &[Outcome],
+    expected: &[Expectation],
     actual: &Outcomes,
     report: &mut Report,
 ) -> Result<(), String> {
     let is_ordered = case.expects_inherited_order || has_outer_order_by(&case.sql);
     for (&index, outcome) in actual {
         report.result_count += 1;
-        match (&expected[index], outcome) {
+        let expected = match (&expected[index].infallible_outcome, outcome) {
+            (Some(infallible_outcome), Outcome::Rows(_)) => {
+                report.postgres_error_count += 1;
+                infallible_outcome
+            }
+            _ => &expected[index].outcome,
+        };
+        match (expected, outcome) {
             (Outcome::Rows(expected_rows), Outcome::Rows(rows)) => {
                 if !are_rows_equal(is_ordered, [expected_rows, rows], TextRow::clone) {
                     if !are_rows_equal(is_ordered, [expected_rows, rows], |row| encode_row_key(query, row)) {
@@ -91,14 +112,15 @@ pub fn compare_view(
             (Outcome::Rows(_), Outcome::Error(message)) if !may_evaluate_unused_rows(&query.plan) => {
                 return Err(format!("after transaction {index}: only livejoin fails, with {message}"));
             }
-            (Outcome::TooLarge, _) | (_, Outcome::TooLarge) => report.skipped_result_count += 1,
+            (Outcome::TooLarge, Outcome::TooLarge) => report.skipped_result_count += 1,
             (Outcome::Error(expected_message), Outcome::Error(message))
-                if expected_message == message || case.has_order_dependent_errors =>
+                if expected_message == message || is_order_dependent(case, message) =>
             {
                 report.error_result_count += 1;
             }
-            (Outcome::Error(_), _) if case.has_order_dependent_errors => report.postgres_error_count += 1,
-            (_, Outcome::Error(_)) if case.has_order_dependent_errors => report.livejoin_error_count += 1,
+            (Outcome::Rows(_), Outcome::Error(message)) if is_order_dependent(case, message) => {
+                report.livejoin_error_count += 1;
+            }
             (expected, _) => {
                 let (expected, outcome) = (format!("{expected:?}"), format!("{outcome:?}"));
                 return Err(format!("after transaction {index}: expected {expected:.200}, got {outcome:.200}"));

@@ -14,7 +14,7 @@ use crate::Arguments;
 /// All objects are temporary, so that connections share nothing. A generic plan keeps PostgreSQL from folding
 /// parameter values, which would raise errors of expressions that no row reaches.
 const SESSION_SETTINGS: &str = "SET search_path = pg_temp; SET session_replication_role = replica;
-    SET plan_cache_mode = force_generic_plan; SET statement_timeout = '5s'";
+    SET plan_cache_mode = force_generic_plan; SET statement_timeout = '5min'";
 
 pub type TextRow = Vec<Option<String>>;
 

@@ -32,10 +32,11 @@ pub struct Report {
     pub equivalent_result_count: usize,
     /// Results that are the same run-time error in both systems.
     pub error_result_count: usize,
-    /// Results of queries with order-dependent errors that failed only in livejoin, or only in PostgreSQL.
+    /// Results of queries with order-dependent errors that failed only in livejoin, or only in PostgreSQL. The latter
+    /// are compared with the rows of `QueryCase::infallible_sql`.
     pub livejoin_error_count: usize,
     pub postgres_error_count: usize,
-    /// Results beyond PostgreSQL's statement timeout or a size limit of a view.
+    /// Results beyond PostgreSQL's statement timeout and a size limit of a view.
     pub skipped_result_count: usize,
 }
 

@@ -8,7 +8,7 @@ use livejoin_data::{CLOCK_KEY, CLOCK_STREAM, CollationDefinition, Schema, ZoneRu
 use livejoin_sql::{Application, ApplicationSource};
 use livejoin_test_postgres::TestPostgres;
 
-use crate::compare::{compare_types, compare_view};
+use crate::compare::{Expectation, compare_types, compare_view};
 use crate::generate::generate_times;
 use crate::oracle::{Oracle, Outcome, Record};
 use crate::replay::replay_records;
@@ -46,8 +46,9 @@ pub struct QueryCase {
     pub oracle_sql: Option<String>,
     /// One view per entry.
     pub views: Vec<Arguments>,
-    /// Whether the order of evaluation, which SQL leaves open, decides if a run-time error occurs.
-    pub has_order_dependent_errors: bool,
+    /// Set if the order of evaluation, which SQL leaves open, decides whether `sql` fails. This query has a value in place
+    /// of each such error, so it has the rows of every evaluation of `sql` that succeeds.
+    pub infallible_sql: Option<String>,
     /// Whether to compare the order without `ORDER BY`, which is valid only if PostgreSQL's plan keeps that of its inputs.
     pub expects_inherited_order: bool,
 }
@@ -73,8 +74,9 @@ struct AcceptedQuery<'a> {
     case: &'a QueryCase,
     application: Arc<Application>,
     statement_name: String,
+    infallible_statement_name: Option<String>,
     /// Each view's arguments, and PostgreSQL's outcome at each version.
-    views: Vec<(Arguments, Vec<Outcome>)>,
+    views: Vec<(Arguments, Vec<Expectation>)>,
 }
 
 pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
@@ -88,9 +90,13 @@ pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
         let mut record = oracle.commit_transaction(statements);
         record.insert((CLOCK_STREAM, CLOCK_KEY.to_vec()), Some(encode_clock_row(oracle.set_time(&time_sql))));
         records.push(record);
-        for AcceptedQuery { application, statement_name, views, .. } in &mut queries {
+        for AcceptedQuery { application, statement_name, infallible_statement_name, views, .. } in &mut queries {
             for (arguments, outcomes) in views {
-                outcomes.push(oracle.execute_query(statement_name, &application.list_queries()[0], arguments));
+                let mut execute = |name: &String| oracle.execute_query(name, &application.list_queries()[0], arguments);
+                let outcome = execute(statement_name);
+                let has_failed = matches!(outcome, Outcome::Error(_));
+                let infallible_outcome = infallible_statement_name.as_ref().filter(|_| has_failed).map(execute);
+                outcomes.push(Expectation { outcome, infallible_outcome });
             }
         }
     }
@@ -109,8 +115,8 @@ pub fn run_scenario(server: &TestPostgres, scenario: &Scenario) -> Report {
     report
 }
 
-fn has_changes(outcomes: &[Outcome]) -> bool {
-    outcomes.windows(2).any(|pair| pair[0] != pair[1])
+fn has_changes(outcomes: &[Expectation]) -> bool {
+    outcomes.windows(2).any(|pair| pair[0].outcome != pair[1].outcome)
 }
 
 fn prepare_query<'a>(
@@ -143,8 +149,10 @@ fn prepare_query<'a>(
     let checked = oracle.describe_query(&case.sql, Some(query)).and_then(|statement| compare_types(query, &statement));
     let prepared = checked.and_then(|()| oracle.prepare_query(case.oracle_sql.as_ref().unwrap_or(&case.sql), query));
     let statement_name = prepared.inspect_err(|message| report.add_failure(case, message)).ok()?;
+    let prepared = case.infallible_sql.as_ref().map(|sql| oracle.prepare_query(sql, query)).transpose();
+    let infallible_statement_name = prepared.inspect_err(|message| report.add_failure(case, message)).ok()?;
     let views = case.views.iter().map(|arguments| (arguments.clone(), Vec::new())).collect();
-    Some(AcceptedQuery { case, application, statement_name, views })
+    Some(AcceptedQuery { case, application, statement_name, infallible_statement_name, views })
 }
 
 fn check_query(query: &AcceptedQuery<'_>, records: &[Record], random: &mut Random, report: &mut Report) {

@@ -102,7 +102,7 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
     if has_no_finite_value && message.as_deref().is_some_and(is_constant_error) {
         return;
     }
-    if !is_documented_difference(&sql, operands, &actual, &expected) {
+    if !is_documented_difference(message.as_deref().unwrap_or_default(), operands, &actual, &expected) {
         oracle.compare_results(
             &construct.template,
             &format!("{sql} {}", message.unwrap_or_default()),
@@ -113,7 +113,7 @@ fn check_call(oracle: &mut Oracle, construct: &Construct, operands: &[Operand]) 
 }
 
 /// The differences that docs/types.md lists.
-fn is_documented_difference(sql: &str, operands: &[Operand], actual: &Outcome, expected: &Outcome) -> bool {
+fn is_documented_difference(message: &str, operands: &[Operand], actual: &Outcome, expected: &Outcome) -> bool {
     let has_operand = |data_type: DataType| operands.iter().any(|operand| operand.data_type == data_type);
     let has_untyped_operand = has_operand(DataType::Unknown);
     match (actual, expected) {
@@ -122,12 +122,12 @@ fn is_documented_difference(sql: &str, operands: &[Operand], actual: &Outcome, e
         (_, Outcome::TypeError) => {
             has_operand(DataType::Integer.into_array()) && has_operand(DataType::Numeric(None).into_array())
         }
+        // A result beyond the last supported year must fail, and for that reason.
         (Outcome::EvaluationError, Outcome::Value { type_name, text: Some(text) }) => {
             let year = text.split('-').next().and_then(|year| year.parse::<u32>().ok());
-            // PostgreSQL ignores punctuation in an interval, and so reads the array literal `{"1"}` as one.
-            let reads_array_as_interval =
-                has_untyped_operand && has_operand(DataType::Interval) && sql.starts_with("'{");
-            reads_array_as_interval || (type_name.starts_with("timestamp") && year > Some(200_000))
+            (type_name.starts_with("timestamp") || type_name == "date")
+                && year > Some(200_000)
+                && message.contains("out of range")
         }
         _ => false,
     }
@@ -384,6 +384,62 @@ fn accept_no_input_that_postgres_reads_differently() {
                     &sql,
                     Outcome::from_result(Ok(datum), &data_type),
                     expected,
+                );
+            }
+        }
+    }
+    oracle.assert_no_differences();
+}
+
+#[test]
+fn match_every_short_like_pattern() {
+    let mut oracle = Oracle::connect();
+    let mut patterns = vec![String::new()];
+    for construct in list_binary_operators("~~ ~~* ~~ ~~* ~~") {
+        patterns = patterns.iter().flat_map(|it| ["a", "%", "_", "\\"].map(|next| format!("{it}{next}"))).collect();
+        for pattern in &patterns {
+            for text in ["", "a", "é", "aa", "ba", "a\\", "aba"] {
+                let operands = [text, pattern].map(|it| create_operand(Some(it), &DataType::Text));
+                check_call(&mut oracle, &construct, &operands);
+            }
+        }
+    }
+    oracle.assert_no_differences();
+}
+
+#[test]
+fn match_intervals_with_punctuation_between_their_fields() {
+    let mut oracle = Oracle::connect();
+    let templates = "1 day? 2 hours|1 day?2:03:04|?1 day?|1? day|1?2:03|?5?|1 hour? ago?|1h?30m|?|?P1D|P1D?|-?1 day|\
+        1-2?3 4:05|-1-11?|1-12?|1-2? 3 mons|1 year? 0-1|1 day ? -2 hours";
+    for template in templates.split('|') {
+        for punctuation in r##"!"#$%&'()*,;<=>?@[\]^_`{|}~"##.chars() {
+            let text = template.replace('?', &punctuation.to_string());
+            check_call(&mut oracle, &create_cast(DataType::Interval), &[create_operand(Some(&text), &DataType::Text)]);
+        }
+    }
+    oracle.assert_no_differences();
+}
+
+#[test]
+fn match_times_up_to_the_last_supported_year() {
+    let mut oracle = Oracle::connect();
+    for zone in ["UTC", TIME_ZONES[0], TIME_ZONES[1]] {
+        oracle.set_time_zone(zone);
+        for data_type in &list_time_types()[..3] {
+            let time = create_operand(Some("200000-12-30 12:00Z"), data_type);
+            for construct in list_time_functions().chain(list_templates()).filter(|it| it.count_arguments() == 1) {
+                check_call(&mut oracle, &construct, std::slice::from_ref(&time));
+            }
+            for text in ["1 day", "3 days", "1 mon", "90000 years", "100000 years", "204000 years"] {
+                let operands = [time.clone(), create_operand(Some(text), &DataType::Interval)];
+                list_binary_operators("+ -").for_each(|construct| check_call(&mut oracle, &construct, &operands));
+            }
+            for text in ["200000-12-31", "200001-01-02", "294276-12-30", "5874897-12-31", "5874898-01-01"] {
+                check_call(
+                    &mut oracle,
+                    &create_cast(data_type.clone()),
+                    &[create_operand(Some(text), &DataType::Text)],
                 );
             }
         }

@@ -28,7 +28,12 @@ const CONDITION_TEMPLATES: &[&str] = &[
     "({j} @> {j})", "({i} <= {n})", "({i} = {n})", "({d} <= {s})", "({i} = {f})",
 ];
 
-const FAILING_TEMPLATES: &[&str] = &["(6 / ({i} - 3))", "({i} % ({i} - 2))", "({i} * 5000)::smallint"];
+/// With the text of their comments they cannot fail, and have the same values otherwise.
+const FAILING_TEMPLATES: &[&str] = &[
+    "(6 / /*nullif(*/({i} - 3)/*, 0)*/)",
+    "({i} % /*nullif(*/({i} - 2)/*, 0)*/)",
+    "(/*int8smaller(6, int8larger(-6, */{i}/*))*/ * 5000)::smallint",
+];
 
 #[rustfmt::skip]
 fn list_templates(family: Family) -> &'static [&'static str] {

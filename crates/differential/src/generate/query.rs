@@ -35,7 +35,8 @@ pub fn generate_query(random: &mut Random, schema: &Schema) -> QueryCase {
         generate_arguments(generator.random, &generator.parameters, null_percent)
     };
     let views = (0..VIEW_COUNT).map(&mut generate_view).collect();
-    QueryCase { sql, views, has_order_dependent_errors: allows_errors, ..QueryCase::default() }
+    let infallible_sql = sql.contains("/*").then(|| sql.replace("/*", "").replace("*/", ""));
+    QueryCase { sql, views, infallible_sql, ..QueryCase::default() }
 }
 
 impl Generator<'_> {
@@ -95,7 +96,7 @@ impl Generator<'_> {
         }
         let block = self.generate_block(&child, Some(&[family]));
         if self.allows_errors && self.random.draw_percent(30) {
-            return format!("({})", block.sql);
+            return format!("(/*SELECT * FROM (*/{}/*) first_row LIMIT 1*/)", block.sql);
         }
         format!("({} LIMIT 1)", self.append_order(block))
     }
