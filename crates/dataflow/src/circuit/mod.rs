@@ -38,6 +38,9 @@ use crate::tuple::RowChange;
 /// See [`Circuit::has_repetitive_output`].
 const OUTPUT_CHANGES_PER_ROW_MAX: usize = 4;
 
+/// See [`Circuit::has_repetitive_work`].
+const EVALUATIONS_PER_RECORD_MAX: usize = 4;
+
 /// What all circuits share.
 pub(crate) struct Resources {
     pub arrangements: Slab<Arrangement>,
@@ -90,6 +93,8 @@ pub(crate) struct ViewRestarts {
     pub has_started: bool,
     /// The circuit's total at the start of the task.
     initial_row_count: usize,
+    /// The work of the steps since the task or its running commit started. Unlike feeding, a restart ends that work.
+    pub step_work: usize,
 }
 
 pub(crate) struct Circuit {
@@ -251,7 +256,9 @@ impl Circuit {
             (false, true) => self.feed_updates(false, resources),
             (false, false) => self.settle_pages(resources),
         };
-        let work = work + self.sweep_steps(false, resources);
+        let step_work = self.sweep_steps(false, resources);
+        self.restarts.step_work += step_work;
+        let work = work + step_work;
         self.add_work(work);
         work
     }
@@ -302,6 +309,16 @@ impl Circuit {
         let row_count = self.restarts.initial_row_count + self.bindings.get_total_row_count();
         let length_max = row_count.saturating_add(self.program.output.limits.shared_work_max);
         self.get_output().len() / OUTPUT_CHANGES_PER_ROW_MAX > length_max
+    }
+
+    /// Returns whether the running record has cost several times `hydration_work`, the estimate for computing all views
+    /// again, beyond one pass over the rows that it added or removed. A `LIMIT` or an aggregate can hide that from the output.
+    #[inline]
+    pub fn has_repetitive_work(&self, hydration_work: usize) -> bool {
+        let ViewRestarts { initial_row_count, step_work, .. } = self.restarts;
+        let pass_work = initial_row_count.abs_diff(self.bindings.get_total_row_count()) * self.program.steps.len();
+        let work_max = hydration_work.max(initial_row_count).saturating_add(self.program.output.limits.shared_work_max);
+        step_work.saturating_sub(pass_work) / EVALUATIONS_PER_RECORD_MAX > work_max
     }
 
     /// Discards the operator state, the queued work and the output of a root `binding`, and lists it in `restarts`.

@@ -252,7 +252,7 @@ impl Instance {
             self.next_restarted_binding = None;
         }
         runner.resources.shared_residency.is_hydrating.set(task.kind == TaskKind::Hydration);
-        let outcome = advance_circuit(target, runner, is_delaying);
+        let outcome = advance_circuit(target, runner, &self.costs, is_delaying);
         runner.resources.shared_residency.is_hydrating.set(false);
         outcome?;
         while let Some(start_index) = self.commit_output_start.take()
@@ -266,11 +266,12 @@ impl Instance {
             }
             self.commit_output_start = Some(target.circuit.get_output().len());
             target.circuit.restarts.has_started = false;
+            target.circuit.restarts.step_work = 0;
             target.circuit.forget_time();
             if !target.circuit.require_time(runner.resources) {
                 return Err(Outcome::AwaitingRows);
             }
-            advance_circuit(target, runner, false)?;
+            advance_circuit(target, runner, &self.costs, false)?;
         }
         if !self.writer.write_results(target, runner) {
             return Err(Outcome::OutOfFuel);
@@ -367,6 +368,7 @@ impl Instance {
 fn advance_circuit(
     target: &mut ResultTarget<'_>,
     runner: &mut Runner<'_, '_>,
+    costs: &CostModel,
     is_delaying: bool,
 ) -> Result<(), Outcome> {
     let slice_work = target.circuit.program.output.limits.shared_work_max.div_ceil(HYDRATION_SLICE_DIVISOR);
@@ -375,7 +377,11 @@ fn advance_circuit(
     loop {
         let can_restart =
             target.task.kind == TaskKind::Record && target.circuit.has_work() && !target.circuit.restarts.has_started;
-        if can_restart && (target.circuit.has_recursion_grown() || target.circuit.has_repetitive_output()) {
+        if can_restart
+            && (target.circuit.has_recursion_grown()
+                || target.circuit.has_repetitive_output()
+                || target.circuit.has_repetitive_work(costs.estimate_hydration_work(target.views.get_count())))
+        {
             schedule_all_restarts(target, runner.resources);
         }
         if target.circuit.is_size_check_due() {

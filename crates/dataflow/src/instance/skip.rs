@@ -62,7 +62,7 @@ impl CostModel {
         self.replay_work.max(next_update_count) >= limits.shared_work_max || limits.skip_gain_min == 0
     }
 
-    fn estimate_hydration_work(&self, view_count: usize) -> usize {
+    pub fn estimate_hydration_work(&self, view_count: usize) -> usize {
         self.hydration_work.div_ceil(self.hydrated_view_count.max(1)).saturating_mul(view_count)
     }
 
@@ -154,6 +154,7 @@ pub(super) fn schedule_all_restarts(
     resources: &mut Resources,
 ) {
     circuit.restarts.pending_bindings.clear();
+    circuit.restarts.step_work = 0;
     views.restart_views(|binding| circuit.schedule_restart(binding, resources));
 }
 

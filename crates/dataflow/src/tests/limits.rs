@@ -326,3 +326,37 @@ fn bound_the_output_of_a_record_that_changes_a_shared_count_many_times() {
     assert_eq!(project.list_first_column(view), [2000; 500]);
     assert!(work < 100_000, "{work}");
 }
+
+#[test]
+fn bound_the_work_of_a_record_whose_changes_of_a_shared_count_are_absorbed() {
+    let count = "(SELECT count(*) FROM issues WHERE project_id = :project)";
+    let page = "(SELECT id FROM issues WHERE project_id = :project ORDER BY id LIMIT 500) i";
+    for (sql, expected) in [
+        (format!("SELECT id + {count} FROM {page} ORDER BY 1 LIMIT 1"), 2000),
+        (format!("SELECT max(id + {count}) FROM {page}"), 2499),
+        (format!("SELECT count(*) FROM {page} WHERE id + 1600 < {count}"), 400),
+    ] {
+        let mut project = Project::new(&sql, 1000);
+        let view = project.open_view(&[1]);
+        project.run();
+        project.change_issues(1000..2000, true);
+        let work = project.run();
+        assert_eq!(project.list_first_column(view), [expected]);
+        assert!(work < 250_000, "{sql}: {work}");
+    }
+}
+
+#[test]
+fn count_the_copy_of_a_long_key_in_each_scan_of_a_subquery() {
+    let count_rows = |name_length: usize| {
+        let sql = "SELECT i.id FROM users u JOIN issues i ON i.team_id = u.team_id
+                   WHERE NOT EXISTS (SELECT FROM issues k WHERE k.priority = i.id AND k.title = u.name)";
+        let mut project = Project::new(sql, 10);
+        let user = livejoin_data::encode_row([1.into(), 1.into(), "x".repeat(name_length).as_str().into()]);
+        project.load_table("users", 1..2, |_| user.clone());
+        project.open_view(&[]);
+        project.run();
+        project.dataflow.get_statistics().intermediate_row_count
+    };
+    assert_eq!(count_rows(100 * 256) - count_rows(1), 2 * 10 * 100);
+}

@@ -219,6 +219,8 @@ impl Scan {
         }
         let Some(range) = self.definition.compute_range(binding, context) else { return 0 };
         let Some((key, interval)) = self.definition.compute_lookup(binding, context) else { return 0 };
+        // The scan keeps this copy of the key until the binding is removed or cleared, which releases the count.
+        context.count_bytes(binding, key.len(), INSERT);
         let long_hash = context.hasher.hash_bytes(&key);
         let hash = long_hash as u32;
         input.arrangement.update_watcher(hash, self.watcher, INSERT);
