@@ -111,6 +111,22 @@ impl Bindings {
         }
     }
 
+    #[inline]
+    pub fn has_unreferenced(&self) -> bool {
+        !self.unreferenced.is_empty()
+    }
+
+    /// Returns the last slot of the last scope that has any. It may be free.
+    pub fn find_last_binding(&self) -> Option<(ScopeId, Slot)> {
+        let scope = self.scopes.iter().rposition(|scope| !scope.bindings.is_empty())?;
+        Some((scope, self.scopes[scope].bindings.len() as Slot - 1))
+    }
+
+    /// Drops the last slot of `scope` in a circuit that is discarded.
+    pub fn pop_binding(&mut self, scope: ScopeId) {
+        self.scopes[scope].bindings.pop();
+    }
+
     /// Removes one binding without references. The caller removes its operator state.
     #[inline]
     pub fn remove_unreferenced(&mut self, hasher: &KeyedHasher) -> Option<(ScopeId, Slot)> {

@@ -7,6 +7,7 @@
 mod attribution;
 mod chunk;
 mod clock;
+mod garbage;
 mod prefetch;
 mod suspension;
 
@@ -22,6 +23,7 @@ use smallvec::SmallVec;
 use self::chunk::Chunk;
 use self::clock::CircuitClock;
 pub(crate) use self::clock::get_updated_time;
+use self::garbage::Garbage;
 use crate::arrangement::{Arrangement, IndexDefinition, RecordId, SharedResidency};
 use crate::bindings::{Bindings, ROOT_SCOPE, ScopeId};
 use crate::clock_watchers::ClockWatchers;
@@ -119,6 +121,7 @@ pub(crate) struct Circuit {
     pub restarts: ViewRestarts,
     /// The work since `acquire_queues`.
     task_work: usize,
+    garbage: Option<Box<Garbage>>,
 }
 
 impl Circuit {
@@ -164,6 +167,7 @@ impl Circuit {
             checked_row_count: 0,
             restarts: ViewRestarts::default(),
             task_work: 0,
+            garbage: None,
             program,
         }
     }
@@ -175,14 +179,6 @@ impl Circuit {
                 resources.clock_watchers.remove_instance(instance);
             }
         }
-    }
-
-    /// Frees about `row_count` rows of the joins, or else one other operator. Returns whether little is left to drop. The
-    /// circuit is unusable afterwards.
-    pub fn free_rows(&mut self, row_count: usize) -> bool {
-        let join_tables = self.joins.iter_mut().flat_map(Join::list_row_tables);
-        let mut tables = join_tables.chain(self.delta_joins.iter_mut().map(DeltaJoin::get_row_table));
-        !tables.any(|table| table.free_rows(row_count)) && self.operators.pop().is_none()
     }
 
     /// Returns the first record above `version` that may change the circuit's present state.
@@ -321,13 +317,6 @@ impl Circuit {
         step_work.saturating_sub(pass_work) / EVALUATIONS_PER_RECORD_MAX > work_max
     }
 
-    /// Discards the operator state, the queued work and the output of a root `binding`, and lists it in `restarts`.
-    pub fn schedule_restart(&mut self, binding: Slot, resources: &mut Resources) {
-        self.purge_queues(Some(binding));
-        self.clear_view_state(binding, resources);
-        self.restarts.pending_bindings.push(binding);
-    }
-
     /// Returns whether a call of `advance` that did no work has left steps that wait for the rows of a stored input.
     pub fn is_awaiting_rows(&self, resources: &Resources) -> bool {
         let mut residencies = self.inputs.iter().flat_map(|input| &resources.arrangements[input.arrangement].residency);
@@ -345,23 +334,6 @@ impl Circuit {
                 }
                 _ => unreachable!("only scans and delta joins read inputs"),
             }
-        }
-    }
-
-    /// Removes the state and the queued work of all bindings without references.
-    #[inline]
-    pub fn collect_garbage(&mut self, resources: &mut Resources) {
-        loop {
-            let mut may_be_queued = false;
-            while let Some((scope, binding)) = self.bindings.remove_unreferenced(&resources.hasher) {
-                self.remove_binding_state(scope, binding, resources);
-                self.restarts.pending_bindings.retain(|&view| (ROOT_SCOPE, view) != (scope, binding));
-                may_be_queued |= self.has_queued_work || scope == ROOT_SCOPE;
-            }
-            if !may_be_queued || self.queues.is_empty() {
-                return;
-            }
-            self.purge_queues(None);
         }
     }
 

@@ -237,6 +237,9 @@ impl Dataflow {
             _ => {
                 self.views.remove(view.0 as usize);
                 self.instances[instance].remove_views([binding], &mut self.resources);
+                if self.instances[instance].circuit.has_garbage() {
+                    self.scheduler.set_ready(instance as Slot);
+                }
             }
         }
     }
@@ -410,7 +413,10 @@ impl Dataflow {
             }
         };
         self.scheduler.set_ready(instance as Slot);
-        Ok(ViewLocation { instance, binding: self.instances[instance].add_view(view, parameters, tenant) })
+        Ok(ViewLocation {
+            instance,
+            binding: self.instances[instance].add_view(view, parameters, tenant, &mut self.resources),
+        })
     }
 
     fn create_circuit(&mut self, plan: PlanId, instance: Option<Slot>) -> Result<Circuit, DataflowError> {
@@ -445,7 +451,7 @@ impl Dataflow {
     fn remove_instances(&mut self, slots: Vec<usize>) -> Vec<ViewId> {
         let mut ended_views = Vec::new();
         for slot in slots {
-            let instance = self.instances.remove(slot);
+            let mut instance = self.instances.remove(slot);
             let is_evaluation = !self.lanes.remove_instance(instance.plan, slot as Slot);
             self.paused_instance.take_if(|paused_instance| *paused_instance as usize == slot);
             self.scheduler.set_idle(slot as Slot);
@@ -456,9 +462,9 @@ impl Dataflow {
             if !is_evaluation {
                 ended_views.extend(instance.views.iter_ids());
             }
-            instance.evaluation.into_iter().for_each(|evaluation| evaluation.interrupt());
-            if instance.circuit.bindings.get_total_row_count() > self.limits.shared_work_max {
-                self.discarded_circuits.push(instance.circuit);
+            instance.evaluation.take().into_iter().for_each(|evaluation| evaluation.interrupt());
+            if instance.circuit.is_large() || instance.circuit.has_garbage() {
+                self.discarded_circuits.push(instance.into_discarded_circuit());
             }
         }
         ended_views.iter().for_each(|view| _ = self.views.remove(view.0 as usize));

@@ -138,20 +138,32 @@ impl Instance {
     }
 
     /// Queues a new view for hydration, and returns its root binding.
-    pub fn add_view(&mut self, id: ViewId, parameters: &[u8], tenant: &Tenant) -> Slot {
-        let hasher = &self.circuit.program.output.hasher;
-        let (binding, _) = self.circuit.bindings.acquire_binding(ROOT_SCOPE, parameters, hasher);
+    pub fn add_view(&mut self, id: ViewId, parameters: &[u8], tenant: &Tenant, resources: &mut Resources) -> Slot {
+        let binding = self.circuit.acquire_view(parameters, resources);
+        let hasher = &resources.hasher;
         let salt = hasher.hash_one_way(self.plan.fingerprint, hasher.hash_bytes(parameters)) as u64;
         self.views.insert_view(binding, id, ViewResult::new(salt, hasher), tenant);
         binding
     }
 
+    /// A large circuit frees their state in the next calls of `run`.
     pub fn remove_views(&mut self, bindings: impl IntoIterator<Item = Slot>, resources: &mut Resources) {
         for binding in bindings {
-            self.views.remove_view(binding);
-            self.circuit.bindings.release_binding(ROOT_SCOPE, binding);
+            self.circuit.release_view(binding, self.views.remove_view(binding).result);
         }
-        self.circuit.collect_garbage(resources);
+        if !self.circuit.is_large() {
+            self.circuit.collect_garbage(resources);
+        }
+    }
+
+    /// Returns the circuit, which frees the results of the views with its own rows.
+    pub fn into_discarded_circuit(mut self) -> Circuit {
+        for binding in 0..self.views.get_binding_end() {
+            if self.views.get_view(binding).is_some() {
+                self.circuit.release_view(binding, self.views.remove_view(binding).result);
+            }
+        }
+        self.circuit
     }
 
     /// Returns whether some results are between two versions.
@@ -191,6 +203,7 @@ impl Instance {
     #[inline]
     pub fn start_small_record(&mut self, resources: &mut Resources, frontiers: &impl Frontiers<InputId>) -> bool {
         self.progress.running_task.is_none()
+            && !self.circuit.has_garbage()
             && !self.circuit.reads_clock()
             && !self.views.needs_hydration()
             && self.start_next_task(resources, frontiers, usize::MAX).is_ok_and(|task| task.kind == TaskKind::Record)
@@ -209,6 +222,9 @@ impl Instance {
 
     /// Processes complete records and hydrates views, and subtracts the work from the runner's fuel.
     pub fn run(&mut self, runner: &mut Runner<'_, '_>, frontiers: &impl Frontiers<InputId>) -> Outcome {
+        if self.circuit.has_garbage() && !self.circuit.free_garbage(runner.resources, &mut runner.fuel) {
+            return Outcome::OutOfFuel;
+        }
         loop {
             let task = match self.progress.running_task {
                 Some(task) => task,
@@ -382,13 +398,12 @@ fn advance_circuit(
                 || target.circuit.has_repetitive_output()
                 || target.circuit.has_repetitive_work(costs.estimate_hydration_work(target.views.get_count())))
         {
-            schedule_all_restarts(target, runner.resources);
-        }
-        if target.circuit.is_size_check_due() {
+            schedule_all_restarts(target);
+        } else if target.circuit.is_size_check_due() {
             let mut oversized_views = target.circuit.find_oversized_views();
             if can_restart {
                 for (binding, _) in oversized_views.drain(..) {
-                    target.circuit.schedule_restart(binding, runner.resources);
+                    target.circuit.schedule_restart(binding);
                 }
             }
             target.fail_views(oversized_views, runner.sink);
@@ -396,7 +411,9 @@ fn advance_circuit(
             if target.views.is_empty() {
                 return Err(Outcome::Idle);
             }
-            target.circuit.collect_garbage(runner.resources);
+        }
+        if target.circuit.has_garbage() && !target.circuit.free_garbage(runner.resources, &mut runner.fuel) {
+            return Err(Outcome::OutOfFuel);
         }
         let task_work = target.circuit.get_task_work();
         if (is_delaying || (is_batch && task_work > 0)) && (is_awaiting_rows || task_work >= slice_work) {

@@ -20,7 +20,7 @@ impl Instance {
         resources: &mut Resources,
     ) {
         self.evaluation = Some(Box::new(evaluation));
-        self.add_view(ViewId(0), parameters, tenant);
+        self.add_view(ViewId(0), parameters, tenant, resources);
         self.circuit.inputs.iter_mut().zip(cursors).for_each(|(input, &cursor)| input.pending = cursor..cursor);
         self.circuit.acquire_queues(resources);
         self.start_hydration();

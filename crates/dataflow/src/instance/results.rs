@@ -45,7 +45,11 @@ impl ResultWriter {
             }
         } else {
             // A binding that nothing demands any more must not fail a view.
-            target.circuit.collect_garbage(resources);
+            if !target.circuit.is_large() {
+                target.circuit.collect_garbage(resources);
+            } else if !target.circuit.free_garbage(resources, fuel) {
+                return false;
+            }
             if target.views.has_unfinished_views() {
                 target.views.mark_suspended_views(|binding| target.circuit.is_view_suspended(binding));
                 target.views.exchange_unfinished_changes(target.circuit.get_output());
@@ -151,7 +155,8 @@ impl ResultTarget<'_> {
 
     /// Fails a view that knows of any running skip.
     fn end_view(&mut self, binding: Slot, error: ViewError, sink: &mut Sink<'_>) {
-        self.circuit.bindings.release_binding(ROOT_SCOPE, binding);
-        sink(self.views.remove_view(binding).id, ViewEvent::Failed { version: self.task.version, error });
+        let View { id, result, .. } = self.views.remove_view(binding);
+        self.circuit.release_view(binding, result);
+        sink(id, ViewEvent::Failed { version: self.task.version, error });
     }
 }

@@ -147,15 +147,12 @@ pub(super) fn restart_views(
     true
 }
 
-/// Discards the operator state of every view that has any.
+/// Turns the operator state of every view that has any into garbage.
 #[cold]
-pub(super) fn schedule_all_restarts(
-    ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>,
-    resources: &mut Resources,
-) {
+pub(super) fn schedule_all_restarts(ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>) {
     circuit.restarts.pending_bindings.clear();
     circuit.restarts.step_work = 0;
-    views.restart_views(|binding| circuit.schedule_restart(binding, resources));
+    views.restart_views(|binding| circuit.schedule_restart(binding));
 }
 
 /// Starts the evaluation of the views whose state the running record has discarded. The circuit must have no work left.

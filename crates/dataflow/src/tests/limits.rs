@@ -360,3 +360,26 @@ fn count_the_copy_of_a_long_key_in_each_scan_of_a_subquery() {
     };
     assert_eq!(count_rows(100 * 256) - count_rows(1), 2 * 10 * 100);
 }
+
+#[test]
+fn free_dropped_views_in_steps() {
+    let sql = "SELECT sum((SELECT max(k.id + :offset) FROM issues k WHERE k.id = i.id))::bigint FROM issues i";
+    let mut project = Project::new(sql, 500);
+    let count_rows = |project: &Project| project.dataflow.get_statistics().intermediate_row_count;
+    let views = Vec::from_iter((0..40).map(|offset| project.open_view(&[offset])));
+    project.run();
+    let initial_row_count = count_rows(&project);
+    views[1..].iter().for_each(|&view| project.dataflow.drop_view(view));
+    project.dataflow.step(&|_| Frontier::after(Version::INITIAL), 1, &mut |_, _| {});
+    assert!(initial_row_count - count_rows(&project) <= initial_row_count / 40, "one step frees several views");
+
+    // The state of these views has been freed partly or not at all.
+    let reopened_views = [39, 1].map(|offset| project.open_view(&[offset]));
+    project.change_issues(2..500, false);
+    project.run();
+    assert_eq!(
+        [views[0], reopened_views[0], reopened_views[1]].map(|it| project.list_first_column(it)),
+        [[1], [79], [3]]
+    );
+    assert!(count_rows(&project) < 100);
+}
