@@ -121,6 +121,14 @@ impl Query {
         Ok(query)
     }
 
+    /// Returns a hash of the query's name, and of the names and types of its parameters and result columns.
+    pub fn compute_signature_hash(&self) -> u64 {
+        let parameters =
+            self.parameters.iter().map(|it| format!(":{} {}\0", it.name, it.data_type.remove_constraints()));
+        let columns = self.columns.iter().map(|it| format!("{:?} {}\0", it.name, it.data_type.remove_constraints()));
+        xxh3_64(format!("{}\0{}", self.name, String::from_iter(parameters.chain(columns))).as_bytes())
+    }
+
     /// `guard` must have passed [`crate::guard::check_guard`].
     pub(crate) fn attach_guard(mut self, guard: Self) -> Self {
         self.fingerprint = xxh3_64([self.fingerprint, guard.fingerprint].map(u64::to_le_bytes).as_flattened());

@@ -118,7 +118,7 @@ impl Dataflow {
         let shared_orders = SharedOrders::from_application(&application);
         let programs = application.list_queries().iter().map(|query| {
             let compile = || {
-                let program = compile_program(&query.plan, schema, &shared_orders, self.limits, hasher);
+                let program = compile_program(query, schema, &shared_orders, self.limits, hasher);
                 program.processed_row_count.set(self.get_processed_row_count(query.fingerprint));
                 Rc::new(program)
             };

@@ -140,9 +140,8 @@ impl Instance {
     /// Queues a new view for hydration, and returns its root binding.
     pub fn add_view(&mut self, id: ViewId, parameters: &[u8], tenant: &Tenant, resources: &mut Resources) -> Slot {
         let binding = self.circuit.acquire_view(parameters, resources);
-        let hasher = &resources.hasher;
-        let salt = hasher.hash_one_way(self.plan.fingerprint, hasher.hash_bytes(parameters)) as u64;
-        self.views.insert_view(binding, id, ViewResult::new(salt, hasher), tenant);
+        let result = ViewResult::new(self.plan.fingerprint, parameters, &self.circuit.program.output);
+        self.views.insert_view(binding, id, result, tenant);
         binding
     }
 

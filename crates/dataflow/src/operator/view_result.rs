@@ -31,6 +31,8 @@ pub(crate) struct OutputDefinition {
     /// Empty for an unordered result, which is then sorted by row id.
     pub order: RowOrder,
     pub is_ordered: bool,
+    /// See [`livejoin_sql::Query::compute_signature_hash`].
+    pub signature_hash: u64,
     pub limits: Limits,
     pub hasher: KeyedHasher,
 }
@@ -117,8 +119,11 @@ fn estimate_change_bytes(change: &RowChange, output: &OutputDefinition) -> usize
 
 pub(crate) struct ViewResult {
     rows: ResultRows,
-    /// A hash of the query and the parameters. Row keys depend on it, so they cannot be linked across views.
+    /// A hash of the query and the parameters. The checksum depends on it.
     salt: u64,
+    /// A hash of the query's signature and the parameters. Row keys depend on it, so they cannot be linked across views,
+    /// but outlast a deploy that keeps the columns.
+    key_salt: u64,
     value_sum: u64,
     order_sum: u64,
     value_bytes: usize,
@@ -126,9 +131,15 @@ pub(crate) struct ViewResult {
 }
 
 impl ViewResult {
-    pub fn new(salt: u64, hasher: &KeyedHasher) -> Self {
+    pub fn new(
+        fingerprint: u64,
+        parameters: &[u8],
+        OutputDefinition { signature_hash, hasher, .. }: &OutputDefinition,
+    ) -> Self {
+        let parameters_hash = hasher.hash_bytes(parameters);
+        let [salt, key_salt] = [fingerprint, *signature_hash].map(|it| hasher.hash_one_way(it, parameters_hash) as u64);
         let checksum = hasher.hash_one_way(salt, 0) as u64;
-        Self { rows: ResultRows::default(), salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
+        Self { rows: ResultRows::default(), salt, key_salt, value_sum: 0, order_sum: 0, value_bytes: 0, checksum }
     }
 
     pub fn get_checksum(&self) -> u64 {
@@ -387,7 +398,7 @@ impl ViewResult {
         output: &OutputDefinition,
         ResultUpdate { delta, changed_value_bytes, .. }: &mut ResultUpdate,
     ) {
-        let salt = self.salt;
+        let Self { salt, key_salt, .. } = *self;
         let changed_columns = output.columns.iter().enumerate().filter_map(|(column, location)| {
             let (old_value, value) = location.find_change(old, new)?;
             let seed = compute_value_seed(salt, id, column);
@@ -396,7 +407,7 @@ impl ViewResult {
             *changed_value_bytes += value.as_bytes().len();
             Some((column, value))
         });
-        delta.add_updated_row(|| compute_row_key(salt, id, output), changed_columns);
+        delta.add_updated_row(|| compute_row_key(key_salt, id, output), changed_columns);
     }
 
     fn add_values(&mut self, id: RowId, tuple: &[Source], weight: isize, output: &OutputDefinition) {
@@ -419,7 +430,7 @@ impl ViewResult {
     }
 
     fn compute_key(&self, id: RowId, output: &OutputDefinition) -> RowKey {
-        compute_row_key(self.salt, id, output)
+        compute_row_key(self.key_salt, id, output)
     }
 
     fn check_row_count(&self, changes: &[RowChange], output: &OutputDefinition) -> Result<(), ViewError> {

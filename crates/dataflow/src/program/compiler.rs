@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use livejoin_data::{Accumulator, DataType, ExprKind, Schema, Table};
+use livejoin_sql::Query;
 use livejoin_sql::plan::{self, JoinKind, Node, Plan, SortKey, Variable};
 use livejoin_sql::{JoinKey, KeyedJoin};
 use rustc_hash::FxHashMap;
@@ -27,12 +28,13 @@ use crate::operator::view_result::OutputDefinition;
 use crate::tuple::{Location, Scalar};
 
 pub(crate) fn compile_program(
-    plan: &Plan,
+    query: &Query,
     schema: &Schema,
     shared_orders: &SharedOrders,
     limits: Limits,
     hasher: KeyedHasher,
 ) -> Program {
+    let plan = &query.plan;
     let is_ordered = plan.order.is_some();
     let program = Program {
         steps: Vec::new(),
@@ -49,7 +51,14 @@ pub(crate) fn compile_program(
         may_read_foreign_rows: plan.may_read_foreign_rows,
         is_guard: Default::default(),
         processed_row_count: Default::default(),
-        output: OutputDefinition { columns: Vec::new(), order: RowOrder::default(), is_ordered, limits, hasher },
+        output: OutputDefinition {
+            columns: Vec::new(),
+            order: RowOrder::default(),
+            is_ordered,
+            signature_hash: query.compute_signature_hash(),
+            limits,
+            hasher,
+        },
     };
     let mut compiler =
         Compiler { plan, schema, shared_orders, program, scan_demand: ScanDemand::AllRows, page_demands: Vec::new() };

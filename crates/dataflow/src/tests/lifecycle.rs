@@ -158,3 +158,20 @@ fn end_the_views_of_a_query_whose_plan_changes_under_the_same_fingerprint() {
     assert_eq!(fixture.dataflow.set_application(application.into()), [view]);
     assert!(row_count > 0 && fixture.dataflow.get_processed_row_count(fingerprint) == row_count);
 }
+
+#[test]
+fn keep_the_row_keys_of_a_changed_query_with_the_same_name_and_columns() {
+    let read_key_and_checksum = |queries_sql: String, name: &str| {
+        let mut fixture = Fixture::new(compile_application(&queries_sql), Limits::default());
+        fixture.commit("put issues 1 1 1 7 open 1 crash");
+        let view = fixture.subscribe(name, "team=1 project=1");
+        let result = fixture.dataflow.get_result(view);
+        (result.iter_inserted().next().unwrap().0, result.checksum)
+    };
+    let (key, checksum) = read_key_and_checksum(STATUSES.to_owned(), "statuses");
+    let (new_key, new_checksum) = read_key_and_checksum(STATUSES.replace(';', " AND id > 0 LIMIT 5;"), "statuses");
+    assert_eq!(new_key, key);
+    assert_ne!(new_checksum, checksum);
+    assert_ne!(read_key_and_checksum(STATUSES.replace("id, status", "title"), "statuses").0, key);
+    assert_ne!(read_key_and_checksum(STATUSES.replace("statuses", "other"), "other").0, key);
+}

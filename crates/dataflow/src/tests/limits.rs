@@ -368,18 +368,19 @@ fn free_dropped_views_in_steps() {
     let count_rows = |project: &Project| project.dataflow.get_statistics().intermediate_row_count;
     let views = Vec::from_iter((0..40).map(|offset| project.open_view(&[offset])));
     project.run();
-    let initial_row_count = count_rows(&project);
+    let view_row_count = count_rows(&project) / 40;
     views[1..].iter().for_each(|&view| project.dataflow.drop_view(view));
+    let row_count = count_rows(&project);
+    assert!(row_count > 10 * view_row_count, "drop_view has freed all but {row_count} rows");
     project.dataflow.step(&|_| Frontier::after(Version::INITIAL), 1, &mut |_, _| {});
-    assert!(initial_row_count - count_rows(&project) <= initial_row_count / 40, "one step frees several views");
+    assert!((1..=view_row_count).contains(&(row_count - count_rows(&project))));
 
     // The state of these views has been freed partly or not at all.
-    let reopened_views = [39, 1].map(|offset| project.open_view(&[offset]));
+    let reopened_views = Vec::from_iter((30..40).map(|offset| (offset, project.open_view(&[offset]))));
     project.change_issues(2..500, false);
     project.run();
-    assert_eq!(
-        [views[0], reopened_views[0], reopened_views[1]].map(|it| project.list_first_column(it)),
-        [[1], [79], [3]]
-    );
+    for (offset, view) in reopened_views.into_iter().chain([(0, views[0])]) {
+        assert_eq!(project.list_first_column(view), [1 + 2 * offset]);
+    }
     assert!(count_rows(&project) < 100);
 }

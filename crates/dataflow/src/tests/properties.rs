@@ -91,7 +91,7 @@ fn perform_action(fixture: &mut Fixture, queries: &[&str], rng: &mut StdRng) {
 
 fn has_page_target(application: &Application, query: &Query) -> bool {
     let program = compile_program(
-        &query.plan,
+        query,
         application.get_schema(),
         &SharedOrders::default(),
         Limits::default(),
