@@ -11,10 +11,14 @@ team's row and read its value in the error.
 NULL operand can decide it too. The result is the same for every value that the failing operand could have had. A subquery that
 can fail is now also gated by the later operands that have no such subquery.
 
-**Open.** If two nested operands both have a subquery that can fail, the first still runs on rows that the second excludes. The
-view then fails, with an error that quotes no value. Deferring that error needs subqueries whose error is a value. The expected
-failure is `ignore_an_invalid_value_that_a_later_fallible_subquery_excludes`.
+That first fix left operands that both have such a subquery in their written order. If one of them tests a claim, they now run in this
+order: those that can fail only by their row count or a parameter before those that can fail on a value, and within each, those that test a claim first.
 
-**Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` in `differential`.
+**Limits.** A subquery without a claim can still fail first, by returning two rows, if the tenant's own subquery can fail on a value. So can the
+first of two that both test a claim. Deferring those errors needs subqueries whose error is a value. Evaluating a muted copy of each operand
+as the other's gate was rejected: two failing operands would hide each other.
+
+**Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` and
+`ignore_an_invalid_value_that_a_later_fallible_subquery_excludes` in `differential`.
 
 **Cost.** The remaining operands are evaluated after an error. Some statements that fail in PostgreSQL's plan return rows.

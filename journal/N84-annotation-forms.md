@@ -11,7 +11,9 @@ refused if a query was named `comments`.
 **Fix.** The name may be on a later line and start with punctuation. If it names a query that is used as a guard or has the form
 of one, any text may follow. If it names another query and the sentence continues, a synonym of `allow` is prose.
 
+That still took `-- requires members, see above` for prose. Now a comment that starts with a synonym is also refused if the name ends
+its clause, or if the named query reads a claim. Only `access` without a colon is exempt, since it also describes what a query reads.
+
 **Tests.** `sql/tests/guards.rs`.
 
-**Cost.** The recognition remains a heuristic. It takes `-- requires members, see above` for prose if `members` selects columns and
-guards no query.
+**Cost.** The recognition remains a heuristic. Prose such as `-- Requires issues, users` must be reworded if a query is named `issues`.

@@ -9,9 +9,14 @@ jsonb keys could put it there after validation.
 **Cause.** Parameters passed through `serde_json::Value`, and the JSON types were split into members with `RawValue`. Both
 treat that key specially.
 
-**Fix.** `953ba5e` keeps parameters as text. The JSON types now use only `IgnoredAny` and byte offsets. A request with that key in first position is refused as malformed.
+**Fix.** `953ba5e` keeps parameters as text. The JSON types now use only `IgnoredAny` and byte offsets.
 
-**Tests.** `treat_the_private_key_of_the_json_library_as_any_other` in `differential`, and
+A request with that key in first position was then still refused as malformed. The primary, the gateway and `livejoin subscribe` now prefix
+the key before they parse a message, and the value loses the prefix when its type is known (`data/src/reserved_json_key.rs`). Writing `$` as
+`\u0024` does not help, since the library decodes escapes. A token's claims are parsed by the JWT library, which still refuses that key.
+
+**Tests.** `treat_the_private_key_of_the_json_library_as_any_other` in `differential`,
+`accept_the_private_key_of_the_json_library_in_values_and_parameters` and
 `read_parameters_claims_and_stored_values_as_postgres_reads_their_text`.
 
-**Cost.** One more allocation per parsed object.
+**Cost.** One more allocation per parsed object, and two substring searches per request and JSON value.

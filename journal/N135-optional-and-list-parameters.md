@@ -1,0 +1,17 @@
+# N135: `check` accepted guards that NULL or one list element satisfied
+
+**Found by** an independent model that tested the clients and guards.
+
+**Symptom.** Guard and query shared `coalesce(project_id = :value, true)` or `project_id = ANY(string_to_array(:value, ',')::integer[])`.
+A member of one project read another.
+
+**Cause.** The check knew only `IS NULL` and `coalesce` of the bare parameter, and only arrays as lists.
+
+**Fix.** It evaluates each operand of a condition with NULL for the parameter. One that is then true for every row makes the parameter optional.
+Text that `string_to_array` splits is a list, and so is jsonb that `@>`, `<@` or `?` searches.
+
+**Limits.** The check still does not find every way around a guard, such as `project_id = CASE WHEN :p > 0 THEN :p ELSE project_id END`.
+
+**Test.** `refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies` in `sql`.
+
+**Cost.** A correct guard on a jsonb list needs `with :parameter`.
