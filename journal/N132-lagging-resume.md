@@ -12,3 +12,5 @@ current one too.
 **Test.** `suspend_a_resume_whose_only_view_is_stalled`.
 
 **Cost.** A resume that takes over 1.5 s, as in a reconnect of all tabs, is answered with two messages per subscription.
+
+**N143** had the same cause: a resume in two messages, one of which had only lagging queries, kept the healthy queries of the other stale.

@@ -25,7 +25,7 @@ interface Socket {
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
 }
 
-export type WebSocketConstructor = new (url: string) => Socket;
+export type WebSocketConstructor = new (url: string, protocols?: string[], options?: { maxPayload: number }) => Socket;
 
 export interface ConnectionOptions {
   readonly urls: readonly URL[];
@@ -150,7 +150,10 @@ export class Connection {
     if (attempt !== this.#attempt) return;
     // The token function has failed, and the token is the previous one.
     if (this.#tokens.getCachedToken() === undefined) attempt.hasCachedToken = true;
-    const socket = new this.#options.socketClass(new URL("v1/live", this.url).href.replace(/^http/, "ws"));
+    const { socketClass } = this.#options;
+    // One message has all results of a version, which can exceed the 100 MiB that the `ws` package accepts by default.
+    const socketOptions = socketClass === globalThis.WebSocket ? undefined : { maxPayload: 0 };
+    const socket = new socketClass(new URL("v1/live", this.url).href.replace(/^http/, "ws"), [], socketOptions);
     attempt.socket = socket;
     const liveness = new Liveness(this.#getHeartbeatIntervalMs(), this.#getRoundCount());
     attempt.liveness = liveness;

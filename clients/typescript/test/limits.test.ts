@@ -131,3 +131,8 @@ test("a query that exceeds a lower limit before the description is requested onc
   await vi.advanceTimersByTimeAsync(1_000);
   expect(listIds(await socket.takeMessages())).toEqual([[3]]);
 });
+
+test("the message size limit of the ws package is turned off", async () => {
+  const { socket } = await createLimitedClient({});
+  expect(socket.options).toEqual({ maxPayload: 0 });
+});

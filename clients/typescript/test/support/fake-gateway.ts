@@ -8,13 +8,15 @@ import type { ClientMessage, ResultDelta, ServerMessage } from "../../src/protoc
 
 export class FakeSocket {
   readonly url: string;
+  readonly options: object | undefined;
   readonly creationTime = Date.now();
   isClosed = false;
   readonly #messages: ClientMessage[] = [];
   readonly #listeners = new Map<string, (event: never) => void>();
 
-  constructor(url: string) {
+  constructor(url: string, _protocols?: string[], options?: object) {
     this.url = url;
+    this.options = options;
   }
 
   send(data: string): void {
@@ -60,8 +62,8 @@ export class FakeSocket {
 export function createFakeClient(token: TokenSource = "token", url: string | string[] = "http://gateway.test") {
   const sockets: FakeSocket[] = [];
   class RecordedSocket extends FakeSocket {
-    constructor(url: string) {
-      super(url);
+    constructor(...args: ConstructorParameters<typeof FakeSocket>) {
+      super(...args);
       sockets.push(this);
     }
   }
