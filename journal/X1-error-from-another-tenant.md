@@ -18,15 +18,20 @@ Where the planner still cannot put an expression after all conditions, it marks 
 text and numbers. The remaining shapes are a subquery with grouping, `UNION`, a window or `LIMIT` whose tenant condition is
 outside and cannot enter it, and a tenant that is reached only through a failing join key. PostgreSQL fails on most of those too.
 
-An unreadable value of a PostgreSQL source still fails every view whose scan reaches its row. If a later condition on a parameter
-or claim may exclude that row, the error no longer names its key or cause (`name_no_row_that_a_later_tenant_condition_may_exclude`).
+An unreadable value of a PostgreSQL source at first failed every view whose scan reached its row. Its row is now traced through the
+stored rows of the following joins and filters, and fails nothing if one of them drops it without reading the value (`is_excluded_later`).
+
+**Open.** If a condition, a page's order or an aggregate reads the unreadable value before the tenant's join, the row never reaches that join, and
+the view still fails. The error names no key or cause (`name_no_row_that_a_later_tenant_condition_may_exclude`). Looking the row's matches up instead
+would depend on which keys a replica has in memory. The expected failure is `ignore_a_condition_on_an_unreadable_row_that_a_later_join_excludes`.
 
 **Rejected.** Only moving the predicate to the end would make every `ILIKE` search join all rows first, and would not order
 `team_id::text = :team` before `value::int > 3`. Only redacting the message would still end the subscription, which reveals
 one bit per attempt. `MATERIALIZED` needs no meaning of its own.
 
 **Tests.** `differential/tests/excluded_rows.rs` combines 26 statements, 13 tenant conditions and 3 selectors; 480
-combinations failed before. `quote_no_value_of_a_row_that_a_later_condition_may_exclude` in `dataflow` covers the redaction.
+combinations failed before. `quote_no_value_of_a_row_that_a_later_condition_may_exclude` in `dataflow` covers the redaction,
+and `fail_only_once_the_tenant_condition_includes_the_unreadable_row` the tracing.
 
 **Cost.** One more evaluation per matching row. A subquery that can fail and reads no claim may now join after a larger table.
 

@@ -9,8 +9,8 @@ use crate::ViewError;
 use crate::bindings::{ROOT_SCOPE, ScopeId};
 use crate::collections::{NO_SLOT, Slot};
 use crate::operator::delta_join::LookupReader;
-use crate::operator::unreadable::{create_error, create_redacted_error};
-use crate::program::StepKind;
+use crate::operator::unreadable::{OutputRow, RowOutcome, create_error, create_redacted_error, is_rejected};
+use crate::program::{StepId, StepKind};
 use crate::stored_row::StoredRow;
 
 /// The right bindings of left changes that are still queued, by (join, left binding).
@@ -87,8 +87,10 @@ impl Circuit {
                 let rows = resources.arrangements[input.arrangement].unreadable_rows.iter_rows(input.pending.start);
                 // The row with the lowest key, so that replicas name the same one.
                 let mut first_reads = FxHashMap::<Slot, (StoredRow, u32)>::default();
-                let add_read = |binding, row: &StoredRow, column| {
-                    if first_reads.get(&binding).is_none_or(|(first, _)| row.get_key() < first.get_key()) {
+                let add_read = |binding, row: &StoredRow, column, output: Option<OutputRow>| {
+                    if first_reads.get(&binding).is_none_or(|(first, _)| row.get_key() < first.get_key())
+                        && !output.is_some_and(|output| self.is_excluded_later(step_id, binding, output))
+                    {
                         first_reads.insert(binding, (row.clone(), column));
                     }
                 };
@@ -113,6 +115,33 @@ impl Circuit {
                 }
             }
         }
+    }
+
+    /// Returns whether the joins and filters after `producer` drop its `row`, whatever the row's unreadable values are.
+    fn is_excluded_later(&self, producer: StepId, binding: Slot, mut row: OutputRow) -> bool {
+        let steps = &self.program.steps;
+        for step in std::iter::successors(steps.get(producer), |step| steps.get(step.consumer)).skip(1) {
+            let values = self.bindings.get_environment(steps[producer].output_scope, binding, &row.tuple);
+            let outcome = match step.kind {
+                StepKind::Operator(operator) => match self.operators[operator].get_predicate() {
+                    None => RowOutcome::Unknown,
+                    predicate if is_rejected(predicate, values) => RowOutcome::Excluded,
+                    Some(_) => continue,
+                },
+                StepKind::DeltaJoin(join) => {
+                    self.delta_joins[join].trace_left_row(&self.program.delta_joins[join], binding, row.id, values)
+                }
+                StepKind::JoinDemand(_) => continue,
+                StepKind::JoinLeft(join) => self.joins[join].trace_left_row(binding, row.id, values),
+                StepKind::Scan(_) | StepKind::JoinRight(_) => RowOutcome::Unknown,
+            };
+            match outcome {
+                RowOutcome::Excluded => return true,
+                RowOutcome::Passed(output) => row = output,
+                RowOutcome::Unknown => return false,
+            }
+        }
+        false
     }
 
     /// Returns whether the circuit has grown enough to pay for [`Circuit::find_oversized_views`].

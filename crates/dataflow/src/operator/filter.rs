@@ -41,6 +41,10 @@ impl Operator for Filter {
         false
     }
 
+    fn get_predicate(&self) -> Option<&Scalar> {
+        Some(&self.predicate)
+    }
+
     fn apply_change(&mut self, RowChange { binding, id, old, new, .. }: RowChange, context: &mut Context<'_>) {
         let old = old.filter(|tuple| self.test_row(binding, tuple, RETRACT, context));
         let new = new.filter(|tuple| self.test_row(binding, tuple, INSERT, context));

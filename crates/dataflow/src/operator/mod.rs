@@ -40,7 +40,7 @@ use crate::arrangement::{Arrangement, Cursor};
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::{BATCH_LENGTH, Slot};
 use crate::hash::KeyedHasher;
-use crate::tuple::{Environment, RowChange, RowId, Source, Tuple};
+use crate::tuple::{Environment, RowChange, RowId, Scalar, Source, Tuple};
 
 /// An operator with one input queue. Scans and joins have other interfaces.
 pub(crate) trait Operator {
@@ -74,6 +74,11 @@ pub(crate) trait Operator {
 
     /// Makes `flush` renew all windows with a shorter horizon, if the operator is a `TimeWindow`.
     fn shorten_windows(&mut self) {}
+
+    /// Returns the predicate, if the operator is a `Filter`.
+    fn get_predicate(&self) -> Option<&Scalar> {
+        None
+    }
 
     /// Returns the sorted input rows of `binding`, if the operator needs only the first of them.
     fn get_window(&self, _binding: Slot) -> Option<LimitedRows<'_>> {

@@ -125,9 +125,20 @@ impl RowTable {
     /// Returns the slot of a row that is present.
     #[inline]
     pub fn find_slot(&self, binding: Slot, id: RowId) -> Slot {
-        let Some(directory) = &self.directory else { return binding };
+        if self.is_single_row() {
+            binding
+        } else {
+            self.try_find_slot(binding, id).expect("a changed row was inserted before")
+        }
+    }
+
+    #[inline]
+    pub fn try_find_slot(&self, binding: Slot, id: RowId) -> Option<Slot> {
         let is_match = |slot| self.get_header(slot).id == id && self.get_header(slot).binding == binding;
-        directory.index.find(hash_row_id(binding, id), is_match).expect("a changed row was inserted before")
+        match &self.directory {
+            Some(directory) => directory.index.find(hash_row_id(binding, id), is_match),
+            None => self.get_first_slot(binding).filter(|&slot| is_match(slot)),
+        }
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Decides whether a scan or lookup reads an unreadable value: one that the source could not parse or hold.
 //!
 //! Operators treat such a value as NULL, so it costs them no test. After each record, every binding whose output might
-//! depend on one fails instead, unless a key, a condition on other columns or a page's limit excludes its row.
+//! depend on one fails instead, unless a key, a join, a condition on other columns or a page's limit excludes its row.
 //! A key needs no such care: the source stores an unreadable value there only if it equals no readable one.
 
 use bumpalo::Bump;
@@ -9,12 +9,30 @@ use livejoin_data::{EncodedValue, Row, Table, append_text};
 
 use crate::ViewError;
 use crate::stored_row::StoredRow;
-use crate::tuple::{Environment, Location, Scalar};
+use crate::tuple::{Environment, Location, RowId, Scalar, Tuple};
 
 /// The longest text of one key column in an error.
 const KEY_CHARACTER_COUNT_MAX: usize = 80;
 
-fn reads_unreadable_value(scalar: &Scalar, environment: Environment<'_>) -> bool {
+/// A row that a step outputs for one binding, unless an unreadable value in it fails a condition.
+pub(crate) struct OutputRow {
+    pub id: RowId,
+    pub tuple: Tuple,
+}
+
+/// What a step does with an [`OutputRow`], whatever its unreadable values are.
+pub(crate) enum RowOutcome {
+    Excluded,
+    /// It yields at most this row.
+    Passed(OutputRow),
+    Unknown,
+}
+
+pub(crate) fn is_any_unreadable(locations: &[Location], environment: Environment<'_>) -> bool {
+    locations.iter().any(|&location| environment.read(location).is_unreadable())
+}
+
+pub(crate) fn reads_unreadable_value(scalar: &Scalar, environment: Environment<'_>) -> bool {
     let mut is_unreadable = false;
     scalar.visit_columns(&mut |&location: &Location, _| is_unreadable |= environment.read(location).is_unreadable());
     is_unreadable

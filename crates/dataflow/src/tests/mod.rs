@@ -18,6 +18,7 @@ mod reference_windows;
 mod store;
 mod stored_inputs;
 mod time;
+mod unreadable_values;
 mod window_functions;
 
 pub(crate) use fixture::compile_application;

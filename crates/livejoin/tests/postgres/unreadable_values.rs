@@ -95,13 +95,14 @@ fn fail_a_live_view_when_the_value_arrives() {
 }
 
 /// Requests the unreadable row by its id, with a join that excludes it for the token's subject.
-fn query_excluded_row() -> Result<Rows, String> {
+fn query_excluded_row(condition: &str) -> Result<Rows, String> {
     let database = Database::start(SCHEMA_SQL);
     let query_sql = "SELECT i.body FROM items i JOIN links l ON l.item_id = i.id AND l.team_id::text <> :jwt_sub
         WHERE i.id = 1";
     let directory = create_application("SELECT 1 AS one FROM items LIMIT 1");
     let queries_path = directory.path().join("queries.sql");
-    fs::write(&queries_path, fs::read_to_string(&queries_path).unwrap() + "-- name: body\n" + query_sql).unwrap();
+    fs::write(&queries_path, fs::read_to_string(&queries_path).unwrap() + "-- name: body\n" + query_sql + condition)
+        .unwrap();
     let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
     cluster.wait_for_manifest();
     let mut client = database.server.connect();
@@ -110,14 +111,13 @@ fn query_excluded_row() -> Result<Rows, String> {
 }
 
 #[test]
-#[should_panic(expected = "X1: an unreadable value fails a view whose join excludes its row")]
 fn ignore_a_row_that_a_later_tenant_condition_excludes() {
-    assert!(query_excluded_row().is_ok(), "X1: an unreadable value fails a view whose join excludes its row");
+    assert!(query_excluded_row("").unwrap().is_empty());
 }
 
 #[test]
 fn name_no_row_that_a_later_tenant_condition_may_exclude() {
-    let message = query_excluded_row().unwrap_err();
+    let message = query_excluded_row(" AND i.body IS NOT NULL").unwrap_err();
     assert!(message.contains("column \"body\" of table \"items\"") && !message.contains("(id)=(1)"), "{message}");
 }
 

@@ -27,7 +27,7 @@ use super::{Buffers, Context, InputReader};
 use crate::arrangement::Update;
 use crate::collections::{BATCH_LENGTH, NO_SLOT, Slot};
 use crate::stored_row::StoredRow;
-use crate::tuple::{Location, RowChange, RowId, Tuple};
+use crate::tuple::{Location, RowChange, RowId, Source, Tuple};
 
 pub(crate) struct DeltaJoinDefinition {
     pub left: Shape,
@@ -37,6 +37,12 @@ pub(crate) struct DeltaJoinDefinition {
 }
 
 impl DeltaJoinDefinition {
+    /// Returns whether an inner join drops the extended left row `tuple`. Only the last lookup can be one.
+    #[inline]
+    fn is_unmatched(&self, tuple: &[Source]) -> bool {
+        self.lookups.last().is_some_and(|lookup| lookup.is_inner) && !tuple.last().is_some_and(Option::is_some)
+    }
+
     /// Returns whether `lookup` is independent of the other lookups, and they keep each left row exactly once.
     pub fn can_append(&self, lookup: &Lookup) -> bool {
         let is_in_left = |location: &Location| (location.source as usize) < self.left.width;

@@ -167,11 +167,9 @@ impl DeltaJoin {
     }
 }
 
-/// Only the last lookup can be an inner join.
 #[inline]
 fn keep_match(definition: &DeltaJoinDefinition, tuple: Option<Tuple>) -> Option<Tuple> {
-    let is_inner = definition.lookups.last().is_some_and(|lookup| lookup.is_inner);
-    tuple.filter(|tuple| !is_inner || tuple.last().is_some_and(Option::is_some))
+    tuple.filter(|tuple| !definition.is_unmatched(tuple))
 }
 
 /// Replaces one source of a stored row, and emits the update.

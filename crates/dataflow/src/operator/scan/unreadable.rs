@@ -6,18 +6,20 @@ use super::Scan;
 use crate::bindings::{Bindings, ScopeId};
 use crate::collections::Slot;
 use crate::hash::KeyedHasher;
-use crate::operator::unreadable::is_rejected;
+use crate::operator::unreadable::{OutputRow, is_rejected, reads_unreadable_value};
 use crate::stored_row::StoredRow;
+use crate::tuple::copy_tuple;
 
 impl Scan {
-    /// Visits each binding that may depend on an unreadable column of one of `rows`, with that row and column.
+    /// Visits each binding that may depend on an unreadable column of one of `rows`, with that row and column, and
+    /// the only output row that the value can affect, if there is such a row.
     pub fn visit_unreadable_reads<'a>(
         &self,
         rows: impl Iterator<Item = &'a StoredRow>,
         scope: ScopeId,
         bindings: &Bindings,
         hasher: &KeyedHasher,
-        mut visit: impl FnMut(Slot, &StoredRow, u32),
+        mut visit: impl FnMut(Slot, &StoredRow, u32, Option<OutputRow>),
     ) {
         let (definition, mut buffer) = (&*self.definition, Vec::new());
         let mut rows_by_key = FxHashMap::<Vec<u8>, Vec<(&StoredRow, u32)>>::default();
@@ -43,7 +45,7 @@ impl Scan {
                     if (is_in_page || !has_position)
                         && !is_rejected(filter, bindings.get_environment(scope, binding, &tuple))
                     {
-                        visit(binding, row, column);
+                        visit(binding, row, column, None);
                     }
                 }
             }
@@ -53,14 +55,19 @@ impl Scan {
         for (binding, key, page) in whole_keys.chain(pages.map(|(binding, page)| (binding, &page.key, Some(page)))) {
             let last_position = page.and_then(|page| page.find_last_emitted_position(order));
             for &(row, column) in rows_by_key.get(&key[..]).into_iter().flatten() {
+                let has_position = !order_columns.iter().any(|&column| row.get_column(column).is_unreadable());
                 let is_beyond_page = last_position.as_ref().is_some_and(|last| {
-                    !order_columns.iter().any(|&column| row.get_column(column).is_unreadable())
-                        && definition.index.compute_position(row, hasher, &mut buffer) > *last
+                    has_position && definition.index.compute_position(row, hasher, &mut buffer) > *last
                 });
                 let tuple = [Some(row.clone())];
-                if !is_beyond_page && !is_rejected(filter, bindings.get_environment(scope, binding, &tuple)) {
-                    visit(binding, row, column);
+                let environment = bindings.get_environment(scope, binding, &tuple);
+                if is_beyond_page || is_rejected(filter, environment) {
+                    continue;
                 }
+                let displaces_rows = definition.page.is_some()
+                    && (!has_position || filter.is_some_and(|filter| reads_unreadable_value(filter, environment)));
+                let create_output = || OutputRow { id: hasher.hash_bytes(row.get_key()), tuple: copy_tuple(&tuple) };
+                visit(binding, row, column, (!displaces_rows).then(create_output));
             }
         }
     }
