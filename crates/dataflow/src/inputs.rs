@@ -233,7 +233,7 @@ impl Inputs {
                 }
             }
             self.unindexed_inputs.pop();
-            fuel = fuel.saturating_sub(1);
+            fuel = fuel.saturating_sub(self.get_layout(input).iter_indexes().count().max(1));
         }
     }
 

@@ -1,6 +1,6 @@
 //! What an index contains, and in which order.
 
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 use std::slice;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ pub(crate) type SortPosition = SmallVec<[u8; 32]>;
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct IndexDefinition {
+    /// Equal in two processes only if they give each row the same key and sort key. It is compared first.
+    pub fingerprint: u64,
     pub key: IndexKey,
     /// Only the rows that pass it are indexed. It reads only the row, and cannot fail.
     filter: Option<Scalar>,
@@ -34,12 +36,18 @@ pub(crate) struct IndexDefinition {
     pub small_key_rows_max: usize,
     /// Bounds the time that it takes to add the rows of one response from a store.
     pub requested_rows_max: usize,
-    /// Equal in two processes only if they give each row the same key and sort key.
-    pub fingerprint: u64,
     /// Whether it has only the rows with an unreadable value in `columns`.
     pub is_unreadable_only: bool,
     /// Has the rows whose position in this index is unknown. See `Arrangement::require_position`.
     pub unreadable_index: Option<Arc<Self>>,
+}
+
+impl Eq for IndexDefinition {}
+
+impl Hash for IndexDefinition {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.fingerprint.hash(state);
+    }
 }
 
 impl IndexDefinition {

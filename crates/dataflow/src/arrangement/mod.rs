@@ -27,6 +27,7 @@ use std::sync::Arc;
 
 use livejoin_data::{Change, append_change};
 use livejoin_progress::Version;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 pub(crate) use self::changes::ChangeBatch;
@@ -134,11 +135,14 @@ impl Arrangement {
 
     /// Removes the indexes that `layout` does not list, and adds its other ones unless columns are missing.
     pub fn replace_indexes(&mut self, layout: &Layout) {
+        let mut missing_definitions: FxHashSet<&IndexDefinition> = layout.iter_indexes().map(Arc::as_ref).collect();
         for index in &mut self.indexes {
-            index.take_if(|index| layout.iter_indexes().all(|definition| *definition != index.definition));
+            index.take_if(|index| !missing_definitions.remove(&*index.definition));
         }
         if self.layout.has_columns_of(layout) {
-            layout.iter_indexes().for_each(|definition| _ = self.ensure_index(definition));
+            let definitions = layout.iter_indexes().filter(|definition| missing_definitions.contains(&***definition));
+            self.indexes
+                .extend(definitions.map(|definition| Some(Index::new(definition.clone(), !self.rows.is_empty()))));
         }
     }
 

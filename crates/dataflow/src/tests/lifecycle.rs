@@ -175,3 +175,18 @@ fn keep_the_row_keys_of_a_changed_query_with_the_same_name_and_columns() {
     assert_ne!(read_key_and_checksum(STATUSES.replace("id, status", "title"), "statuses").0, key);
     assert_ne!(read_key_and_checksum(STATUSES.replace("statuses", "other"), "other").0, key);
 }
+
+#[test]
+fn count_the_indexes_of_a_deploy_as_work() {
+    let mut fixture = Fixture::new(compile_application(STATUSES), Limits::default());
+    let view = fixture.subscribe("statuses", "team=1 project=1");
+    (2..6).for_each(|team| _ = fixture.subscribe("statuses", &format!("team={team} project=1")));
+    let format_page = |id| {
+        format!("-- name: page_{id}\nSELECT id FROM issues WHERE team_id = :team AND id <> {id} ORDER BY id LIMIT 5;\n")
+    };
+    deploy_queries(&mut fixture, &(String::from_iter((0..200).map(format_page)) + STATUSES));
+    assert!(fixture.step(100), "one step has replaced 200 indexes in each of two partitions");
+    fixture.commit("put issues 1 1 1 7 open; put issues 2 1 2 7 open");
+    let page = fixture.subscribe("page_1", "team=1");
+    assert_eq!([view, page].map(|view| fixture.format_result(view)), ["1 open", "2"]);
+}
