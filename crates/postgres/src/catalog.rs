@@ -12,9 +12,9 @@ use crate::column_swaps::{mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
-use crate::generated::Generation;
+use crate::generated::{Generation, KnownExpressions};
 use crate::mapping::Mapping;
-use crate::revision::KeyRevision;
+use crate::revision::{KeyRevision, split_column_revision};
 use crate::settings::{UpstreamSettings, read_settings};
 use crate::setup::SlotName;
 
@@ -145,30 +145,43 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 impl Catalog {
     /// Waits for locked tables only if a query of `source` reads a generated column of one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
-        let catalog = Self::query_catalog(connection, publication, source, true).await?;
-        let is_incomplete = |column: &CatalogColumn| column.generation.as_ref().is_some_and(|it| !it.is_complete());
-        if !catalog.tables.iter().flat_map(|table| &table.columns).any(is_incomplete) {
-            return Ok(catalog);
-        }
-        let mapping = Mapping::build_partial(catalog.clone(), source, &Schema::default())?;
-        if mapping.tables.iter().any(|it| it.problem.is_some() && it.upstream.columns.iter().any(is_incomplete)) {
-            return Self::query_catalog(connection, publication, source, false).await;
+        let catalog = Self::read_without_waiting(connection, publication, source, &KnownExpressions::new()).await?;
+        if catalog.tables.iter().any(CatalogTable::has_locked_expression)
+            && Mapping::build_partial(catalog.clone(), source, &Schema::default())?.lacks_locked_expression()
+        {
+            return Self::query_catalog(connection, publication, source, None).await;
         }
         Ok(catalog)
     }
 
-    /// With `skips_locked`, the result lacks the generation expressions of exclusively locked tables.
+    /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing.
+    pub async fn read_without_waiting(
+        connection: &mut Connection,
+        publication: &SlotName,
+        source: &ApplicationSource,
+        known_expressions: &KnownExpressions,
+    ) -> Result<Self> {
+        Self::query_catalog(connection, publication, source, Some(known_expressions)).await
+    }
+
+    /// Without `known_expressions`, it waits for every locked table that has a generated column.
     async fn query_catalog(
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
-        skips_locked: bool,
+        known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
         let sql = expand_sql(include_str!("catalog.sql"), publication)
-            .replace(":skips_locked", &skips_locked.to_string())
+            .replace(":skips_locked", &known_expressions.is_some().to_string())
             .replace(":qualified_names", &quote_literal(&names));
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
+        for CatalogColumn { generation, revision, .. } in catalog.tables.iter_mut().flat_map(|table| &mut table.columns)
+        {
+            if let (Some(generation), Some(known_expressions)) = (generation, known_expressions) {
+                generation.restore_expression(known_expressions.get(split_column_revision(revision).1));
+            }
+        }
         mark_reused_names(connection, &mut catalog.tables).await?;
         mark_former_labels(connection, &mut catalog.tables).await?;
         catalog.settings = read_settings(connection, &catalog, source).await?;
@@ -211,6 +224,10 @@ impl SqlName {
 }
 
 impl CatalogTable {
+    pub fn has_locked_expression(&self) -> bool {
+        self.columns.iter().filter_map(|column| column.generation.as_ref()).any(|generation| generation.is_locked)
+    }
+
     pub fn list_storage_relations(&self) -> impl Iterator<Item = &Relation> {
         self.relations.iter().filter(|relation| relation.file_id.is_some())
     }

@@ -1,5 +1,6 @@
 //! Generated columns. Logical replication omits them, so the source computes them from the other columns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Expr, Schema, Table, resolve_cast};
@@ -23,7 +24,13 @@ pub(crate) struct Generation {
     /// From PostgreSQL 16 on, they can differ from `expression`.
     partition_expressions: Vec<Option<String>>,
     calls: Vec<Call>,
+    /// Whether the table was locked, so that `expression` is missing or from an earlier catalog.
+    #[serde(skip)]
+    pub is_locked: bool,
 }
+
+/// The generation expressions of the stored tables, by the ids of their catalog rows in the table and its partitions.
+pub(crate) type KnownExpressions = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, Deserialize)]
 struct Call {
@@ -39,7 +46,16 @@ impl Generation {
         self.expression.as_deref().unwrap_or_default()
     }
 
-    pub fn is_complete(&self) -> bool {
+    /// Takes `known_expression` for the expressions that a lock has hidden.
+    pub fn restore_expression(&mut self, known_expression: Option<&String>) {
+        self.is_locked = !self.is_complete();
+        if self.is_locked {
+            self.expression = known_expression.cloned();
+            self.partition_expressions.clear();
+        }
+    }
+
+    fn is_complete(&self) -> bool {
         self.expression.is_some() && self.partition_expressions.iter().all(Option::is_some)
     }
 

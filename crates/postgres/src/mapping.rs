@@ -119,6 +119,11 @@ impl Mapping {
         })
     }
 
+    /// Returns whether a table's problem may end with a lock that hides its generation expression.
+    pub fn lacks_locked_expression(&self) -> bool {
+        self.tables.iter().any(|mapping| mapping.problem.is_some() && mapping.upstream.has_locked_expression())
+    }
+
     /// Returns the first query that does not compile, or table that cannot be replicated.
     pub fn find_error(&self) -> Option<String> {
         self.list_errors().next()

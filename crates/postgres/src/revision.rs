@@ -63,6 +63,9 @@ pub(crate) struct ColumnRevision {
     revision: String,
     /// The versions of an enum's labels in the order of their creation, or the setting that selects the text form.
     type_revision: Option<String>,
+    /// Of a generated column. PostgreSQL does not print it while the table is locked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expression: Option<String>,
 }
 
 /// The identity of a primary key.
@@ -107,6 +110,7 @@ impl TableRevision {
                 is_private: mapping.private_columns.contains(&index),
                 revision: column.revision.clone(),
                 type_revision: column.data_type.revision.clone(),
+                expression: column.generation.as_ref().map(|generation| generation.get_expression().to_owned()),
             };
             (index, revision)
         };
@@ -180,6 +184,13 @@ impl TableRevision {
         self
     }
 
+    /// Lists the entries of `KnownExpressions`.
+    pub fn list_expressions(&self) -> impl Iterator<Item = (String, String)> {
+        self.columns.values().filter_map(|column| {
+            Some((split_column_revision(&column.revision).1.to_owned(), column.expression.clone()?))
+        })
+    }
+
     pub fn has_unreadable_values(&self) -> bool {
         self.columns.values().any(|column| column.has_unreadable_value)
     }
@@ -211,8 +222,8 @@ impl ColumnRevision {
     }
 
     fn find_change(&self, old: &Self, is_table_rewritten: bool, column: &CatalogColumn) -> Option<&'static str> {
-        let (new_xmin, new_expressions) = self.revision.split_once(' ').unwrap_or((&self.revision, ""));
-        let (old_xmin, old_expressions) = old.revision.split_once(' ').unwrap_or((&old.revision, ""));
+        let (new_xmin, new_expressions) = split_column_revision(&self.revision);
+        let (old_xmin, old_expressions) = split_column_revision(&old.revision);
         let is_enum = matches!(self.data_type.get_element_type().unwrap_or(&self.data_type), DataType::Enum(_));
         let has_same_text_form = match (&self.type_revision, &old.type_revision) {
             (Some(new), Some(old)) if is_enum => is_list_extended(new, old),
@@ -243,4 +254,9 @@ impl ColumnRevision {
 fn is_list_extended(list: &str, prefix: &str) -> bool {
     let mut words = list.split_whitespace();
     prefix.split_whitespace().all(|word| words.next() == Some(word))
+}
+
+/// Returns the version of the column's catalog row, and the ids of its generation expressions.
+pub(crate) fn split_column_revision(revision: &str) -> (&str, &str) {
+    revision.split_once(' ').unwrap_or((revision, ""))
 }

@@ -201,6 +201,14 @@ impl Cluster {
         self.wait_until("the node is stopped", || has_process_state(node["pid"].as_u64().unwrap(), "stopped"));
     }
 
+    /// Kills the active source after `while_paused`, which it does not notice.
+    pub fn kill_source(&self, while_paused: impl FnOnce()) {
+        let source = self.wait_for_source("streaming");
+        self.pause_node(&source);
+        while_paused();
+        send_signal(&source, Signal::KILL);
+    }
+
     pub fn wait_for_readiness(&self) {
         let is_ready = |node: &Value| {
             let url = format!("{}/readyz", node["http_url"].as_str().unwrap());

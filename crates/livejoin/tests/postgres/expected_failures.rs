@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal, write_query};
+use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer};
 use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
@@ -44,50 +44,6 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 8 << 20)), Some(json!([[2], [3]])));
     let rows = query_rows_after_commit(&cluster, lost_parameters.split_once('&').unwrap().0);
     assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
-}
-
-/// Calls `insert_item` while a table with a generated column is locked. Returns whether that row is delivered.
-fn is_delivered_beside_lock(insert_item: impl FnOnce(&mut Script)) -> bool {
-    let prices_sql = "CREATE TABLE prices (id bigint PRIMARY KEY, gross bigint GENERATED ALWAYS AS (id + 1) STORED)";
-    let database = Database::start(&format!("{SCHEMA} {prices_sql}"));
-    let queries_sql = format!("{QUERY};\n-- name: prices\nSELECT gross FROM prices");
-    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
-    let mut script = Script::attach(database, cluster, QUERY);
-    let _holder = OpenTransaction::start(&script.database, "LOCK prices");
-    insert_item(&mut script);
-    wait_for_delivery_or_lock(&mut script, "prices")
-}
-
-/// Returns whether a row is delivered within `STALL_TIMEOUT` of the first wait for a lock on `locked_table`.
-fn wait_for_delivery_or_lock(script: &mut Script, locked_table: &str) -> bool {
-    let waiter_count_sql =
-        format!("SELECT count(*) FROM pg_locks WHERE relation = '{locked_table}'::regclass AND NOT granted");
-    let is_delivered = || !script.recorder.get_rows().is_empty();
-    script.cluster.wait_until("the row arrives or the source waits for the lock", || {
-        is_delivered() || query_integer(&mut script.client, &waiter_count_sql) > 0
-    });
-    is_met_before_timeout(is_delivered)
-}
-
-#[test]
-#[should_panic(expected = "N96: a lock on one table and a migration of another stop all queries")]
-fn follow_a_migration_while_a_table_with_a_generated_column_is_locked() {
-    let is_delivered = is_delivered_beside_lock(|script| {
-        script.commit_transaction("ALTER TABLE items ADD note text; INSERT INTO items VALUES (1, 1)");
-    });
-    assert!(is_delivered, "N96: a lock on one table and a migration of another stop all queries");
-}
-
-#[test]
-#[should_panic(expected = "H24: a lock on a table with a generated column stops a restarted source")]
-fn reconnect_while_a_table_with_a_read_generated_column_is_locked() {
-    let is_delivered = is_delivered_beside_lock(|script| {
-        let source = script.cluster.wait_for_source("streaming");
-        script.cluster.pause_node(&source);
-        send_signal(&source, Signal::KILL);
-        script.commit_transaction("INSERT INTO items VALUES (1, 1)");
-    });
-    assert!(is_delivered, "H24: a lock on a table with a generated column stops a restarted source");
 }
 
 #[test]
@@ -160,25 +116,6 @@ fn hide_the_password_in_the_arguments_of_the_supervisor() {
     let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
     let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
     assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
-}
-
-#[test]
-#[should_panic(expected = "N27: a source that starts with a pending deploy waits for a locked table")]
-fn start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads() {
-    let notes_sql = "CREATE TABLE notes (id bigint PRIMARY KEY, name varchar);
-        CREATE FUNCTION reverse(varchar) RETURNS text RETURN ''";
-    let database = Database::start(&format!("{SCHEMA} {notes_sql}"));
-    let queries_sql = format!("{QUERY};\n-- name: notes\nSELECT md5(name) FROM notes");
-    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
-    let mut script = Script::attach(database, cluster, QUERY);
-    let _holder = OpenTransaction::start(&script.database, "LOCK notes");
-    let source = script.cluster.wait_for_source("streaming");
-    script.cluster.pause_node(&source);
-    write_query(&script.cluster.get_path(""), &format!("{queries_sql} WHERE id > 0"));
-    send_signal(&source, Signal::KILL);
-    script.commit_transaction("INSERT INTO items VALUES (1, 1)");
-    let is_delivered = wait_for_delivery_or_lock(&mut script, "notes");
-    assert!(is_delivered, "N27: a source that starts with a pending deploy waits for a locked table");
 }
 
 /// A slow machine can only add timeouts, so it cannot make this test pass unexpectedly.

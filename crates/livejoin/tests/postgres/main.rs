@@ -11,6 +11,7 @@ mod expected_failures;
 mod faults;
 mod freshness;
 mod generated;
+mod locks;
 mod migrations;
 mod names;
 mod own_writes;

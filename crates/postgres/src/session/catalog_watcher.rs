@@ -18,6 +18,7 @@ use super::target::Target;
 use crate::catalog::Catalog;
 use crate::connection::Connection;
 use crate::error::{Result, SourceError};
+use crate::generated::KnownExpressions;
 use crate::mapping::Mapping;
 use crate::settings::UpstreamSettings;
 use crate::setup::LOCK_NOT_AVAILABLE;
@@ -31,7 +32,7 @@ const RETRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const RETRY_DURATION_FACTOR: u32 = 10;
 
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
-const LOCK_TIMEOUT_SQL: &str = "SET lock_timeout = 100";
+const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
 /// How long the changed tables wait for the next transaction of a migration, before the queries that it broke fail.
 const REFUSAL_DELAY: Duration = Duration::from_secs(5);
@@ -120,14 +121,12 @@ impl CatalogWatcher {
     ) -> Result<()> {
         let started_at = Instant::now();
         let (sources, schema) = link.call(|ingest| (ingest.take_sources(), ingest.get_deployed_schema())).await?;
-        connection.execute(LOCK_TIMEOUT_SQL).await?;
         let result =
             compile_sources(connection, config, &sources, &schema, self.guard.reverts.get_states().clone()).await;
         self.is_blocked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
         if self.is_blocked {
             connection.execute("ROLLBACK").await?;
         }
-        connection.execute("SET lock_timeout = 0").await?;
         let retry_at = Instant::now() + RETRY_INTERVAL_MIN.max(RETRY_DURATION_FACTOR * started_at.elapsed());
         if self.is_blocked {
             self.read_at = Some(retry_at);
@@ -171,33 +170,45 @@ pub(super) async fn compile_sources(
     table_states: TableStates,
 ) -> Result<(CompiledSources, SchemaGuard)> {
     connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-    let current = read_mapping(connection, config, &sources.current, previous, sources.is_first_deploy).await?;
+    let known_expressions = sources.known_expressions.as_ref();
+    if known_expressions.is_some() {
+        connection.execute(LOCK_TIMEOUT_SQL).await?;
+    }
+    let current =
+        read_mapping(connection, config, &sources.current, previous, sources.is_first_deploy, known_expressions)
+            .await?;
     let mut target = None;
     if let Some((id, source)) = &sources.target {
         connection.execute("SAVEPOINT target").await?;
-        target = Some((*id, separate_refusal(read_mapping(connection, config, source, previous, true).await)?));
+        let result = read_mapping(connection, config, source, previous, true, known_expressions).await;
+        target = Some((*id, separate_refusal(result)?));
         connection.execute("ROLLBACK TO target").await?;
     }
-    let target_mapping = target.as_ref().and_then(|(_, result)| result.as_deref().ok());
-    let mappings = Vec::from_iter([&*current].into_iter().chain(target_mapping));
+    let target_mapping = target.as_ref().and_then(|(_, result)| result.as_ref().ok().cloned());
+    let mappings = Vec::from_iter([&*current].into_iter().chain(target_mapping.as_deref()));
     let guard = SchemaGuard::read(connection, &mappings, &config.slot_name, table_states).await?;
     connection.execute("COMMIT").await?;
+    let mut has_met_lock = mappings.iter().flat_map(|it| &it.tables).any(|it| it.upstream.has_locked_expression());
 
     if sources.is_first_deploy {
         shadowing::check_queries(connection, &current.application).await?;
     }
-    if let Some((_, result @ Ok(_))) = &mut target {
-        let mapping = result.clone().expect("the pattern has matched");
-        *result = separate_refusal(shadowing::check_queries(connection, &mapping.application).await.map(|()| mapping))?;
-    }
     // A query of a locked table keeps its previous verdict until the catalog is read again.
     connection.execute("SET lock_timeout = 1").await?;
+    if let (Some(mapping), Some((id, _))) = (target_mapping, &sources.target) {
+        let result = shadowing::check_queries(connection, &mapping.application).await;
+        let is_locked = result.as_ref().is_err_and(|error| error.get_sql_state() == Some(LOCK_NOT_AVAILABLE));
+        has_met_lock |= is_locked;
+        let result = if is_locked { Ok(()) } else { separate_refusal(result)? };
+        let is_postponed = is_locked && !sources.is_target_accepted || mapping.lacks_locked_expression();
+        target = (!is_postponed).then(|| (*id, result.map(|()| mapping)));
+    }
     let mut report = shadowing::inspect_queries(connection, &current.application).await?;
     connection.execute("SET lock_timeout = 0").await?;
     let kept_refusals = previous.query_refusals.clone().into_iter();
     report.refusals.extend(kept_refusals.filter(|(name, _)| report.lock_errors.contains_key(name)));
-    let current = current.refuse_queries(report.refusals);
-    Ok((CompiledSources { current, target, has_untested_query: !report.lock_errors.is_empty() }, guard))
+    has_met_lock |= !report.lock_errors.is_empty();
+    Ok((CompiledSources { current: current.refuse_queries(report.refusals), target, has_met_lock }, guard))
 }
 
 /// Separates the errors of the files, which fail a deploy, from those of the connection, which end the session.
@@ -211,15 +222,24 @@ fn separate_refusal<T>(result: Result<T>) -> Result<Result<T, String>> {
     }
 }
 
-/// With `is_strict`, every query has to compile.
+/// With `is_strict`, every query has to compile, unless `Mapping::lacks_locked_expression` holds.
+///
+/// Without `known_expressions`, it waits for the locked tables whose generated columns queries read.
 pub(super) async fn read_mapping(
     connection: &mut Connection,
     config: &SessionConfig,
     source: &ApplicationSource,
     previous: &Schema,
     is_strict: bool,
+    known_expressions: Option<&KnownExpressions>,
 ) -> Result<Arc<Mapping>> {
-    let catalog = Catalog::read(connection, &config.slot_name, source).await?;
-    let build_mapping = if is_strict { Mapping::build } else { Mapping::build_partial };
-    build_mapping(catalog, source, previous).map(Arc::new)
+    let catalog = match known_expressions {
+        Some(expressions) => Catalog::read_without_waiting(connection, &config.slot_name, source, expressions).await?,
+        None => Catalog::read(connection, &config.slot_name, source).await?,
+    };
+    let mapping = Mapping::build_partial(catalog, source, previous)?;
+    if is_strict && !mapping.lacks_locked_expression() {
+        mapping.check_complete(source)?;
+    }
+    Ok(Arc::new(mapping))
 }

@@ -177,7 +177,7 @@ async fn replicate_tables(
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
                 session.load_snapshot(&sources, &mapping, server, slot.is_some(), started_at).await?;
-            (CompiledSources { current, target: None, has_untested_query: compiled.has_untested_query }, guard, None)
+            (CompiledSources { current, target: None, has_met_lock: compiled.has_met_lock }, guard, None)
         }
     };
     let start = match &proof {

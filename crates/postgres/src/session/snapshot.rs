@@ -61,7 +61,7 @@ impl Session<'_> {
         let unused_ids = Schema { next_table_id, ..Schema::default() };
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
         let refusals = mapping.application.get_schema().query_refusals.clone();
-        let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict).await?;
+        let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, None).await?;
         let mapping = mapping.refuse_queries(refusals);
         let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.is_published() {

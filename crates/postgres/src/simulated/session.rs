@@ -141,7 +141,7 @@ impl Step<'_, '_> {
     fn compile_sources(&self, sources: &Sources) -> CompiledSources {
         let schema = self.ingest.get_deployed_schema();
         let target = sources.target.as_ref().map(|(id, source)| (*id, Ok(self.build_mapping(source, &schema))));
-        CompiledSources { current: self.build_mapping(&sources.current, &schema), target, has_untested_query: false }
+        CompiledSources { current: self.build_mapping(&sources.current, &schema), target, has_met_lock: false }
     }
 
     fn resume_or_reload(&mut self, slot_lsn: Option<u64>) -> Result<Phase> {
@@ -224,7 +224,7 @@ impl Step<'_, '_> {
         self.ingest.stage_time(&mapping, self.connection.get_server_state().unix_time_us);
         self.ingest.finish_reload(&mapping, self.get_server(), lsn, TableStates::new());
         self.connection.report_event(SessionEvent::SnapshotDeployed { version: self.ingest.get_version(), lsn });
-        self.start_stream(CompiledSources { current: mapping, target: None, has_untested_query: false }, None)
+        self.start_stream(CompiledSources { current: mapping, target: None, has_met_lock: false }, None)
     }
 
     fn start_stream(&mut self, sources: CompiledSources, proof: Option<Proof>) -> Result<Phase> {

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use livejoin_progress::Version;
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
 
+use crate::generated::KnownExpressions;
+
 #[derive(Clone, Debug)]
 struct DeployedFiles {
     history: DeployHistory,
@@ -26,6 +28,10 @@ pub(crate) struct Sources {
     pub target: Option<(DeployId, ApplicationSource)>,
     /// Whether the log has no application, in which case every query of `current` has to compile.
     pub is_first_deploy: bool,
+    /// Whether the stream already works on `target`, whose queries have thus passed the test for overloads.
+    pub is_target_accepted: bool,
+    /// `None` if the catalog must be complete, even if that means waiting for a lock.
+    pub known_expressions: Option<KnownExpressions>,
 }
 
 pub(super) struct Deployment {
@@ -68,7 +74,13 @@ impl Deployment {
 
     pub fn get_sources(&self, is_first_deploy: bool) -> Sources {
         let target = self.pending.as_ref().map(|(id, files)| (*id, files.source.clone()));
-        Sources { current: self.deployed.source.clone(), target, is_first_deploy }
+        Sources {
+            current: self.deployed.source.clone(),
+            target,
+            is_first_deploy,
+            is_target_accepted: false,
+            known_expressions: None,
+        }
     }
 
     pub fn get_pending_id(&self) -> Option<DeployId> {

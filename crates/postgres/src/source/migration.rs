@@ -20,14 +20,15 @@ const PENDING_ROW_COUNT_MAX: usize = 50_000;
 pub(crate) struct CompiledSources {
     pub current: Arc<Mapping>,
     pub target: Option<(DeployId, Result<Arc<Mapping>, String>)>,
-    /// Whether a lock kept a query from being tested for overloads.
-    pub has_untested_query: bool,
+    /// Whether a lock hid a generation expression, or kept a query from being tested for overloads. `target` may then be
+    /// missing.
+    pub has_met_lock: bool,
 }
 
 impl CompiledSources {
-    /// Returns whether a query does not compile or is untested, or a table cannot be replicated.
+    /// Returns whether a query does not compile, a table cannot be replicated, or a lock was met.
     pub fn has_error(&self) -> bool {
-        self.has_untested_query
+        self.has_met_lock
             || self.current.find_error().is_some()
             || self.target.as_ref().is_some_and(|(_, result)| result.is_err())
     }
@@ -53,7 +54,15 @@ pub(crate) enum CopyState {
 impl Ingest<'_> {
     pub fn take_sources(&mut self) -> Sources {
         self.active.deployment.has_new_sources = false;
-        self.active.deployment.get_sources(self.replica.get_application().is_none())
+        let origin = &self.active.origin;
+        // A checkpoint of format 2 has no revisions.
+        let has_revisions = origin.snapshot.as_ref().is_some_and(|snapshot| snapshot.publication_id.is_some());
+        let expressions = origin.revisions.values().flat_map(|revision| revision.list_expressions());
+        Sources {
+            is_target_accepted: self.active.stream.as_ref().is_some_and(|stream| stream.tables.has_target()),
+            known_expressions: has_revisions.then(|| expressions.collect()),
+            ..self.active.deployment.get_sources(self.replica.get_application().is_none())
+        }
     }
 
     /// Keeps the target only if its deploy is still pending, and fails that deploy if it does not compile.

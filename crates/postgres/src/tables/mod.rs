@@ -131,6 +131,10 @@ impl Tables {
         self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || is_behind_catalog(copy))
     }
 
+    pub fn has_target(&self) -> bool {
+        self.mappings.target.is_some()
+    }
+
     pub fn has_copy(&self, id: TableId) -> bool {
         self.copies.iter().any(|copy| copy.id == id)
     }

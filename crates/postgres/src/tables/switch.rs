@@ -42,7 +42,9 @@ impl Tables {
     /// Returns the tables for which the session is to call `start_backfill`. It first publishes those that are not.
     pub fn list_missing_tables(&self) -> Vec<Arc<TableMapping>> {
         let is_missing = |mapping: &&Arc<TableMapping>| {
+            // `advance_to` validates a known expression only for stored rows.
             mapping.problem.is_none()
+                && !mapping.upstream.has_locked_expression()
                 && !self.check.altered_table_ids.contains(&mapping.upstream.id)
                 && self.find_copy(&mapping.table.name, false).is_none()
                 && self.find_copy_cause(mapping).is_some()

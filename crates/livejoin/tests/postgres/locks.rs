@@ -1,0 +1,83 @@
+//! An exclusive lock on `prices` must not stop a query of `items`.
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, write_query};
+use crate::database::{Database, query_integer, query_rows};
+use crate::recorder::Recorder;
+use crate::script::Script;
+use crate::snapshot_races::OpenTransaction;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);
+    CREATE TABLE prices (id bigint PRIMARY KEY, net bigint, other bigint,
+        gross bigint GENERATED ALWAYS AS (net + 1) STORED, doubled bigint GENERATED ALWAYS AS (net * 2) STORED);";
+const QUERY: &str = "SELECT id FROM items ORDER BY id";
+const GROSS_QUERY: &str = "SELECT gross FROM prices";
+
+fn build_queries(prices_sql: &str) -> String {
+    format!("{QUERY};\n-- name: prices\n{prices_sql}")
+}
+
+/// Calls `disturb_source` during the lock. Afterwards, the query `prices` must have the rows of `prices_sql`. Returns the
+/// number of copies.
+fn check_delivery_beside_lock(setup_sql: &str, prices_sql: &str, disturb_source: impl FnOnce(&mut Script)) -> usize {
+    let database = Database::start(&format!("{SCHEMA} {setup_sql}"));
+    let cluster = Cluster::start(&database.server.get_url(), &build_queries(GROSS_QUERY), SMALL_CLUSTER);
+    let prices = Recorder::start_for_query(&cluster, "prices");
+    let mut script = Script::attach(database, cluster, QUERY);
+    let holder = OpenTransaction::start(&script.database, "LOCK prices; INSERT INTO prices VALUES (1, 10)");
+    disturb_source(&mut script);
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    holder.commit();
+    prices.wait_for_rows(&script.cluster, &query_rows(&mut script.client, prices_sql));
+    assert_eq!(script.recorder.get_reset_count(), 0);
+    script.cluster.count_copies() - 1
+}
+
+#[test]
+fn follow_a_migration_while_a_table_with_a_generated_column_is_locked() {
+    let copy_count = check_delivery_beside_lock("", GROSS_QUERY, |script| {
+        script.database.execute("ALTER TABLE items ADD note text")
+    });
+    assert_eq!(copy_count, 0);
+}
+
+#[test]
+fn reconnect_while_a_table_with_a_read_generated_column_is_locked() {
+    assert_eq!(check_delivery_beside_lock("", GROSS_QUERY, |script| script.cluster.kill_source(|| {})), 0);
+}
+
+fn check_pending_deploy(setup_sql: &str, prices_sql: &str) {
+    check_delivery_beside_lock(setup_sql, prices_sql, |Script { cluster, .. }| {
+        cluster.kill_source(|| write_query(&cluster.get_path(""), &build_queries(prices_sql)));
+    });
+}
+
+#[test]
+fn start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads() {
+    check_pending_deploy(
+        "CREATE FUNCTION reverse(varchar) RETURNS text RETURN ''",
+        "SELECT -gross AS gross FROM prices",
+    );
+}
+
+#[test]
+fn start_with_a_pending_deploy_that_reads_a_further_generated_column_of_a_locked_table() {
+    check_pending_deploy("", "SELECT doubled FROM prices");
+}
+
+#[test]
+fn copy_no_row_with_a_known_expression_whose_inputs_were_renamed() {
+    let mut script = Script::start(&format!("{SCHEMA} INSERT INTO prices VALUES (1, 10, 20)"), GROSS_QUERY, &[]);
+    let mut holder = None;
+    script.cluster.kill_source(|| {
+        script.database.execute(
+            "ALTER TABLE prices RENAME net TO t; ALTER TABLE prices RENAME other TO net; ALTER TABLE prices RENAME t TO other",
+        );
+        holder = Some(OpenTransaction::start(&script.database, "LOCK prices"));
+    });
+    script.cluster.wait_for_log_message("no longer exact");
+    holder.unwrap().commit();
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    script.wait_until_settled(lsn);
+    script.check_results();
+}
