@@ -10,7 +10,6 @@ use crate::database::{Database, query_integer};
 use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
-use crate::snapshot_races::OpenTransaction;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -116,32 +115,6 @@ fn hide_the_password_in_the_arguments_of_the_supervisor() {
     let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
     let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
     assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
-}
-
-/// A slow machine can only add timeouts, so it cannot make this test pass unexpectedly.
-#[test]
-#[should_panic(expected = "N25: a table waits for an idle savepoint while an older writer is active")]
-fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
-    let mut script = Script::start(SCHEMA, QUERY, &[]);
-    let lock_holder = OpenTransaction::start(&script.database, "SELECT pg_advisory_xact_lock(1)");
-    let mut older_client = script.database.server.connect();
-    let older_thread = std::thread::spawn(move || {
-        older_client.batch_execute("SELECT txid_current(); SELECT pg_advisory_xact_lock(1)")
-    });
-    script.cluster.wait_until("the older transaction waits for the lock", || {
-        query_integer(&mut script.client, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
-            > 0
-    });
-    script.check_followed("INSERT INTO items VALUES (1, 1)");
-    let _holder =
-        OpenTransaction::start(&script.database, "SAVEPOINT step; GRANT SELECT ON items TO PUBLIC; RELEASE step");
-    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
-    let is_delivered =
-        is_met_before_timeout(|| query_result_version(&script.cluster).is_some_and(|version| version.position >= lsn));
-    lock_holder.commit();
-    older_thread.join().unwrap().unwrap();
-    wait_for_result_position(&script.cluster, lsn);
-    assert!(is_delivered, "N25: a table waits for an idle savepoint while an older writer is active");
 }
 
 /// PostgreSQL waits for the source without `wal_sender_timeout`, so a slow machine cannot make this test pass.

@@ -81,3 +81,23 @@ fn copy_no_row_with_a_known_expression_whose_inputs_were_renamed() {
     script.wait_until_settled(lsn);
     script.check_results();
 }
+
+#[test]
+fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
+    let mut script = Script::start(SCHEMA, QUERY, &[]);
+    let lock_holder = OpenTransaction::start(&script.database, "SELECT pg_advisory_xact_lock(1)");
+    let mut older_client = script.database.server.connect();
+    let older_thread = std::thread::spawn(move || {
+        older_client.batch_execute("SELECT txid_current(); SELECT pg_advisory_xact_lock(1)")
+    });
+    script.cluster.wait_until("the older transaction waits for the lock", || {
+        query_integer(&mut script.client, "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+            > 0
+    });
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let _holder =
+        OpenTransaction::start(&script.database, "SAVEPOINT step; GRANT SELECT ON items TO PUBLIC; RELEASE step");
+    script.check_followed("INSERT INTO items VALUES (2, 1)");
+    lock_holder.commit();
+    older_thread.join().unwrap().unwrap();
+}

@@ -211,6 +211,14 @@ fn wait_for_an_invisible_enum_rename_in_a_subtransaction() {
 }
 
 #[test]
+fn wait_for_an_invisible_rewrite_in_a_subtransaction() {
+    let sql = "BEGIN; SAVEPOINT s; ALTER TABLE items ALTER status TYPE text USING 'done'; RELEASE s; COMMIT";
+    let mut script = start_script_with_schema(UNPARTITIONED_SCHEMA);
+    script.check_copied_after(|script| commit_with_delayed_visibility(script, sql, WAIT_MESSAGE));
+    script.check_results();
+}
+
+#[test]
 fn wait_for_an_invisible_publication_change() {
     let sql = "ALTER PUBLICATION livejoin SET (publish = 'insert'); UPDATE items SET status = 'done';
         ALTER PUBLICATION livejoin SET (publish = 'insert, update, delete, truncate')";

@@ -3,7 +3,8 @@
 -- `revert_guard.rs` compares; the statement's snapshot; the result of the probe of `name_guard.rs`; and a hash of the
 -- role's settings.
 SELECT coalesce(sum(hashtextextended(item, 0)), 0),
-    json_agg(json_build_object('xid', full_xid, 'object_id', object_id::bigint))
+    json_agg(json_build_object('xid', full_xid, 'object_id', object_id::bigint,
+            'requires_lock', item IS NOT NULL AND object_id = ANY(:relation_ids)))
         FILTER (WHERE pg_xact_status(full_xid) <> 'aborted'),
     hashtextextended(:table_states::text, 0),
     pg_current_snapshot(),

@@ -34,12 +34,19 @@ const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long all tables wait for a transaction that has altered one. Most migrations end sooner, and cause no deploy.
 const PENDING_CHANGE_WAIT_MAX: Duration = Duration::from_millis(600);
 
-/// An SQL condition: a transaction that may own `id` is not idle. No view names the parent of a subtransaction, which can
-/// be any older transaction. Without the role pg_read_all_stats, the state of another role's session is NULL.
+/// An SQL condition: a transaction that may own `id` is not idle. Without the role pg_read_all_stats, the state of another
+/// role's session is NULL.
+///
+/// No view names the parent of a subtransaction, which can be any older transaction. But unless `id` is among
+/// `:unlocked_xids`, its change matters only if the parent has a lock for DDL on one of `:object_ids`.
 const MAY_BE_COMMITTING_SQL: &str = "EXISTS (
-    SELECT FROM (SELECT backend_xid, state FROM pg_stat_activity UNION ALL SELECT transaction, NULL FROM pg_prepared_xacts) owners
+    SELECT FROM (
+        SELECT backend_xid, state, pid FROM pg_stat_activity UNION ALL SELECT transaction, NULL, 0 FROM pg_prepared_xacts) owners
     WHERE coalesce(state, '') NOT LIKE 'idle in transaction%' AND (backend_xid = id::xid
-        OR age(backend_xid) > age(id::xid) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = id::xid)))";
+        OR age(backend_xid) > age(id::xid) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = id::xid)
+            AND (id = ANY(:unlocked_xids) OR pid IN (
+                SELECT coalesce(l.pid, 0) FROM pg_locks l WHERE granted AND relation = ANY(:object_ids)
+                    AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')))))";
 
 /// The object of the catalog rows that every table depends on.
 const ALL_TABLES_OBJECT_ID: u32 = 0;
@@ -64,6 +71,8 @@ struct PendingChange {
     /// The text of an `xid8`.
     xid: String,
     object_id: u32,
+    /// Whether every change of the row that affects replication locks the relation `object_id`. `GRANT` does neither.
+    requires_lock: bool,
 }
 
 pub(super) struct GuardOutcome {
@@ -101,11 +110,13 @@ impl SchemaGuard {
             }
         }
         let reverts = RevertGuard::new(tables, publication, table_states);
+        let relation_ids = format_id_array(relation_ids.into_iter());
         let items_sql = expand_sql(include_str!("fingerprint_items.sql"), publication)
-            .replace(":relation_ids", &format_id_array(relation_ids.into_iter()))
+            .replace(":relation_ids", &relation_ids)
             .replace(":enum_ids", &format_id_array(enum_ids.into_iter()));
         let names = NameGuard::read(connection, tables).await?;
         let fingerprint_sql = include_str!("fingerprint.sql")
+            .replace(":relation_ids", &relation_ids)
             .replace(":full_xid", include_str!("full_xid.sql"))
             .replace(":table_states", &reverts.build_summary_sql())
             .replace(":role_settings", &build_role_settings_sql())
@@ -176,8 +187,12 @@ impl SchemaGuard {
     ) -> Result<BTreeSet<String>> {
         let deadline = Instant::now() + PENDING_CHANGE_WAIT_MAX;
         let mut xids: BTreeSet<String> = changes.iter().map(|change| change.xid.clone()).collect();
+        let unlocked_changes = changes.iter().filter(|change| !change.requires_lock);
+        let filter_sql = MAY_BE_COMMITTING_SQL
+            .replace(":unlocked_xids", &format_xid_array(unlocked_changes.map(|change| &change.xid)))
+            .replace(":object_ids", &format_id_array(changes.iter().map(|change| change.object_id)));
         loop {
-            xids = select_running_xids(connection, &xids, MAY_BE_COMMITTING_SQL).await?;
+            xids = select_running_xids(connection, &xids, &filter_sql).await?;
             if xids.is_subset(&self.slow_xids) {
                 return Ok(xids);
             }
@@ -233,7 +248,11 @@ async fn list_pending_changes(connection: &mut Connection, result: &QueryResult)
     let mut changes = parse_pending_changes(result)?;
     if has_hidden_name(result)? {
         let xids = NameGuard::list_writers(connection).await?;
-        changes.extend(xids.into_iter().map(|xid| PendingChange { xid, object_id: ALL_TABLES_OBJECT_ID }));
+        changes.extend(xids.into_iter().map(|xid| PendingChange {
+            xid,
+            object_id: ALL_TABLES_OBJECT_ID,
+            requires_lock: false,
+        }));
     }
     Ok(changes)
 }
@@ -249,10 +268,14 @@ async fn select_running_xids(
     xids: &BTreeSet<String>,
     filter: &str,
 ) -> Result<BTreeSet<String>> {
-    let list = quote_literal(&Vec::from_iter(xids.iter().map(String::as_str)).join(" "));
+    let ids = format_xid_array(xids.iter());
     let sql = format!(
-        "SELECT coalesce(json_agg(id), '[]') FROM unnest(string_to_array({list}, ' ')::xid8[]) id
+        "SELECT coalesce(json_agg(id), '[]') FROM unnest({ids}) id
         WHERE pg_xact_status(id) = 'in progress' AND {filter}"
     );
     connection.query_json(&sql).await
+}
+
+fn format_xid_array<'a>(xids: impl Iterator<Item = &'a String>) -> String {
+    format!("string_to_array({}, ' ')::xid8[]", quote_literal(&Vec::from_iter(xids.map(String::as_str)).join(" ")))
 }
