@@ -124,6 +124,10 @@ impl Mapping {
         self.tables.iter().any(|mapping| mapping.problem.is_some() && mapping.upstream.has_locked_expression())
     }
 
+    pub fn has_refused_query(&self) -> bool {
+        !self.application.list_refused_queries().is_empty()
+    }
+
     /// Returns the first query that does not compile, or table that cannot be replicated.
     pub fn find_error(&self) -> Option<String> {
         self.list_errors().next()

@@ -72,6 +72,10 @@ pub struct SourceOptions {
     #[arg(long, env = "LIVEJOIN_COMMIT_INTERVAL", value_name = "DURATION", default_value = "3ms")]
     pub commit_interval: humantime::Duration,
 
+    /// Time for which a query that a migration has broken waits for a further transaction, before it fails
+    #[arg(long, env = "LIVEJOIN_MIGRATION_TIMEOUT", value_name = "DURATION", default_value = "5s")]
+    pub migration_timeout: humantime::Duration,
+
     /// Time to wait after start-up before competing for the writer epoch, so that another source is preferred
     #[arg(long, env = "LIVEJOIN_STANDBY_DELAY", value_name = "DURATION", default_value = "0s")]
     pub standby_delay: humantime::Duration,
@@ -97,6 +101,7 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         url: options.postgres,
         slot_name: options.postgres_slot,
         commit_interval: options.commit_interval.into(),
+        migration_timeout: options.migration_timeout.into(),
     };
     let standby_check = StandbyCheck {
         url: session_config.url.clone(),

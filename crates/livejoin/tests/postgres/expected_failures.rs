@@ -7,7 +7,6 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer};
-use crate::recorder::{Recorder, query_result_version, wait_for_result_position};
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
 
@@ -43,25 +42,6 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 8 << 20)), Some(json!([[2], [3]])));
     let rows = query_rows_after_commit(&cluster, lost_parameters.split_once('&').unwrap().0);
     assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
-}
-
-#[test]
-#[should_panic(expected = "N34: a migration in two transactions ends the subscription")]
-fn keep_a_subscription_if_the_source_restarts_between_drop_and_create() {
-    let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
-    let queries_sql = format!("{QUERY};\n-- name: notes\nSELECT id FROM notes");
-    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
-    let notes = Recorder::start_for_query(&cluster, "notes");
-    notes.expect_refusal();
-    let source = cluster.wait_for_source("streaming");
-    cluster.pause_node(&source);
-    database.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name ^@ 'livejoin'");
-    database.execute("DROP TABLE notes");
-    send_signal(&source, Signal::KILL);
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
-    database.execute("CREATE TABLE notes (id bigint PRIMARY KEY); INSERT INTO notes VALUES (1)");
-    cluster.wait_until("the row or an error arrives", || notes.get_refusal().is_some() || !notes.get_rows().is_empty());
-    assert_eq!(notes.get_refusal(), None, "N34: a migration in two transactions ends the subscription");
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod setup;
 mod shop;
 mod snapshot_races;
 mod snapshots;
+mod split_migrations;
 mod stalls;
 mod standby;
 mod stored_rows;

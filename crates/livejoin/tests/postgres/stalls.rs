@@ -176,19 +176,6 @@ fn copy_a_table_whose_index_calls_an_unqualified_function() {
 }
 
 #[test]
-fn keep_a_subscription_through_a_migration_in_two_transactions() {
-    let fixture = Fixture::start("", "postgres");
-    fixture.check_items_are_live();
-    fixture.database.execute("DROP TABLE items");
-    let mut client = fixture.database.server.connect();
-    fixture.cluster.wait_for_log_message("an open transaction has altered it");
-    client
-        .batch_execute("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (7)")
-        .unwrap();
-    fixture.check_items_are_live();
-}
-
-#[test]
 fn follow_a_wider_primary_key() {
     let schema_sql = "CREATE TABLE items (id varchar(2) PRIMARY KEY, team_id bigint)";
     let mut script = Script::start(schema_sql, QUERY, &[]);

@@ -34,9 +34,6 @@ const RETRY_DURATION_FACTOR: u32 = 10;
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
 const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
-/// How long the changed tables wait for the next transaction of a migration, before the queries that it broke fail.
-const REFUSAL_DELAY: Duration = Duration::from_secs(5);
-
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
     /// When to read the catalog although the guard reports no change.
@@ -45,8 +42,8 @@ pub(super) struct CatalogWatcher {
     is_blocked: bool,
     /// The current mapping of the source.
     mapping: Arc<Mapping>,
-    /// Set while the catalog refuses a query of `mapping`.
-    refusal_deadline: Option<Instant>,
+    /// Since when the catalog has refused a query that may still have subscriptions.
+    refused_at: Option<Instant>,
     /// That of the session's `Target`.
     role_settings_hash: String,
     /// Those of the current application.
@@ -62,7 +59,7 @@ impl CatalogWatcher {
             read_at,
             is_blocked: false,
             mapping: sources.current.clone(),
-            refusal_deadline: None,
+            refused_at: sources.current.has_refused_query().then(Instant::now),
             role_settings_hash: target.role_settings_hash.clone(),
             settings: watch::Sender::new(sources.current.settings.clone()),
             needed_relation_ids: watch::Sender::new(list_needed_relation_ids(sources)),
@@ -139,25 +136,25 @@ impl CatalogWatcher {
         if *self.needed_relation_ids.borrow() != needed_ids {
             self.needed_relation_ids.send_replace(needed_ids);
         }
-        if self.delay_refusal(&sources) {
+        let has_new_refusal = self.has_new_refusal(&sources.current);
+        self.refused_at = self.refused_at.or(has_new_refusal.then(Instant::now));
+        self.refused_at
+            .take_if(|time| time.elapsed() >= config.migration_timeout || !sources.current.has_refused_query());
+        let is_refusal_delayed = self.refused_at.is_some();
+        // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that.
+        if is_refusal_delayed && has_new_refusal && sources.target.is_none() {
             self.is_blocked = true;
             return Ok(());
         }
-        self.refusal_deadline = None;
         self.mapping = sources.current.clone();
-        link.call(move |ingest| ingest.set_sources(sources)).await??;
+        link.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
         self.guard.replace_with(connection, guard).await
     }
 
-    /// Returns whether `sources` refuse a further query, which would end its subscriptions, and `REFUSAL_DELAY` has not
-    /// passed. A deploy is not delayed.
-    fn delay_refusal(&mut self, sources: &CompiledSources) -> bool {
+    fn has_new_refusal(&self, newer: &Mapping) -> bool {
         let known_refusals = self.mapping.application.list_refused_queries();
-        let mut refusals = sources.current.application.list_refused_queries().iter();
-        let now = Instant::now();
-        sources.target.is_none()
-            && refusals.any(|refused| known_refusals.iter().all(|known| known.name != refused.name))
-            && now < *self.refusal_deadline.get_or_insert(now + REFUSAL_DELAY)
+        let mut refusals = newer.application.list_refused_queries().iter();
+        refusals.any(|refused| known_refusals.iter().all(|known| known.name != refused.name))
     }
 }
 

@@ -51,6 +51,8 @@ pub(crate) struct SessionConfig {
     pub url: PostgresUrl,
     pub slot_name: SlotName,
     pub commit_interval: Duration,
+    /// How long the changed tables wait for the next transaction of a migration, before the queries that it broke fail.
+    pub migration_timeout: Duration,
 }
 
 /// Runs sessions whenever the source is active. Returns when the node has stopped.

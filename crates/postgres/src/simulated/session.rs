@@ -264,7 +264,7 @@ impl Step<'_, '_> {
         let ServerState { catalog_revision, snapshot_text, .. } = self.connection.get_server_state();
         if stream.catalog_revision.as_ref() != Some(&catalog_revision) {
             let sources = self.ingest.take_sources();
-            self.ingest.set_sources(self.compile_sources(&sources))?;
+            self.ingest.set_sources(self.compile_sources(&sources), false)?;
             stream.catalog_revision = Some(catalog_revision);
         }
         let check = CatalogCheck { snapshot: snapshot_text.parse()?, ..CatalogCheck::default() };

@@ -76,10 +76,14 @@ impl Ingest<'_> {
     }
 
     /// Continues the stream with a newer catalog or other files. Must precede the messages that the catalog covers.
-    pub fn set_sources(&mut self, sources: CompiledSources) -> Result<(), Reload> {
+    ///
+    /// With `is_refusal_delayed`, a deployed query that no longer compiles waits instead of failing.
+    pub fn set_sources(&mut self, sources: CompiledSources, is_refusal_delayed: bool) -> Result<(), Reload> {
         self.active.get_snapshot_mut().check_publication(&sources.current)?;
         let mappings = self.accept_sources(sources);
-        self.active.get_stream_mut().tables.set_mappings(self.replica, mappings);
+        let tables = &mut self.active.get_stream_mut().tables;
+        tables.is_refusal_delayed = is_refusal_delayed;
+        tables.set_mappings(self.replica, mappings);
         Ok(())
     }
 

@@ -64,6 +64,8 @@ pub(crate) struct Tables {
     /// The tables without a live copy whose newest copy has failed. A pending deploy may be the remedy.
     uncopyable_names: BTreeSet<String>,
     is_deploy_due: bool,
+    /// Whether a deployed query that the current mapping refuses waits instead of failing.
+    pub is_refusal_delayed: bool,
     transaction_bytes_max: usize,
     arena: Bump,
 }
@@ -108,6 +110,7 @@ impl Tables {
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
             is_deploy_due: true,
+            is_refusal_delayed: mappings.current.has_refused_query(),
             transaction_bytes_max,
             arena: Bump::new(),
         };

@@ -1,6 +1,6 @@
 //! Decides which tables are copied, and when the application switches to a staged copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
@@ -225,10 +225,35 @@ impl Tables {
         let has_new_table = schema.tables.iter().any(|table| deployed_schema.get_table(table.id).is_none());
         schema.complete_position = if has_new_table { position } else { deployed_schema.complete_position };
         schema.upstream_forks.clone_from(&deployed_schema.upstream_forks);
-        let is_deployed = schema
-            == Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) }
-            && current.application.get_queries_sql() == deployed.get_queries_sql();
-        (!is_deployed).then(|| current.compile_application(schema))
+        let old_schema =
+            Schema { routings: Vec::new(), replicated_routes: Vec::new(), ..Schema::clone(deployed_schema) };
+        let has_same_queries = current.application.get_queries_sql() == deployed.get_queries_sql();
+        if self.is_refusal_delayed && has_same_queries {
+            schema = self.suspend_refused_queries(deployed, &old_schema, schema);
+        }
+        (schema != old_schema || !has_same_queries).then(|| current.compile_application(schema))
+    }
+
+    /// Returns `schema`, unless it refuses a query of `deployed`. Otherwise returns `old_schema`, in which the tables of those
+    /// queries wait, as do those that differ in `schema`.
+    fn suspend_refused_queries(&self, deployed: &Application, old_schema: &Schema, schema: Schema) -> Schema {
+        let refusals = self.mappings.current.application.list_refused_queries();
+        let queries = refusals.iter().filter_map(|refused| deployed.get_query(&refused.name).ok());
+        let read_ids: BTreeSet<TableId> = queries.flat_map(|query| query.list_used_columns().into_keys()).collect();
+        if read_ids.is_empty() {
+            return schema;
+        }
+        let used_ids: BTreeSet<TableId> =
+            deployed.list_queries().iter().flat_map(|query| query.list_used_columns().into_keys()).collect();
+        let mut kept_schema = old_schema.clone();
+        for table in kept_schema.tables.iter_mut().filter(|table| used_ids.contains(&table.id)) {
+            let newer = schema.get_table(table.id);
+            table.wait_reason = newer.and_then(|newer| newer.wait_reason.clone());
+            if read_ids.contains(&table.id) || newer != Some(table) {
+                table.wait_reason = Some("a migration has changed it".to_owned());
+            }
+        }
+        kept_schema
     }
 
     /// Clients see the reason, so it omits the details that `list_waiting_tables` has.

@@ -1,0 +1,67 @@
+//! Migrations in two transactions, between which a query does not compile.
+
+use crate::cluster::{Cluster, SMALL_CLUSTER, write_query};
+use crate::database::{Database, query_rows};
+use crate::recorder::Recorder;
+use crate::script::Script;
+
+const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);
+    CREATE TABLE notes (id bigint PRIMARY KEY);
+    CREATE TABLE authors (id bigint PRIMARY KEY, name text); INSERT INTO authors VALUES (1, 'old')";
+const QUERY: &str = "SELECT id FROM items ORDER BY id";
+const NOTES_QUERY: &str = "SELECT id, name FROM notes JOIN authors USING (id)";
+const LONG_TIMEOUT: &str = "--primary-arg=--migration-timeout=1h";
+
+/// Also returns a subscription of `NOTES_QUERY`.
+fn start_script(arguments: &[&str]) -> (Script, Recorder) {
+    let database = Database::start(SCHEMA);
+    let queries_sql = format!("{QUERY};\n-- name: notes\n{NOTES_QUERY}");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, &[SMALL_CLUSTER, arguments].concat());
+    let notes = Recorder::start_for_query(&cluster, "notes");
+    notes.expect_refusal();
+    (Script::attach(database, cluster, QUERY), notes)
+}
+
+fn check_subscription_is_kept(drop_notes: impl FnOnce(&Script)) {
+    let (mut script, notes) = start_script(&[LONG_TIMEOUT]);
+    drop_notes(&script);
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1); UPDATE authors SET name = 'new'");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    script.database.execute("CREATE TABLE notes (id bigint PRIMARY KEY); INSERT INTO notes VALUES (1)");
+    script
+        .cluster
+        .wait_until("the row or an error arrives", || notes.get_refusal().is_some() || !notes.get_rows().is_empty());
+    assert_eq!((notes.get_refusal(), notes.get_rows()), (None, query_rows(&mut script.client, NOTES_QUERY)));
+    assert_eq!(script.recorder.get_reset_count(), 0);
+}
+
+fn drop_notes_during_restart(script: &Script) {
+    script.cluster.kill_source(|| script.database.execute("DROP TABLE notes"));
+}
+
+#[test]
+fn keep_a_subscription_through_a_migration_in_two_transactions() {
+    check_subscription_is_kept(|script| script.database.execute("DROP TABLE notes"));
+}
+
+#[test]
+fn keep_a_subscription_if_the_source_restarts_between_drop_and_create() {
+    check_subscription_is_kept(drop_notes_during_restart);
+}
+
+#[test]
+fn keep_a_subscription_between_drop_and_create_while_a_deploy_is_pending() {
+    check_subscription_is_kept(|script| {
+        script.cluster.kill_source(|| write_query(&script.cluster.get_path(""), "SELECT id FROM absent"));
+        script.cluster.wait_for_log_message("cannot deploy the application directory");
+        script.database.execute("DROP TABLE notes");
+    });
+}
+
+#[test]
+fn fail_a_query_whose_table_stays_dropped_after_a_restart() {
+    let (mut script, notes) = start_script(&[]);
+    drop_notes_during_restart(&script);
+    assert!(script.cluster.wait_for("the query fails", || notes.get_refusal()).contains("notes"));
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+}
