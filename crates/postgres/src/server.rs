@@ -103,11 +103,7 @@ pub async fn run_source(options: SourceOptions) -> anyhow::Result<()> {
         commit_interval: options.commit_interval.into(),
         migration_timeout: options.migration_timeout.into(),
     };
-    let standby_check = StandbyCheck {
-        url: session_config.url.clone(),
-        slot_name: session_config.slot_name.clone(),
-        source: directory.clone(),
-    };
+    let standby_check = StandbyCheck { url: session_config.url.clone(), slot_name: session_config.slot_name.clone() };
     let temporary_directory;
     let row_directory = match &options.data_dir {
         _ if options.in_memory => None,

@@ -1,4 +1,5 @@
-//! Tests whether a standby could take over: it must reach the log's database, and its queries must compile there.
+//! Tests whether a standby could take over: it must reach the log's database, and the queries that it would run must
+//! compile there.
 //!
 //! The check commits nothing, so it cannot disturb the active source.
 
@@ -12,7 +13,7 @@ use crate::catalog::Catalog;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
-use crate::setup::{SlotName, check_server};
+use crate::setup::{LOCK_NOT_AVAILABLE, SlotName, check_server};
 use crate::shadowing;
 use crate::source::Source;
 
@@ -25,7 +26,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) struct StandbyCheck {
     pub url: PostgresUrl,
     pub slot_name: SlotName,
-    pub source: ApplicationSource,
 }
 
 impl StandbyCheck {
@@ -36,7 +36,8 @@ impl StandbyCheck {
                 tokio::time::sleep(STATE_POLL_INTERVAL).await;
                 continue;
             }
-            let result = match tokio::time::timeout(CHECK_TIMEOUT, self.check_upstream()).await {
+            let files = handle.call(|source, _| source.find_files_to_check()).await.ok().flatten();
+            let result = match tokio::time::timeout(CHECK_TIMEOUT, self.check_upstream(files)).await {
                 Ok(result) => result.map_err(|error| error.to_string()),
                 Err(_) => Err(format!("PostgreSQL did not answer within {CHECK_TIMEOUT:?}")),
             };
@@ -46,7 +47,7 @@ impl StandbyCheck {
         }
     }
 
-    async fn check_upstream(&self) -> Result<()> {
+    async fn check_upstream(&self, files: Option<ApplicationSource>) -> Result<()> {
         let mut connection = Connection::open_for_queries(&self.url, APPLICATION_NAME).await?;
         if check_server(&mut connection, &self.slot_name).await?.is_none() {
             let name = self.slot_name.as_str();
@@ -55,8 +56,18 @@ impl StandbyCheck {
             )));
         }
         Connection::open_for_replication(&self.url, APPLICATION_NAME).await?;
-        let catalog = Catalog::read(&mut connection, &self.slot_name, &self.source).await?;
-        let mapping = Mapping::build(catalog, &self.source, &Schema::default())?;
-        shadowing::check_queries(&mut connection, &mapping.application).await
+        let Some(files) = files else { return Ok(()) };
+        connection.execute("SET lock_timeout = 1").await?;
+        match self.check_files(&mut connection, &files).await {
+            // A takeover does not wait for locks either.
+            Err(error) if error.get_sql_state() == Some(LOCK_NOT_AVAILABLE) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn check_files(&self, connection: &mut Connection, files: &ApplicationSource) -> Result<()> {
+        let catalog = Catalog::read(connection, &self.slot_name, files).await?;
+        let mapping = Mapping::build(catalog, files, &Schema::default())?;
+        shadowing::check_queries(connection, &mapping.application).await
     }
 }

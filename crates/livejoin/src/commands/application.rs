@@ -54,6 +54,20 @@ async fn compile_with_database(
 }
 
 impl UpstreamOptions {
+    /// Fails if a cluster could not start. With `has_deployed_files`, a source runs those unless `directory` compiles.
+    pub async fn check_before_start(&self, directory: &Path, has_deployed_files: bool) -> anyhow::Result<()> {
+        match (self.compile_application(directory).await, &self.postgres) {
+            (Err(error), Some(url)) if has_deployed_files => {
+                check_database(url, &self.postgres_slot, &ApplicationSource::default()).await?;
+                tracing::warn!(
+                    "the application directory cannot be deployed, so the log's queries stay in use: {error:#}"
+                );
+                Ok(())
+            }
+            (result, _) => result.map(drop),
+        }
+    }
+
     pub async fn compile_application(&self, directory: &Path) -> anyhow::Result<Application> {
         match &self.postgres {
             Some(url) => Ok(compile_with_database(directory, url, &self.postgres_slot).await?.application),

@@ -4,11 +4,12 @@ use std::path::Path;
 
 use livejoin_runtime::wait_for_termination;
 
-use crate::local::{ClusterOptions, LocalCluster, Manifest, SECRETS_FILE_NAME};
+use crate::local::{ClusterOptions, DEPLOY_MARKER_FILE_NAME, LocalCluster, Manifest, SECRETS_FILE_NAME};
 use crate::logging::{LogFormat, LoggingOptions};
 
 pub async fn run_up(options: &ClusterOptions, logging: &LoggingOptions) -> anyhow::Result<()> {
-    options.upstream.compile_application(&options.app_directory).await?;
+    let has_deployed_files = options.data_directory.join(DEPLOY_MARKER_FILE_NAME).exists();
+    options.upstream.check_before_start(&options.app_directory, has_deployed_files).await?;
     let termination = wait_for_termination()?;
     let mut cluster = LocalCluster::start(options, logging, None)?;
     let supervise_cluster = async {

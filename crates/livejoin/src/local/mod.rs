@@ -22,6 +22,9 @@ use crate::logging::LoggingOptions;
 
 pub const DEFAULT_DATA_DIRECTORY: &str = "state";
 
+/// An empty file in the data directory of a cluster that has been ready, and whose log thus has an application.
+pub const DEPLOY_MARKER_FILE_NAME: &str = "deployed";
+
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const READINESS_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -74,7 +77,11 @@ impl LocalCluster {
                     NodeEvent::Started { node_index, pid } => self.manifest.nodes[node_index].pid = pid,
                     NodeEvent::Failed { node_index, cause } => bail!("{} failed to start: {cause}", nodes[node_index].name),
                 },
-                result = &mut readiness => return result.and_then(|()| self.manifest.write(&self.data_directory)),
+                result = &mut readiness => {
+                    result?;
+                    File::create(self.data_directory.join(DEPLOY_MARKER_FILE_NAME))?;
+                    return self.manifest.write(&self.data_directory);
+                }
             }
         }
     }

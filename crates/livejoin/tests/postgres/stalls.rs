@@ -294,21 +294,22 @@ fn follow_an_update_of_no_input_of_a_generated_column_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "N32: a standby checks queries that a deploy has replaced")]
 fn check_a_standby_with_the_deployed_queries() {
-    let fixture = Fixture::start("", "postgres");
+    let mut fixture = Fixture::start("", "postgres");
     let application = create_application(QUERY);
     let mut command = create_command(&fixture.cluster.get_path(""));
     assert!(command.args(["deploy", "--app"]).arg(application.path()).status().unwrap().success());
     fixture.database.execute("ALTER TABLE notes DROP name");
-    let _standby = fixture.cluster.spawn_source(&fixture.database.server.get_url());
+    let standby = fixture.cluster.spawn_source(&fixture.database.server.get_url());
     let url = format!("{}/v1/cluster", fixture.cluster.list_nodes()[0]["http_url"].as_str().unwrap());
     fixture.cluster.wait_until("the standby is ready", || {
         let has_failed = fixture.cluster.read_file("up.log").contains("this standby could not take over");
-        assert!(!has_failed, "N32: a standby checks queries that a deploy has replaced");
+        assert!(!has_failed, "a standby checks queries that a deploy has replaced");
         let nodes = get_json(&url).and_then(|report| report["nodes"].as_array().cloned()).unwrap_or_default();
         nodes.iter().any(|node| node["name"] == "further-source" && node["state"] == "ready")
     });
+    drop((standby, fixture.recorder));
+    fixture.cluster.restart(QUERIES, || {});
 }
 
 #[test]

@@ -119,6 +119,17 @@ impl Source {
         self.active.is_none() && self.node.replica.get_application().is_some()
     }
 
+    /// Returns the files that this source would run after a takeover, unless they also fail on the active source.
+    pub fn find_files_to_check(&self) -> Option<ApplicationSource> {
+        let application = self.node.replica.get_application()?;
+        let state = &application.writer_state;
+        if state.source.is_none() || self.directory.is_edit(&state.deploy_history) {
+            return Some(self.directory.get_source().clone());
+        }
+        let has_waiting_table = application.get_schema().tables.iter().any(|table| table.wait_reason.is_some());
+        state.source.clone().filter(|_| application.list_refused_queries().is_empty() && !has_waiting_table)
+    }
+
     /// A standby is ready only while its newest `result` is `Ok`.
     pub fn set_standby_check(&mut self, result: Result<(), String>) {
         match &result {
