@@ -65,7 +65,11 @@ pub async fn run_deploy(options: DeployOptions) -> anyhow::Result<()> {
         "configuration": source.config_toml,
         "drop": options.allowed_drops,
     });
-    println!("Deployed at version {} on {}.", primary.post_request("admin/deploy", body).await?, primary.url);
+    let version = primary.post_request("admin/deploy", body).await?;
+    if let Err(error) = primary.wait_for_gateways(version).await {
+        eprintln!("warning: a gateway may still serve the previous queries: {error:#}");
+    }
+    println!("Deployed at version {version} on {}.", primary.url);
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
+use livejoin_monitor::{NodeState, Snapshot};
 use livejoin_progress::Version;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -13,6 +14,7 @@ use super::connection::Connection;
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct ActivePrimary {
@@ -70,6 +72,23 @@ impl ActivePrimary {
     pub async fn post_idempotent_request(&self, path: &str, body: Value, key: &str) -> anyhow::Result<Version> {
         let outcome = send_post(self.create_post(path, &body).header("Idempotency-Key", key), path).await;
         outcome.map_err(|error| anyhow!("{error:#}\nTo repeat this request safely, add --idempotency-key {key}"))
+    }
+
+    /// Waits until every ready gateway has reached `version`.
+    pub async fn wait_for_gateways(&self, version: Version) -> anyhow::Result<()> {
+        let poll_gateways = async {
+            loop {
+                let request = self.client.get(format!("{}/v1/cluster", self.url)).bearer_auth(&self.admin_token);
+                let Snapshot { nodes, .. } = request.send().await?.error_for_status()?.json().await?;
+                let mut gateways = nodes.iter().filter(|node| node.role == "gateway" && node.state == NodeState::Ready);
+                if gateways.all(|gateway| gateway.version >= Some(version)) {
+                    return Ok(());
+                }
+                tokio::time::sleep(DISCOVERY_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(GATEWAY_TIMEOUT, poll_gateways).await;
+        result.map_err(|_| anyhow!("it has not reached version {version} within {GATEWAY_TIMEOUT:?}"))?
     }
 
     fn create_post(&self, path: &str, body: &Value) -> RequestBuilder {

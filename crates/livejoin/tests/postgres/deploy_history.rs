@@ -2,7 +2,9 @@
 
 use livejoin_runtime::ReservedPort;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, create_command, write_query};
+use crate::cluster::{
+    Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, create_token, write_query,
+};
 use crate::database::{Database, query_rows};
 use crate::recorder::Recorder;
 
@@ -55,4 +57,24 @@ fn keep_a_deploy_whose_position_a_failover_of_postgres_discards() {
 
     cluster.restart(&create_query(1), || {});
     check_release(&cluster, &database, 2);
+}
+
+#[test]
+fn report_no_deploy_as_served_before_the_gateway_has_it() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let cluster = Cluster::start(&database.server.get_url(), "SELECT id FROM items", SMALL_CLUSTER);
+    for index in 0..5 {
+        // Many queries make the engine and the gateway take longer than the command needs to exit.
+        let queries =
+            (0..300).map(|id| format!(";\n-- name: query_{index}_{id}\nSELECT id FROM items WHERE id > {id}"));
+        let application = create_application(&format!("SELECT id FROM items{}", String::from_iter(queries)));
+        let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
+        let request =
+            request.bearer_auth(create_token()).json(&serde_json::json!({"query": format!("query_{index}_0")}));
+        let output =
+            create_command(&cluster.get_path("")).args(["deploy", "--app"]).arg(application.path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let response = block_on(async { request.timeout(std::time::Duration::from_secs(90)).send().await }).unwrap();
+        assert_ne!(response.status(), 404, "{output:?}");
+    }
 }
