@@ -1,6 +1,6 @@
-//! An exclusive lock on `prices` must not stop a query of `items`.
+//! The source must neither wait for the application's locks, nor make the application wait for its own.
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, write_query};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, write_query};
 use crate::database::{Database, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
@@ -100,4 +100,30 @@ fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
     script.check_followed("INSERT INTO items VALUES (2, 1)");
     lock_holder.commit();
     older_thread.join().unwrap().unwrap();
+}
+
+/// `REINDEX` holds the copy back after it has locked the table, until a statement waits for that lock.
+#[test]
+fn abandon_a_copy_of_large_rows_for_a_waiting_statement() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
+        INSERT INTO items SELECT id, 1, repeat('x', 5 << 20) FROM generate_series(1, 3) id",
+    );
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    let application = create_application("SELECT length(body) FROM items");
+    let cluster = Cluster::spawn(application, &database.server.get_url(), SMALL_CLUSTER);
+    for sql in ["SELECT txid_current()", "REINDEX TABLE items"] {
+        transaction.wait_for_blocked_source(&cluster);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&database, sql)).commit();
+    }
+    transaction.wait_for_blocked_source(&cluster);
+    let (mut waiter, mut client) = (database.server.connect(), database.server.connect());
+    let thread = std::thread::spawn(move || waiter.batch_execute("BEGIN; LOCK items; COMMIT"));
+    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'";
+    cluster.wait_until("the statement waits", || query_integer(&mut client, waiter_count_sql) > 0);
+    transaction.commit();
+    thread.join().unwrap().unwrap();
+    cluster.wait_for_log_message("the snapshot is complete");
+    assert!(cluster.read_file("up.log").contains("the snapshot omits"), "the statement waited for the whole copy");
+    cluster.wait_for_log_message("switching to the copy");
 }

@@ -110,6 +110,14 @@ fn stop_only_the_table_of_a_row_above_the_frame_limit() {
 }
 
 #[test]
+fn omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot() {
+    let columns = Vec::from_iter((0..9).map(|index| format!("ADD body_{index} text"))).join(", ");
+    let values = ", repeat('x', 15000000)".repeat(9);
+    let sql = format!("ALTER TABLE notes {columns}; INSERT INTO notes VALUES (1, ''{values})");
+    Fixture::start(&sql, "postgres").check_items_are_live();
+}
+
+#[test]
 fn reconnect_after_a_proxy_loses_the_server_side_of_its_connections() {
     let database = Database::start(SCHEMA);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

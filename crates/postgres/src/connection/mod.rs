@@ -185,13 +185,6 @@ impl Connection {
         Ok(result)
     }
 
-    /// Returns whether another session waits for a lock on a table that this one has read. Writes queue behind it.
-    pub async fn is_blocking_others(&mut self) -> Result<bool> {
-        let sql = "SELECT FROM pg_locks
-            WHERE NOT granted AND locktype = 'relation' AND pg_backend_pid() = ANY(pg_blocking_pids(pid))";
-        self.query_json(&format!("SELECT to_json(EXISTS ({sql}))")).await
-    }
-
     /// Starts the stream of `slot_name`. `options` are those of its output plugin.
     pub async fn start_replication(&mut self, slot_name: &str, lsn: u64, options: &[(&str, &str)]) -> Result<()> {
         if self.converter.is_some() {

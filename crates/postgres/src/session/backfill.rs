@@ -150,7 +150,7 @@ impl Backfills<'_> {
             loop {
                 if Instant::now() >= blocking_check_at {
                     blocking_check_at = Instant::now() + BLOCKING_CHECK_INTERVAL;
-                    if reader.is_blocking_others(connection).await? {
+                    if reader.is_blocking_others(connection, &self.config.url).await? {
                         return Err(SourceError::LockRequested);
                     }
                 }

@@ -80,9 +80,7 @@ impl Session<'_> {
             // The rollback releases the table's locks. Holding them while waiting for the next table could deadlock.
             self.replication.execute("SAVEPOINT table_copy").await?;
             if let Err(error) = self.copy_table(table, &mut guard, &mut progress).await {
-                let is_migrated = matches!(error, SourceError::CatalogChanged | SourceError::LockRequested)
-                    || error.get_sql_state().is_some_and(|state| UNDEFINED_NAME_STATES.contains(&state));
-                if !is_migrated {
+                if !is_error_of_one_table(&error) {
                     return Err(error);
                 }
                 omitted_ids.insert(table.upstream.id);
@@ -97,7 +95,7 @@ impl Session<'_> {
         wait_for_visibility(&mut self.control, hidden_xids).await?;
         omitted_ids.extend(guard.list_suspect_tables(&mut self.control).await?);
         for omitted in mapping.list_replicable_tables().filter(|it| omitted_ids.contains(&it.upstream.id)) {
-            tracing::info!(table = omitted.table.name, "the snapshot omits a table that a migration has touched");
+            tracing::info!(table = omitted.table.name, "the snapshot omits a table, which is copied afterwards");
             let id = omitted.table.id;
             self.link.call(move |ingest| ingest.omit_staged_table(id)).await?;
         }
@@ -133,6 +131,20 @@ impl Session<'_> {
         progress: &mut Progress,
     ) -> Result<()> {
         let mut reader = TableReader::open(&mut self.replication, mapping).await?;
+        let result = self.stage_table(&mut reader, mapping, guard, progress).await;
+        if result.as_ref().is_err_and(is_error_of_one_table) {
+            reader.discard_pending_rows(&mut self.replication).await?;
+        }
+        result
+    }
+
+    async fn stage_table(
+        &mut self,
+        reader: &mut TableReader<'_>,
+        mapping: &Arc<TableMapping>,
+        guard: &mut SchemaGuard,
+        progress: &mut Progress,
+    ) -> Result<()> {
         while let Some(rows) = reader.fetch_rows(&mut self.replication).await? {
             progress.add_rows(&mapping.upstream.qualified_name, rows.len());
             self.link.wait_until(|ingest| ingest.has_capacity()).await?;
@@ -141,13 +153,19 @@ impl Session<'_> {
             self.link.send(move |ingest| ingest.stage_rows(&mapping, &rows)).await?;
             // Otherwise a `GRANT` and an `ANALYZE` at any time during a long snapshot would discard it.
             guard.check_reverts(&mut self.control).await?;
-            if reader.is_blocking_others(&mut self.replication).await? {
+            if reader.is_blocking_others(&mut self.replication, &self.config.url).await? {
                 return Err(SourceError::LockRequested);
             }
         }
         let relation_ids = format_id_array(mapping.upstream.relations.iter().map(|relation| relation.id));
         check_copied_tables(&mut self.replication, &relation_ids).await
     }
+}
+
+/// Returns whether `error` is from a migration, or from a row that cannot be stored.
+fn is_error_of_one_table(error: &SourceError) -> bool {
+    matches!(error, SourceError::CatalogChanged | SourceError::LockRequested | SourceError::Reload(_))
+        || error.get_sql_state().is_some_and(|state| UNDEFINED_NAME_STATES.contains(&state))
 }
 
 /// Returns the replicable tables. A parent that is copied after its children has to read each of them again, to route it.

@@ -2,7 +2,8 @@
 
 use livejoin_data::Bump;
 
-use crate::connection::{Connection, quote_identifier, wrap_in_role_path};
+use super::run_probe;
+use crate::connection::{Connection, PostgresUrl, quote_identifier, wrap_in_role_path};
 use crate::error::{Result, SourceError};
 use crate::mapping::TableMapping;
 use crate::rows::Cell;
@@ -13,6 +14,7 @@ const FETCH_ROW_COUNT_INITIAL: usize = 16;
 
 pub(super) struct TableReader<'a> {
     mapping: &'a TableMapping,
+    backend_pid: u32,
     fetch_row_count: usize,
     /// Whether the connection has yet to deliver rows of the last `FETCH`.
     is_fetching: bool,
@@ -29,7 +31,14 @@ impl<'a> TableReader<'a> {
         // The planner parses the bodies of the SQL functions in the table's indexes, which may have unqualified names.
         let sql = format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}");
         connection.execute(&wrap_in_role_path(&sql)).await?;
-        Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false, verified_columns })
+        let backend_pid = connection.query_json("SELECT pg_backend_pid()").await?;
+        Ok(Self {
+            mapping,
+            backend_pid,
+            fetch_row_count: FETCH_ROW_COUNT_INITIAL,
+            is_fetching: false,
+            verified_columns,
+        })
     }
 
     /// Limits the rows of the next fetch.
@@ -37,9 +46,27 @@ impl<'a> TableReader<'a> {
         self.fetch_row_count = self.fetch_row_count.min(row_count_max);
     }
 
-    /// Returns whether another session is known to wait for the table. That cannot be queried during a `FETCH`.
-    pub async fn is_blocking_others(&self, connection: &mut Connection) -> Result<bool> {
-        Ok(!self.is_fetching && connection.is_blocking_others().await?)
+    /// Returns whether another session is known to wait for a lock on the table. Writes queue behind it.
+    pub async fn is_blocking_others(&self, connection: &mut Connection, url: &PostgresUrl) -> Result<bool> {
+        let sql = format!(
+            "SELECT to_json(EXISTS (
+                SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND {} = ANY(pg_blocking_pids(pid))))",
+            self.backend_pid
+        );
+        // `connection` accepts no statement during a `FETCH`.
+        if self.is_fetching {
+            Ok(run_probe(url, &sql).await.unwrap_or(false))
+        } else {
+            connection.query_json(&sql).await
+        }
+    }
+
+    /// Receives the rest of the last `FETCH`, so that `connection` accepts statements again.
+    pub async fn discard_pending_rows(&mut self, connection: &mut Connection) -> Result<()> {
+        while self.is_fetching {
+            self.is_fetching = connection.receive_rows(FETCH_BYTES_TARGET).await?.is_partial;
+        }
+        Ok(())
     }
 
     /// Returns a bounded number of bytes, however much larger the rows are than the earlier ones.
@@ -47,7 +74,7 @@ impl<'a> TableReader<'a> {
     /// Returns `None`, and closes the cursor, after the last row.
     pub async fn fetch_rows(&mut self, connection: &mut Connection) -> Result<Option<Vec<CopiedRow>>> {
         let result = loop {
-            let is_new_fetch = !self.is_fetching;
+            let is_new_fetch = !std::mem::take(&mut self.is_fetching);
             if is_new_fetch {
                 connection.request_rows(&format!("FETCH {} FROM snapshot", self.fetch_row_count)).await?;
             }
@@ -125,7 +152,7 @@ mod tests {
             let mut row_count = 0;
             while let Some(rows) = reader.fetch_rows(&mut connection).await? {
                 assert!(rows.iter().map(|row| row.row.len()).sum::<usize>() < 3 * FETCH_BYTES_TARGET);
-                assert!(!reader.is_blocking_others(&mut connection).await?);
+                assert!(!reader.is_blocking_others(&mut connection, &server.get_url().parse()?).await?);
                 row_count += rows.len();
             }
             Ok(row_count)
