@@ -32,6 +32,9 @@ pub(crate) struct TableRevision {
     /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collation_change_lsn: Option<u64>,
+    /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stale_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +127,7 @@ impl TableRevision {
             relations: upstream.relations.iter().map(|relation| (relation.id, relation.into())).collect(),
             columns: mapping.list_stored_columns().map(describe_column).collect(),
             collation_change_lsn: None,
+            has_stale_values: false,
         }
     }
 
@@ -132,7 +136,11 @@ impl TableRevision {
     /// The result lacks new partitions: only the stream can tell whether they started empty.
     pub fn advance_to(&self, mapping: &TableMapping) -> Result<Self, String> {
         mapping.check_replicable()?;
-        let mut next = Self { collation_change_lsn: self.collation_change_lsn, ..Self::new(mapping) };
+        let mut next = Self {
+            collation_change_lsn: self.collation_change_lsn,
+            has_stale_values: self.has_stale_values,
+            ..Self::new(mapping)
+        };
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
         }

@@ -16,6 +16,9 @@ use crate::mapping::TableMapping;
 /// Leaves room for its key and its neighbors in one frame of 128 MiB.
 const ROW_BYTES_MAX: usize = 120 << 20;
 
+pub(crate) const STALE_VALUE_CAUSE: &str = "an update may have kept a generated value from before the column was widened; \
+    to avoid further copies, run UPDATE ... SET input = input, with a column that the expression reads";
+
 /// One value as PostgreSQL sent it.
 #[derive(Clone, Copy)]
 pub(crate) enum Cell<'a> {
@@ -154,21 +157,33 @@ impl TableMapping {
         self.generated_columns.iter().map(|(index, _)| *index).filter(is_verifiable).collect()
     }
 
-    /// Fails if PostgreSQL's `cell` differs from the computed value of `row` at `index`. It keeps the values that it has
-    /// rounded for a narrower type, and no message tells whether an update has computed one again.
+    /// Compares PostgreSQL's `cell` with the computed value of `row` at `index`. Returns `row` with the value of `cell` if
+    /// that is *stale*: rounded for a type with fewer digits, which the column had before. Fails for any other difference.
     pub fn verify_generated_value(
         &self,
         row: &[u8],
         index: usize,
         cell: Cell<'_>,
         arena: &Bump,
-    ) -> Result<(), SourceError> {
+    ) -> Result<Option<Vec<u8>>, SourceError> {
         let (computed, stored) = (Row::new(row).get_encoded(index), self.parse_cell(index, cell, None, arena)?);
         // The encodings of NaN differ in their sign.
         let is_nan = matches!(cell, Cell::Text(text) if text.windows(3).any(|it| it == b"NaN"));
         let is_unreadable = computed.is_unreadable() || matches!(stored, StoredValue::Unreadable(_));
         if is_nan || is_unreadable || stored.has_encoding(computed) {
-            return Ok(());
+            return Ok(None);
+        }
+        if let DataType::Numeric(_) | DataType::Timestamp(_) | DataType::TimestampTz(_) | DataType::Interval =
+            self.table.columns[index].data_type
+        {
+            let mut output = Vec::new();
+            for (column_index, value) in Row::new(row).iter_encoded().enumerate() {
+                match column_index == index {
+                    true => stored.append_to(&mut output, append_datum),
+                    false => output.extend_from_slice(value.as_bytes()),
+                }
+            }
+            return Ok(Some(output));
         }
         let (column_name, table_name) =
             (quote_identifier(&self.table.columns[index].name), &self.upstream.qualified_name);
@@ -176,6 +191,22 @@ impl TableMapping {
             "generated column {column_name} has a stored value that its expression no longer gives; \
              run UPDATE {table_name} SET input = input, with a column that the expression reads"
         )))
+    }
+
+    /// Fails if the update from `old_row` to `row` may have kept a stale value. PostgreSQL computes one again if the
+    /// statement names an input, which no message shows unless that input has changed.
+    pub fn check_stale_values(&self, old_row: Row<'_>, row: Row<'_>) -> Result<(), Reload> {
+        let is_equal = |index| old_row.get_encoded(index).as_bytes() == row.get_encoded(index).as_bytes();
+        let is_unknown = |index| {
+            self.private_columns.contains(&index)
+                && StoredValue::Readable(Datum::Null).has_encoding(old_row.get_encoded(index))
+        };
+        for (index, expression) in &self.generated_columns {
+            if !is_equal(*index) && !has_input(expression, |input| !is_equal(input) && !is_unknown(input)) {
+                return Err(self.create_error(*index, STALE_VALUE_CAUSE));
+            }
+        }
+        Ok(())
     }
 
     pub fn encode_key<'a>(&self, get_cell: impl Fn(usize) -> Cell<'a>, arena: &'a Bump) -> Result<Vec<u8>, Reload> {

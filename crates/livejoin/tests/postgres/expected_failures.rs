@@ -44,21 +44,6 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
     assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
 }
 
-#[test]
-#[should_panic(expected = "N22: a table waits after its stored generated column is widened")]
-fn deliver_a_commit_after_a_stored_generated_column_is_widened() {
-    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, net numeric,
-            tax numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
-        INSERT INTO items VALUES (1, 1, 9.99)";
-    let mut script = Script::start(schema_sql, "SELECT id, tax::text FROM items ORDER BY id", &[]);
-    let lsn = script.commit_transaction("ALTER TABLE items ALTER tax TYPE numeric; INSERT INTO items VALUES (2, 1, 1)");
-    let is_delivered = || script.recorder.get_rows() == script.expected_results[&lsn];
-    script.cluster.wait_until("the row arrives or the copy fails", || {
-        is_delivered() || script.cluster.read_file("up.log").contains("that its expression no longer gives")
-    });
-    assert!(is_delivered(), "N22: a table waits after its stored generated column is widened");
-}
-
 /// Returns how many tables the source copies before it delivers a row that is inserted with `migration_sql`.
 fn count_migration_copies(schema_sql: &str, migration_sql: &str) -> usize {
     let mut script = Script::start(schema_sql, QUERY, &[]);

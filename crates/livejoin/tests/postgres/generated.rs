@@ -182,14 +182,18 @@ fn keep_the_unread_inputs_of_an_expression_out_of_the_log() {
 }
 
 #[test]
-fn wait_while_a_stored_value_differs_from_its_expression() {
+fn deliver_a_commit_after_a_stored_generated_column_is_widened() {
     let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, net numeric,
             value numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
         INSERT INTO items VALUES (1, 1, 9.99)";
-    let mut script = Script::start(schema_sql, "SELECT id, value::text FROM items", &[]);
-    script.commit_transaction("ALTER TABLE items ALTER value TYPE numeric; UPDATE items SET id = 2");
-    script.cluster.wait_for_log_message("has a stored value that its expression no longer gives");
-    let lsn = script.commit_transaction("UPDATE items SET net = net");
-    script.wait_until_settled(lsn);
+    let mut script = Script::start(schema_sql, "SELECT id, value::text FROM items ORDER BY id", &[]);
+    script.check_followed("INSERT INTO items VALUES (3, 1, 9.99), (4, 1, 9.99)");
+    script.check_copied(&["ALTER TABLE items ALTER value TYPE numeric; UPDATE items SET id = 2 WHERE id = 1"]);
+    script.check_followed("INSERT INTO items VALUES (5, 1, 9.99); UPDATE items SET team_id = 2 WHERE id = 5");
+    script.check_followed("UPDATE items SET net = 8.88 WHERE id = 3; DELETE FROM items WHERE id = 4");
+    // The stream has the same message for these two, and only the second computes the value again.
+    script.check_copied(&["UPDATE items SET team_id = team_id"]);
+    script.check_copied(&["UPDATE items SET net = net"]);
+    script.check_followed("UPDATE items SET id = id + 10");
     script.check_results();
 }

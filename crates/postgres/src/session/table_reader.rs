@@ -88,11 +88,17 @@ impl<'a> TableReader<'a> {
         let encode_row = |row_index| {
             arena.reset();
             let get_cell = |cell_index| result.get_bytes(row_index, cell_index).map_or(Cell::Null, Cell::Text);
-            let row = self.mapping.encode_row(get_cell, None, &arena)?;
+            let mut row = self.mapping.encode_row(get_cell, None, &arena)?;
+            let mut has_stale_value = false;
             for (cell_index, &index) in (self.mapping.copied_columns.len()..).zip(&self.verified_columns) {
-                self.mapping.verify_generated_value(&row, index, get_cell(cell_index), &arena)?;
+                if let Some(stored_row) =
+                    self.mapping.verify_generated_value(&row, index, get_cell(cell_index), &arena)?
+                {
+                    row = stored_row;
+                    has_stale_value = true;
+                }
             }
-            Ok(CopiedRow { key: self.mapping.extract_key(&row), row })
+            Ok(CopiedRow { key: self.mapping.extract_key(&row), row, has_stale_value })
         };
         let rows: Vec<CopiedRow> = (0..result.get_row_count()).map(encode_row).collect::<Result<_>>()?;
         if rows.is_empty() {

@@ -26,7 +26,7 @@ impl TableCopy {
             let get_text = |cell_index: usize| values[mapping.copied_columns[cell_index]].as_ref();
             let get_cell = |cell_index| get_text(cell_index).map_or(Cell::Null, |text| Cell::Text(text.as_bytes()));
             let row = mapping.encode_row(get_cell, None, &Bump::new())?;
-            Ok(CopiedRow { key: mapping.extract_key(&row), row })
+            Ok(CopiedRow { key: mapping.extract_key(&row), row, has_stale_value: false })
         };
         let rows = connection.read_rows(&mapping.table.name).into_iter().map(encode_row).collect::<Result<_>>()?;
         Ok(Self { mapping: mapping.clone(), rows })

@@ -133,9 +133,12 @@ impl Ingest<'_> {
         let started_at = self.environment.get_time();
         let position = self.writer.add_commit(self.writer.get_version().position + 1).position;
         let revision = self.active.origin.revisions.get_mut(&mapping.table.id).expect("the table is staged");
-        for (index, CopiedRow { key, row }) in rows.iter().enumerate() {
+        for (index, CopiedRow { key, row, has_stale_value }) in rows.iter().enumerate() {
             CopiedRow::prefetch_batch(self.replica, mapping.table.id, rows, index);
             revision.record_unreadable_values(mapping, row).expect("the same mapping has encoded the row");
+            if *has_stale_value {
+                Arc::make_mut(revision).has_stale_values = true;
+            }
             let stream = StreamId { table: mapping.table.id, partition: mapping.get_partition(row) };
             let change = Change { position, key, row: Some(row) };
             self.replica.apply_change(stream, change);

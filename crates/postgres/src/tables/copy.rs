@@ -23,7 +23,7 @@ use crate::decoder::{Commit, RowChange, TransactionId};
 use crate::event_trigger::RelationReport;
 use crate::mapping::TableMapping;
 use crate::revision::TableRevision;
-use crate::rows::Cell;
+use crate::rows::{Cell, STALE_VALUE_CAUSE};
 use crate::visibility::XidSnapshot;
 
 /// A transaction that changes more rows of one table is staged. Otherwise it is one record for the engines.
@@ -33,6 +33,8 @@ const BUFFERED_ROW_COUNT_MAX: usize = 50_000;
 pub(crate) struct CopiedRow {
     pub key: Vec<u8>,
     pub row: Vec<u8>,
+    /// See `TableMapping::verify_generated_value`.
+    pub has_stale_value: bool,
 }
 
 impl CopiedRow {
@@ -252,13 +254,15 @@ impl TableCopy {
         };
 
         let mut old_row = None;
-        if cells.iter().any(|cell| matches!(cell, Cell::Unchanged)) {
+        let has_unchanged_cell = cells.iter().any(|cell| matches!(cell, Cell::Unchanged));
+        if has_unchanged_cell || self.revision.has_stale_values {
             let old_key = old_key.clone().map_or_else(|| encode_key(cells), Ok)?;
             old_row = match self.buffers.get(&writer.xid) {
                 Some(writes) => writes.get_row(replica.get_store(), self.id, &old_key),
                 None => replica.get_store().get_row(self.id, &old_key).map(|stored| stored.row),
             };
             if old_row.is_none()
+                && has_unchanged_cell
                 && let (Some(backfill @ Backfill { is_copied: false, .. }), Some(stage)) =
                     (&mut self.backfill, &mut self.stage)
             {
@@ -272,6 +276,9 @@ impl TableCopy {
         }
         let row = mapping.encode_row(|index| cells[index], old_row.as_deref().map(Row::new), arena)?;
         self.check_nulls(cells)?;
+        if let Some(old_row) = old_row.filter(|_| self.revision.has_stale_values) {
+            mapping.check_stale_values(Row::new(&old_row), Row::new(&row))?;
+        }
         self.has_first_unreadable_value |= self.revision.record_unreadable_values(&mapping, &row)?;
         let new_key = mapping.extract_key(&row);
         if let Some(old_key) = old_key.filter(|old_key| *old_key != new_key) {
@@ -475,10 +482,17 @@ impl TableCopy {
             unreachable!("a copy delivers no rows after its end");
         };
         let mapping = &self.mapping;
-        for (index, CopiedRow { key, row }) in rows.iter().enumerate() {
+        for (index, CopiedRow { key, row, has_stale_value }) in rows.iter().enumerate() {
             CopiedRow::prefetch_batch(replica, self.id, rows, index);
             self.revision.record_unreadable_values(mapping, row)?;
             stage.add_copied_row(replica, key, PartitionedRow { partition: mapping.get_partition(row), row });
+            if *has_stale_value {
+                Arc::make_mut(&mut self.revision).has_stale_values = true;
+                // The stream may have replaced the row before the copy has delivered it.
+                if replica.get_store().get_row(self.id, key).is_none_or(|stored| *stored.row != **row) {
+                    return Err(STALE_VALUE_CAUSE.to_owned());
+                }
+            }
             if let Some(patch) = backfill.take_patch(key) {
                 let row = &mapping.encode_row(|index| patch.get_cell(index), Some(Row::new(row)), &Bump::new())?;
                 self.revision.record_unreadable_values(mapping, row)?;
