@@ -1,5 +1,6 @@
 //! A lock, migration, value or fault elsewhere must not stop a query of `items`.
 
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, mpsc};
 
@@ -141,6 +142,41 @@ fn reconnect_after_a_proxy_loses_the_server_side_of_its_connections() {
     fixture.check_items_are_live();
     servers.try_iter().for_each(|server| _ = server.shutdown(Shutdown::Both));
     fixture.check_items_are_live();
+}
+
+#[test]
+fn reconnect_after_a_proxy_blocks_the_control_connection_and_that_of_a_copy() {
+    let database = Database::start(SCHEMA);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgresql://postgres@{}/postgres", listener.local_addr().unwrap());
+    let (address, blocked_statements) = (database.port.get_address(), Arc::new(Mutex::new(Vec::<&str>::new())));
+    let statements = blocked_statements.clone();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut server) = TcpStream::connect(address) else { continue };
+            let (mut reader, mut writer) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+            let statements = statements.clone();
+            std::thread::spawn(move || {
+                let mut buffer = [0; 1 << 16];
+                while let Ok(byte_count @ 1..) = client.read(&mut buffer) {
+                    let request = String::from_utf8_lossy(&buffer[..byte_count]);
+                    if statements.lock().unwrap().pop_if(|sql| request.contains(*sql)).is_some() {
+                        _ = std::io::copy(&mut client, &mut std::io::sink());
+                        break;
+                    }
+                    _ = server.write_all(&buffer[..byte_count]);
+                }
+                _ = server.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let fixture = Fixture { recorder: Recorder::start(&cluster), cluster, database };
+    blocked_statements.lock().unwrap().extend(["DECLARE snapshot", "EXECUTE read_fingerprint"]);
+    fixture.database.execute("ALTER TABLE items ALTER id TYPE integer");
+    fixture.check_items_are_live();
+    assert!(blocked_statements.lock().unwrap().is_empty());
 }
 
 #[test]

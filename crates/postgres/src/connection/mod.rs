@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod encoding;
+mod liveness;
 mod parameters;
 mod startup;
 mod tls;
@@ -10,7 +11,7 @@ mod wire;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fallible_iterator::FallibleIterator;
@@ -37,6 +38,8 @@ const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgre
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
     SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
+
+const SETUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Turns the server's conversion of text off.
 const UNCONVERTED_SQL: &str = "SET client_encoding = SQL_ASCII";
@@ -68,6 +71,9 @@ impl fmt::Debug for PostgresUrl {
 
 pub(crate) struct Connection {
     wire: Wire,
+    url: PostgresUrl,
+    /// `None` until the connection is set up.
+    backend_pid: Option<u32>,
     confirmation: Confirmation,
     converter: Option<Arc<Converter>>,
     /// See [`Converter::convert_message`].
@@ -124,13 +130,21 @@ impl Connection {
         let wire = wire.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,
+            url: url.clone(),
+            backend_pid: None,
             confirmation: Confirmation::new(url, application_name),
             converter: None,
             is_in_segment: false,
         };
-        connection.execute(&format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}")).await?;
+        let setup_sql = format!("SET {SAFE_SEARCH_PATH}; {SESSION_SETTINGS}; SELECT pg_backend_pid()");
+        let setup = tokio::time::timeout(SETUP_TIMEOUT, connection.query_json(&setup_sql)).await;
+        connection.backend_pid = Some(setup.map_err(std::io::Error::from)??);
         connection.converter = Converter::read(&mut connection).await?;
         Ok(connection)
+    }
+
+    pub fn get_backend_pid(&self) -> u32 {
+        self.backend_pid.expect("the connection is set up")
     }
 
     /// After an error of the statement, the connection stays usable.
@@ -143,7 +157,7 @@ impl Connection {
         let mut result = QueryResult::default();
         let mut statement_error = None;
         loop {
-            match self.wire.receive_message().await {
+            match self.receive_response().await {
                 Ok(Message::RowDescription(_)) => result = QueryResult::default(),
                 Ok(Message::DataRow(body)) => {
                     let mut ranges = body.ranges();

@@ -24,6 +24,7 @@ pub(super) struct Wire {
     input: BytesMut,
     /// The message of the last `WARNING`.
     pub warning: Option<String>,
+    pub received_bytes: u64,
 }
 
 /// An error or notice from PostgreSQL.
@@ -37,7 +38,7 @@ pub(crate) struct ServerError {
 
 impl Wire {
     pub fn new(socket: impl Socket + 'static) -> Self {
-        Self { socket: Box::new(socket), input: BytesMut::new(), warning: None }
+        Self { socket: Box::new(socket), input: BytesMut::new(), warning: None, received_bytes: 0 }
     }
 
     /// Sends the messages that `encode` appends, in one write.
@@ -92,7 +93,10 @@ impl Wire {
         }
         match self.socket.read_buf(&mut self.input).await? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the server closed the connection").into()),
-            _ => Ok(()),
+            byte_count => {
+                self.received_bytes += byte_count as u64;
+                Ok(())
+            }
         }
     }
 }

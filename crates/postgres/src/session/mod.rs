@@ -121,8 +121,7 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     target.check_equal(&Target::read(&mut replication).await?)?;
     let server_start_us = target.server_start_us;
     link.call(move |ingest| ingest.mark_connected(Some(server_start_us))).await?;
-    let pid_sql = "SELECT pg_backend_pid()";
-    let backend_pids = [control.query_json(pid_sql).await?, replication.query_json(pid_sql).await?];
+    let backend_pids = [control.get_backend_pid(), replication.get_backend_pid()];
     let session = Session { link, config, control, replication };
     tokio::select! {
         result = replicate_tables(session, slot, &application_name, &target, retry) => result,

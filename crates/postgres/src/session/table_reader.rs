@@ -14,7 +14,6 @@ const FETCH_ROW_COUNT_INITIAL: usize = 16;
 
 pub(super) struct TableReader<'a> {
     mapping: &'a TableMapping,
-    backend_pid: u32,
     fetch_row_count: usize,
     /// Whether the connection has yet to deliver rows of the last `FETCH`.
     is_fetching: bool,
@@ -31,14 +30,7 @@ impl<'a> TableReader<'a> {
         // The planner parses the bodies of the SQL functions in the table's indexes, which may have unqualified names.
         let sql = format!("DECLARE snapshot NO SCROLL CURSOR FOR SELECT {columns} FROM {name}");
         connection.execute(&wrap_in_role_path(&sql)).await?;
-        let backend_pid = connection.query_json("SELECT pg_backend_pid()").await?;
-        Ok(Self {
-            mapping,
-            backend_pid,
-            fetch_row_count: FETCH_ROW_COUNT_INITIAL,
-            is_fetching: false,
-            verified_columns,
-        })
+        Ok(Self { mapping, fetch_row_count: FETCH_ROW_COUNT_INITIAL, is_fetching: false, verified_columns })
     }
 
     /// Limits the rows of the next fetch.
@@ -51,7 +43,7 @@ impl<'a> TableReader<'a> {
         let sql = format!(
             "SELECT to_json(EXISTS (
                 SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation' AND {} = ANY(pg_blocking_pids(pid))))",
-            self.backend_pid
+            connection.get_backend_pid()
         );
         // `connection` accepts no statement during a `FETCH`.
         if self.is_fetching {
