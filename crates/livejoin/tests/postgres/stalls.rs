@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal};
-use crate::database::{Database, query_integer, query_rows};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
 use crate::script::Script;
 use crate::setup::check_refusal;
@@ -116,6 +116,24 @@ fn omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot() {
     let values = ", repeat('x', 15000000)".repeat(9);
     let sql = format!("ALTER TABLE notes {columns}; INSERT INTO notes VALUES (1, ''{values})");
     Fixture::start(&sql, "postgres").check_items_are_live();
+}
+
+/// The updates are one batch of the stream, and more than a log server buffers for one record.
+#[test]
+fn follow_many_small_updates_of_a_row_with_a_large_unchanged_value() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, revision integer, body text);
+        INSERT INTO items VALUES (1, 1, 0, repeat('x', 4 << 20))";
+    let database = Database::start(schema_sql);
+    let query_sql = "SELECT revision FROM items";
+    let queries_sql = format!("{query_sql};\n-- name: bodies\nSELECT body FROM items");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    cluster.kill_source(|| {
+        database.execute("DO $$ BEGIN FOR n IN 1..300 LOOP UPDATE items SET revision = n; COMMIT; END LOOP; END $$");
+    });
+    let lsn = query_flush_lsn(&mut database.server.connect());
+    cluster
+        .wait_until("the log has the updates", || cluster.find_status("").is_some_and(|it| it.version.position >= lsn));
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
 }
 
 #[test]

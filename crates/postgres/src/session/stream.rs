@@ -225,6 +225,7 @@ impl Session<'_> {
                     loop {
                         match outcome {
                             BatchOutcome::Suspended => {
+                                link.wait_until(|ingest| ingest.can_continue_batch()).await?;
                                 outcome = link.call(|ingest| apply_step(ingest, Ingest::continue_batch)).await??
                             }
                             BatchOutcome::Applied { needs_commit } => return Ok(needs_commit),

@@ -38,6 +38,10 @@ const ANCHOR_LAG_BYTES_MAX: u64 = 256 << 10;
 const BACKGROUND_BUFFER_BYTES_MAX: usize = 4 << 20;
 const RECORD_STAGED_BYTES_TARGET: usize = 1 << 20;
 
+/// A batch is split between two commits once it has added this much to the log. A message of a few bytes can update a row
+/// of any size, whose TOAST values it omits.
+const BATCH_OUTPUT_BYTES_MAX: usize = 8 << 20;
+
 const FETCH_ROW_COUNT_MAX: usize = 20_000;
 
 const LOOKAHEAD_EVENT_COUNT: usize = 128;
@@ -97,6 +101,10 @@ struct Batch {
     old_version: Version,
     old_anchor: Option<Commit>,
     progress_lsn: u64,
+    /// The bytes that the writer has got since `old_version`.
+    output_bytes: usize,
+    /// Whether it was suspended after a checkpoint, so that the writer can send everything.
+    is_split: bool,
 }
 
 impl Stream {
@@ -400,6 +408,8 @@ impl Ingest<'_> {
             old_version,
             old_anchor,
             progress_lsn: 0,
+            output_bytes: 0,
+            is_split: false,
         })
     }
 
@@ -407,17 +417,29 @@ impl Ingest<'_> {
         self.active.has_suspended_batch()
     }
 
+    pub fn can_continue_batch(&mut self) -> bool {
+        self.active.get_stream_mut().suspended_batch.as_ref().is_some_and(|batch| !batch.is_split)
+            || self.has_capacity()
+    }
+
     pub fn continue_batch(&mut self) -> Result<()> {
         let batch = self.active.get_stream_mut().suspended_batch.take().expect("a batch is suspended");
         self.writer.set_commit_incomplete(false);
-        self.apply_batch(batch)
+        self.apply_batch(Batch { is_split: false, ..batch })
     }
 
     fn apply_batch(&mut self, mut batch: Batch) -> Result<()> {
         let deadline = self.environment.get_time() + self.config.step_duration;
         let mut result = Ok(());
         loop {
-            if self.continue_event() {
+            let buffered_bytes = self.writer.get_buffered_bytes();
+            let is_event_complete = self.continue_event();
+            batch.output_bytes += self.writer.get_buffered_bytes().saturating_sub(buffered_bytes);
+            if is_event_complete {
+                if batch.output_bytes >= BATCH_OUTPUT_BYTES_MAX && !self.has_router_overflowed() {
+                    self.split_batch(batch);
+                    return Ok(());
+                }
                 let Some(event) = self.take_event(&mut batch) else { break };
                 result = event.and_then(|event| self.apply_event(event, &mut batch.progress_lsn));
                 if result.is_err() {
@@ -432,6 +454,14 @@ impl Ingest<'_> {
         }
         self.finish_batch(&batch);
         result
+    }
+
+    /// Completes the applied part of `batch`, and suspends the rest.
+    fn split_batch(&mut self, batch: Batch) {
+        self.finish_batch(&batch);
+        let (old_version, old_anchor) = (self.writer.get_version(), self.active.anchor);
+        self.active.get_stream_mut().suspended_batch =
+            Some(Batch { old_version, old_anchor, output_bytes: 0, is_split: true, ..batch });
     }
 
     /// Applies a slice of the writes that the last event has released, or else of the routed rows that they move. Returns
