@@ -1,30 +1,14 @@
 //! Open bugs of the PostgreSQL source. Each test asserts the correct behavior, and is expected to fail.
 
-use std::time::{Duration, Instant};
-
-use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
-use crate::database::{Database, query_integer};
+use crate::cluster::{Cluster, SMALL_CLUSTER};
+use crate::database::Database;
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Polls `condition` for at most `STALL_TIMEOUT`.
-fn is_met_before_timeout(mut condition: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + STALL_TIMEOUT;
-    while !condition() {
-        if Instant::now() >= deadline {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    true
-}
 
 #[test]
 #[should_panic(expected = "A10: an LSN without server_start confirms a lost commit")]
@@ -80,22 +64,4 @@ fn hide_the_password_in_the_arguments_of_the_supervisor() {
     let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
     let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
     assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
-}
-
-/// PostgreSQL waits for the source without `wal_sender_timeout`, so a slow machine cannot make this test pass.
-#[test]
-#[should_panic(expected = "K17: a paused source delays the fast shutdown of PostgreSQL")]
-fn shut_down_postgres_while_the_source_is_paused() {
-    let mut script = Script::start(&format!("{SCHEMA} ALTER ROLE postgres SET wal_sender_timeout = 0"), QUERY, &[]);
-    script.check_followed("INSERT INTO items VALUES (1, 1)");
-    let source = script.cluster.wait_for_source("streaming");
-    script.cluster.pause_node(&source);
-    script.commit_transaction("INSERT INTO items VALUES (2, 1)");
-    let count_shutdowns = || script.database.server.read_log().matches("database system is shut down").count();
-    let initial_count = count_shutdowns();
-    script.database.server.run_program("pg_ctl", &["stop", "--mode=fast", "--no-wait"]);
-    let is_shut_down = is_met_before_timeout(|| count_shutdowns() > initial_count);
-    send_signal(&source, Signal::KILL);
-    script.cluster.wait_until("PostgreSQL shuts down without the source", || count_shutdowns() > initial_count);
-    assert!(is_shut_down, "K17: a paused source delays the fast shutdown of PostgreSQL");
 }

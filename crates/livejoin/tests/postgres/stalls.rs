@@ -391,3 +391,17 @@ fn ignore_a_row_filter_until_a_deploy_reads_its_table() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("no row filter"), "{output:?}");
     assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
 }
+
+#[test]
+fn shut_down_postgres_while_the_source_is_paused() {
+    let mut script = Script::start(&format!("{SCHEMA} ALTER ROLE postgres SET wal_sender_timeout = 0"), QUERY, &[]);
+    script.check_followed("INSERT INTO items VALUES (1, 1)");
+    let source = script.cluster.wait_for_source("streaming");
+    script.cluster.pause_node(&source);
+    script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+    let count_shutdowns = || script.database.server.read_log().matches("database system is shut down").count();
+    let initial_count = count_shutdowns();
+    script.database.server.run_program("pg_ctl", &["stop", "--mode=fast", "--no-wait"]);
+    script.cluster.wait_until("PostgreSQL shuts down", || count_shutdowns() > initial_count);
+    send_signal(&source, Signal::KILL);
+}

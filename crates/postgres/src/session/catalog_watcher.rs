@@ -234,7 +234,10 @@ pub(super) async fn read_mapping(
         Some(expressions) => Catalog::read_without_waiting(connection, &config.slot_name, source, expressions).await?,
         None => Catalog::read(connection, &config.slot_name, source).await?,
     };
-    let mapping = Mapping::build_partial(catalog, source, previous)?;
+    // The session's thread has to send heartbeats meanwhile.
+    let (files, previous) = (source.clone(), previous.clone());
+    let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));
+    let mapping = compilation.await.expect("the compiler does not panic")?;
     if is_strict && !mapping.lacks_locked_expression() {
         mapping.check_complete(source)?;
     }

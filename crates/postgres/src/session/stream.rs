@@ -40,6 +40,10 @@ const MARKER_SQL: &str = "SELECT pg_logical_emit_message(true, 'livejoin', '')";
 /// PostgreSQL sends an open transaction in segments of about this size. Other commits wait for at most one of them.
 const SEGMENT_SIZE_SQL: &str = "SET logical_decoding_work_mem = '16MB'";
 
+/// A fast shutdown of PostgreSQL waits for a paused source until this timeout, which is 60 s by default and may be off.
+const SENDER_TIMEOUT_SQL: &str = "SELECT set_config(name, least(nullif(setting::integer, 0), 15000)::text, false)
+    FROM pg_settings WHERE name = 'wal_sender_timeout'";
+
 const FLUSH_LSN_SQL: &str = "SELECT pg_current_wal_flush_lsn()";
 
 /// The LSN from which a session streams.
@@ -189,6 +193,7 @@ impl Session<'_> {
             ("streaming", "true"),
         ];
         replication.execute(SEGMENT_SIZE_SQL).await?;
+        replication.execute(SENDER_TIMEOUT_SQL).await?;
         let (StreamStart::Anchor(start_lsn) | StreamStart::NewSlot(start_lsn)) = start;
         replication.start_replication(name, start_lsn, &options).await?;
         // A former source that was paused may have created the slot anew, and PostgreSQL would skip ahead silently.
