@@ -8,7 +8,7 @@ use livejoin_sql::{Application, ApplicationSource};
 use serde::Deserialize;
 
 use crate::collation::TextCatalog;
-use crate::column_swaps::{mark_former_labels, mark_reused_names};
+use crate::column_swaps::{RowVersionCounts, count_row_versions, mark_former_labels, mark_reused_names};
 use crate::connection::{Connection, quote_literal};
 use crate::error::Result;
 use crate::event_trigger::TRIGGER_NAME;
@@ -91,6 +91,10 @@ pub(crate) struct Relation {
     pub revision: String,
     /// `None` for a partitioned table. A rewrite or a truncation changes it.
     pub file_id: Option<u32>,
+    #[serde(default)]
+    pub owner_id: u32,
+    #[serde(skip)]
+    pub row_versions: RowVersionCounts,
     /// By column number minus 1. `None` for a dropped column.
     pub column_names: Vec<Option<String>>,
     pub is_published: bool,
@@ -184,6 +188,7 @@ impl Catalog {
         }
         mark_reused_names(connection, &mut catalog.tables).await?;
         mark_former_labels(connection, &mut catalog.tables).await?;
+        count_row_versions(connection, &mut catalog.tables).await?;
         catalog.settings = read_settings(connection, &catalog, source).await?;
         catalog.text = TextCatalog::read(connection, &source.list_collation_names()).await?;
         Ok(catalog)

@@ -135,6 +135,7 @@ SELECT json_build_object(
                     'name', m.oid::regclass,
                     'attachment_xid', attachment_xid,
                     'revision', :relation_revision,
+                    'owner_id', m.relowner::bigint,
                     'file_id', CASE WHEN relkind <> 'p' THEN relfilenode::bigint END,
                     'column_names', ARRAY(
                         SELECT CASE WHEN NOT attisdropped THEN attname END FROM pg_attribute

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserialize;
+
 use crate::catalog::CatalogTable;
 use crate::connection::{Connection, format_id_array};
 use crate::error::Result;
@@ -65,6 +67,46 @@ pub(crate) async fn mark_former_labels(connection: &mut Connection, tables: &mut
     );
     let suspect_ids: Vec<u32> = connection.query_json(&force_index_scans(&sql)).await?;
     enums.into_iter().for_each(|data_type| data_type.has_former_label = suspect_ids.contains(&data_type.id));
+    Ok(())
+}
+
+/// The index entries of a relation's rows in `pg_class` and `pg_type`. Each new file adds one to the first, and each new name
+/// or schema one to the second. So a change that was reverted leaves at least three.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub(crate) struct RowVersionCounts {
+    class_count: u64,
+    type_count: u64,
+}
+
+impl RowVersionCounts {
+    pub fn excludes_second_file_change(self) -> bool {
+        self.class_count == 2
+    }
+
+    pub fn excludes_reverted_rename(self) -> bool {
+        matches!(self.type_count, 1 | 2)
+    }
+}
+
+/// Sets `Relation::row_versions` of the published relations.
+pub(crate) async fn count_row_versions(connection: &mut Connection, tables: &mut [CatalogTable]) -> Result<()> {
+    let relations: Vec<_> =
+        tables.iter_mut().flat_map(|table| &mut table.relations).filter(|it| it.is_published).collect();
+    let ids = format_id_array(relations.iter().map(|relation| relation.id));
+    let [class_sql, type_sql] = [("pg_class", "c.oid"), ("pg_type", "c.reltype")].map(|(catalog, id)| {
+        let count_sql = format!("pg_stat_get_xact_tuples_returned('pg_catalog.{catalog}_oid_index'::regclass)");
+        format!("-{count_sql} - (SELECT count(*) - 1 FROM {catalog} WHERE oid = {id}) + {count_sql}")
+    });
+    let sql = format!(
+        "SELECT coalesce(json_object_agg(c.oid, json_build_object('class_count', {class_sql}, 'type_count', {type_sql})), '{{}}')
+        FROM pg_class c WHERE c.oid = ANY({ids})"
+    );
+    // The first scan retires the entries that the slot no longer keeps.
+    let counts: BTreeMap<u32, RowVersionCounts> =
+        connection.query_json(&force_index_scans(&format!("{sql}; {sql}"))).await?;
+    relations
+        .into_iter()
+        .for_each(|relation| relation.row_versions = counts.get(&relation.id).copied().unwrap_or_default());
     Ok(())
 }
 

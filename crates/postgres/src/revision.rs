@@ -43,6 +43,30 @@ pub(crate) struct RelationRevision {
     revision: String,
     /// `None` for a partitioned table.
     pub file_id: Option<u32>,
+    #[serde(default)]
+    owner_id: u32,
+}
+
+impl RelationRevision {
+    /// Returns whether `relation` had the same name and was published since `self`. See `relation_revision.sql` for the words.
+    fn is_continued_by(&self, relation: &Relation) -> bool {
+        if self.revision == relation.revision {
+            return true;
+        }
+        let is_owner_change = self.owner_id != relation.owner_id && relation.row_versions.excludes_reverted_rename();
+        let is_single_rewrite = relation.row_versions.excludes_second_file_change();
+        let [old_words, new_words] = [&self.revision, &relation.revision].map(|revision| {
+            let mut words = Vec::from_iter(revision.split(' '));
+            if is_owner_change && let [_, type_xmin, ..] = &mut words[..] {
+                *type_xmin = "";
+            }
+            if is_single_rewrite && let [_, _, "file", file_id, ..] = &mut words[..] {
+                *file_id = "";
+            }
+            words
+        });
+        old_words == new_words
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +117,7 @@ impl From<&Relation> for RelationRevision {
             attachment_xid: relation.attachment_xid.clone(),
             revision: relation.revision.clone(),
             file_id: relation.file_id,
+            owner_id: relation.owner_id,
         }
     }
 }
@@ -154,14 +179,15 @@ impl TableRevision {
             return Err("its partitioning in livejoin.toml has changed".to_owned());
         }
         next.relations.retain(|id, _| self.relations.contains_key(id));
+        let relations: BTreeMap<u32, &Relation> = mapping.upstream.relations.iter().map(|it| (it.id, it)).collect();
         let mut is_rewritten = true;
         for (id, old) in &self.relations {
             match next.relations.get(id) {
                 Some(new) if new.attachment_xid != old.attachment_xid => {
                     return Err(format!("partition {id} was detached"));
                 }
-                Some(new) if new.revision != old.revision => {
-                    return Err(format!("relation {id} was renamed, moved, given another owner or published anew"));
+                Some(_) if !old.is_continued_by(relations[id]) => {
+                    return Err(format!("relation {id} may have been renamed, moved, unlogged or published anew"));
                 }
                 // A change of a column's type rewrites every partition.
                 Some(new) => is_rewritten &= new.file_id.is_none() || new.file_id != old.file_id,

@@ -38,13 +38,6 @@ fn count_migration_copies(schema_sql: &str, migration_sql: &str) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "K19: a change of owner copies the table")]
-fn follow_a_change_of_owner_without_a_copy() {
-    let copy_count = count_migration_copies(&format!("{SCHEMA} CREATE ROLE other"), "ALTER TABLE items OWNER TO other");
-    assert_eq!(copy_count, 0, "K19: a change of owner copies the table");
-}
-
-#[test]
 #[should_panic(expected = "N30: a wider primary key copies a partitioned table")]
 fn follow_a_wider_primary_key_of_a_partitioned_table() {
     let schema_sql = "CREATE TABLE items (id varchar(10), team_id bigint, PRIMARY KEY (id, team_id))

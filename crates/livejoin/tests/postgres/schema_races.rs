@@ -309,6 +309,36 @@ fn copy_after_a_table_or_partition_was_temporarily_unlogged() {
 }
 
 #[test]
+fn follow_a_single_rewrite_or_change_of_owner_without_a_copy() {
+    for sql in ["ALTER TABLE items OWNER TO pg_monitor", "TRUNCATE items", "CLUSTER items USING items_pkey"] {
+        let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+        script.check_followed(&format!("{sql}; INSERT INTO items VALUES (5, 1, 'open')"));
+        script.check_results();
+    }
+}
+
+#[test]
+fn copy_after_a_change_that_its_own_transaction_reverts() {
+    for sql in [
+        "ALTER TABLE items SET UNLOGGED; UPDATE items SET status = 'done'; ALTER TABLE items SET LOGGED",
+        "CREATE SCHEMA third; ALTER TABLE items SET SCHEMA third; UPDATE third.items SET status = 'done';
+            ALTER TABLE third.items SET SCHEMA public; ALTER TABLE items OWNER TO pg_monitor",
+    ] {
+        for vacuum_sql in ["VACUUM", "VACUUM FULL"].map(|command| format!("{command} pg_class, pg_type")) {
+            let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR TABLES IN SCHEMA public");
+            script.check_copied_after(|script| {
+                let source = pause_source(script);
+                let lsn = script.commit_transaction(sql);
+                script.database.execute(&vacuum_sql);
+                send_signal(&source, Signal::CONT);
+                lsn
+            });
+            script.check_results();
+        }
+    }
+}
+
+#[test]
 fn copy_when_a_name_refers_to_another_table() {
     let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
     script.check_copied(&[SWAP_SCHEMAS_SQL]);

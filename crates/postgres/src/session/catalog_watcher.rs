@@ -39,7 +39,7 @@ pub(super) struct CatalogWatcher {
     /// When to read the catalog although the guard reports no change.
     read_at: Option<Instant>,
     /// Set while a lock keeps the catalog from being read, or a refusal is delayed.
-    is_blocked: bool,
+    pub is_blocked: bool,
     /// The current mapping of the source.
     mapping: Arc<Mapping>,
     /// Since when the catalog has refused a query that may still have subscriptions.

@@ -245,7 +245,10 @@ impl Session<'_> {
             if now >= feedback_at {
                 feedback_at = now + FEEDBACK_INTERVAL;
                 let feedback = link.call(|ingest| ingest.take_feedback()).await?;
-                stream.confirmed_lsn = feedback.confirmed_lsn.unwrap_or(0);
+                // The slot has to keep the deleted catalog rows until the catalog is read again.
+                if !watcher.is_blocked {
+                    stream.confirmed_lsn = feedback.confirmed_lsn.unwrap_or(0);
+                }
                 stream.send_status().await?;
                 if feedback.has_new_sources {
                     watcher.request_read();
