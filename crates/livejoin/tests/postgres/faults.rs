@@ -8,7 +8,7 @@ use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, send_signal};
-use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters, query_text};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text};
 use crate::recorder::{Recorder, sync_to_version};
 use crate::script::Script;
 use crate::stored_rows::count_tables_with_rows;
@@ -173,16 +173,34 @@ fn offset_positions_after_a_restore_to_a_point_that_the_log_no_longer_retains() 
     backup.append_settings(&[("recovery_target_action", "promote"), ("hot_standby", "on")]);
     backup.write_file("recovery.signal", b"");
 
-    scenario.replace_server(backup, |server| {
+    let lost_version = scenario.replace_server(backup, |server| {
         let mut client = server.connect();
         while query_text(&mut client, "SELECT pg_is_in_recovery()") == "t" {
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
     });
     let mut client = scenario.database.server.connect();
-    let status = scenario.cluster.wait_for_status(&query_status_parameters(&mut client));
-    assert!(status.lsn_offset > 0);
-    assert_ne!(sync_to_version(&scenario.cluster, status.sync_version.unwrap())["type"], "rewound");
+    let check_offset = |parameters: &str, lsn: u64| {
+        let status = scenario.cluster.wait_for_status(parameters);
+        assert!(status.lsn_offset > 0);
+        assert_eq!(status.sync_version, Some(Version::new(status.version.timeline, lsn + status.lsn_offset)));
+        assert_ne!(sync_to_version(&scenario.cluster, status.sync_version.unwrap())["type"], "rewound");
+    };
+    let format_parameter = |lsn: u64| format!("?lsn={:X}/{:X}", lsn >> 32, lsn as u32);
+    let server_start = query_text(&mut client, "SELECT extract(epoch FROM pg_postmaster_start_time())");
+    let lsn = query_flush_lsn(&mut client);
+    check_offset(&format!("{}&server_start={server_start}", format_parameter(lsn)), lsn);
+    assert_eq!(sync_to_version(&scenario.cluster, lost_version)["type"], "rewound");
+
+    // Without `server_start`, this LSN also names lost WAL. Those after the end of that WAL do not.
+    let ambiguous_version = scenario.cluster.wait_for_status(&format_parameter(lsn)).sync_version.unwrap();
+    assert_eq!(sync_to_version(&scenario.cluster, ambiguous_version)["type"], "rewound");
+    let (_, snapshot) = scenario.cluster.list_snapshots().pop_last().unwrap();
+    while query_flush_lsn(&mut client) < snapshot.position {
+        scenario.database.execute("CREATE TABLE t (); DROP TABLE t; SELECT pg_switch_wal()");
+    }
+    let lsn = query_flush_lsn(&mut client);
+    check_offset(&format_parameter(lsn), lsn);
     scenario.check_results();
 }
 

@@ -62,8 +62,8 @@ fn start_unpartitioned_script(publication_sql: &str) -> Script {
     Script::start(&format!("{UNPARTITIONED_SCHEMA} {publication_sql}"), QUERY, &[])
 }
 
-/// Keeps the first commit of `sql` invisible until the source has logged `message` or waits for that commit, and returns
-/// its end LSN. The stream may pass the LSN of a commit that it omits, but the query must not.
+/// Keeps the first commit of `sql` invisible until the source has logged `message`, and returns its end LSN. No query may
+/// pass that LSN, and the log only if the stream omits the commit.
 fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, message: &str) -> u64 {
     let Script { cluster, client, database, .. } = script;
     let count_messages = |message| cluster.read_file("up.log").matches::<&str>(message).count();
@@ -78,12 +78,20 @@ fn commit_with_delayed_visibility(script: &mut Script, sql: &'static str, messag
         rows.unwrap().pop()?.remove(0)?.parse().ok()
     });
     let lsn = read_commit_lsns(client, start_lsn)[&xid];
-    cluster.wait_until(message, || is_paused() || count_messages(message) > message_count);
-    cluster.wait_until("the stream has passed the commit", || {
-        is_paused() || cluster.find_status("").is_none_or(|status| status.version.position >= lsn)
+    let get_log_position = || cluster.find_status("").map(|status| status.version.position);
+    let check_positions = || {
+        let log_position = get_log_position().filter(|_| message == PAUSE_MESSAGE || is_paused());
+        let position = query_result_version(cluster).map(|version| version.position).max(log_position);
+        assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
+    };
+    cluster.wait_until(message, || {
+        check_positions();
+        count_messages(message) > message_count
     });
-    let position = query_result_version(cluster).map(|version| version.position);
-    assert!(position < Some(lsn), "position {position:?} was delivered without the effect of: {sql}");
+    cluster.wait_until("the stream has passed the commit", || {
+        is_paused() || get_log_position().is_none_or(|position| position >= lsn)
+    });
+    check_positions();
     client.batch_execute(&format!("SELECT pg_terminate_backend(pid, 60000) {WAITING_SESSIONS_SQL}")).unwrap();
     thread.join().unwrap().unwrap_err();
     script.expected_results.insert(lsn, query_rows(client, QUERY));
