@@ -49,6 +49,7 @@ pub(crate) struct RowChange {
     /// Holds at least the old key. It is absent for an insert, and for an update that keeps the key.
     pub old_tuple: Option<TupleData>,
     pub new_tuple: Option<TupleData>,
+    pub is_insert: bool,
 }
 
 pub(crate) enum Change {
@@ -117,8 +118,10 @@ impl Decoder {
             return self.handle_keepalive(parse_keepalive_message(&bytes)?.wal_end);
         }
         let parsed = self.parser.parse_wal_message_bytes(bytes.slice(DATA_HEADER_BYTES.min(bytes.len())..))?;
-        let create_row_change =
-            |relation_id, old_tuple, new_tuple| Change::Row(Box::new(RowChange { relation_id, old_tuple, new_tuple }));
+        let is_insert = matches!(parsed.message, Message::Insert { .. });
+        let create_row_change = |relation_id, old_tuple, new_tuple| {
+            Change::Row(Box::new(RowChange { relation_id, old_tuple, new_tuple, is_insert }))
+        };
         let change = match parsed.message {
             Message::Insert { relation_id, tuple } => create_row_change(relation_id, None, Some(tuple)),
             Message::Update { relation_id, old_tuple, new_tuple, .. } => {

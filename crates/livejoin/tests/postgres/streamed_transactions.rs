@@ -43,3 +43,35 @@ fn keep_the_segments_that_precede_the_replay_of_the_anchor() {
     let recorder = Recorder::start(&script.cluster);
     assert_eq!(recorder.get_rows(), [["20002"]]);
 }
+
+/// A transaction inserts `row_count` rows, and is streamed while it waits to insert a key that another one has deleted.
+fn check_insert_behind_open_delete(row_count: u32) {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (0, 1)";
+    let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count FROM items", &[]);
+    let mut deleter = script.database.server.connect();
+    deleter.batch_execute("BEGIN; DELETE FROM items").unwrap();
+    let build_padding_sql =
+        |byte_count: u32| format!("SELECT pg_logical_emit_message(true, 'test', repeat(' ', {byte_count}))");
+    let import_sql = format!(
+        "{}; INSERT INTO items SELECT id, 1 FROM generate_series({row_count}, 0, -1) id",
+        build_padding_sql(12_000_000 - 150 * row_count)
+    );
+    let mut importer = script.database.server.connect();
+    let thread = std::thread::spawn(move || importer.batch_execute(&import_sql));
+    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'";
+    script.cluster.wait_until("the insert waits", || query_integer(&mut script.client, waiter_count_sql) > 0);
+    deleter.batch_execute(&format!("{}; COMMIT", build_padding_sql(8_000_000))).unwrap();
+    thread.join().unwrap().unwrap();
+    wait_for_result_position(&script.cluster, query_flush_lsn(&mut script.client));
+    assert_eq!(Recorder::start(&script.cluster).get_rows(), [[(row_count + 1).to_string()]]);
+}
+
+#[test]
+fn keep_a_buffered_insert_that_waits_for_the_delete_of_an_equal_row() {
+    check_insert_behind_open_delete(0);
+}
+
+#[test]
+fn keep_a_staged_insert_that_waits_for_the_delete_of_its_key() {
+    check_insert_behind_open_delete(60_000);
+}

@@ -16,6 +16,7 @@ use pg_walstream::ColumnInfo;
 use rustc_hash::FxHashMap;
 
 use super::backfill::{Backfill, CopySnapshot};
+use super::contention::KeyContention;
 use super::layout::TupleLayout;
 use super::membership::{NewAttachments, UnconfirmedPartitions};
 use super::writes::{ROW_OVERHEAD_BYTES, TableWrites, Write};
@@ -71,6 +72,7 @@ pub(super) struct TableCopy {
     spilled_writes: Vec<btree_map::IntoIter<Vec<u8>, Write>>,
     /// The open transactions that have written to `stage`.
     spilled_xids: BTreeSet<u32>,
+    contention: KeyContention,
     stage: Option<TableStage>,
     backfill: Option<Backfill>,
     is_behind: bool,
@@ -96,6 +98,7 @@ impl TableCopy {
             committed_writes: Default::default(),
             spilled_writes: Vec::new(),
             spilled_xids: BTreeSet::new(),
+            contention: KeyContention::default(),
             stage: None,
             backfill: None,
             is_behind: false,
@@ -239,7 +242,7 @@ impl TableCopy {
         if self.is_copied(writer.xid) {
             return Ok(());
         }
-        let RowChange { relation_id, old_tuple, new_tuple } = change;
+        let RowChange { relation_id, old_tuple, new_tuple, is_insert } = change;
         if !self.layouts.contains_key(relation_id) {
             self.layouts.insert(*relation_id, TupleLayout::build(&self.mapping, *relation_id, columns)?);
         }
@@ -267,6 +270,13 @@ impl TableCopy {
                     (&mut self.backfill, &mut self.stage)
             {
                 let new_key = encode_key(cells)?;
+                if new_key != old_key {
+                    self.contention
+                        .contending_xids
+                        .extend(replica.get_store().find_row(self.id, &new_key).map(|_| writer.xid));
+                    self.contention.add_unverified_key(writer.xid, &new_key);
+                }
+                [&old_key, &new_key].into_iter().for_each(|key| self.contention.record_write(writer.xid, key));
                 stage.write_row(replica, &old_key, None);
                 stage.write_row(replica, &new_key, None);
                 backfill.add_patch(&old_key, new_key, cells);
@@ -281,12 +291,37 @@ impl TableCopy {
         }
         self.has_first_unreadable_value |= self.revision.record_unreadable_values(&mapping, &row)?;
         let new_key = mapping.extract_key(&row);
-        if let Some(old_key) = old_key.filter(|old_key| *old_key != new_key) {
+        let replaced_key = old_key.filter(|old_key| *old_key != new_key);
+        if *is_insert || replaced_key.is_some() {
+            self.inspect_new_key(replica.get_store(), writer.xid, &new_key);
+        }
+        if let Some(old_key) = replaced_key {
             self.write_row(replica, writer, old_key, None);
         }
         self.write_row(replica, writer, new_key, Some(row));
         self.limit_buffer(replica, writer.xid);
         Ok(())
+    }
+
+    /// Must precede the write by which the transaction `xid` adds `key`.
+    fn inspect_new_key(&mut self, store: &RowStore, xid: u32, key: &[u8]) {
+        let is_own_key = self.buffers.get(&xid).is_some_and(|writes| writes.rows.contains_key(key));
+        if !is_own_key && store.find_row(self.id, key).is_some()
+            || self.buffers.iter().any(|(other, writes)| *other != xid && writes.rows.contains_key(key))
+        {
+            self.contention.contending_xids.extend(self.buffers.keys().chain(&self.spilled_xids).chain([&xid]));
+        }
+        if self.backfill.as_ref().is_some_and(|backfill| !backfill.is_copied) {
+            self.contention.add_unverified_key(xid, key);
+        }
+    }
+
+    /// Must precede each commit.
+    pub fn check_contention(&self) -> Result<(), String> {
+        match self.contention.contending_xids.is_disjoint(&self.spilled_xids) {
+            true => Ok(()),
+            false => Err("a large transaction and another one have written the same key".to_owned()),
+        }
     }
 
     fn limit_buffer(&mut self, replica: &mut Replica, xid: u32) {
@@ -305,6 +340,7 @@ impl TableCopy {
     }
 
     fn write_row(&mut self, replica: &mut Replica, writer: TransactionId, key: Vec<u8>, write: Write) {
+        self.contention.record_write(writer.xid, &key);
         if let Some(backfill) = &mut self.backfill {
             backfill.remove_patch(&key);
             self.spilled_xids.insert(writer.xid);
@@ -313,6 +349,7 @@ impl TableCopy {
             self.stage_row(replica, &key, write.as_deref());
         } else {
             let writes = self.buffers.entry(writer.xid).or_default();
+            writes.is_contending = self.contention.contending_xids.contains(&writer.xid);
             writes.write_row(replica.get_store(), self.id, writer, key, write);
         }
     }
@@ -386,6 +423,7 @@ impl TableCopy {
         if aborted.subtransaction_xid == aborted.xid {
             self.buffers.remove(&aborted.xid);
             self.new_attachments.remove(&aborted.xid);
+            self.contention.end_transaction(aborted.xid);
         } else if let Some(writes) = self.buffers.get_mut(&aborted.xid) {
             writes.abort_subtransaction(aborted.subtransaction_xid);
         }
@@ -410,6 +448,7 @@ impl TableCopy {
         let xid = commit.transaction_id;
         self.spilled_xids.remove(&xid);
         self.new_attachments.remove(&xid);
+        self.contention.end_transaction(xid);
         self.backfill.take_if(|backfill| backfill.is_copied && commit.end_lsn >= backfill.snapshot.lsn_max);
         if self.is_behind {
             self.stage_buffer(xid);
@@ -434,7 +473,7 @@ impl TableCopy {
     /// Stages up to `row_count_max` writes, or adds them to the newest commit of `writer`. Returns the number of changes
     /// that it added there.
     pub fn continue_writes(&mut self, replica: &mut Replica, writer: &mut LogWriter, row_count_max: usize) -> u64 {
-        // Open transactions lock their keys, so the order of their buffers does not matter.
+        // The order of the buffers matters only where `check_contention` fails.
         if let Some(mut writes) = self.spilled_writes.pop() {
             writes
                 .by_ref()

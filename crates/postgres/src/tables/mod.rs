@@ -8,6 +8,7 @@
 //! and precedes that commit by the deploy.
 
 mod backfill;
+mod contention;
 mod copy;
 mod layout;
 mod membership;
@@ -350,6 +351,7 @@ impl Tables {
         }
         self.is_deploy_due |= has_changed;
         self.update_copies(replica, |copy, _| {
+            copy.check_contention()?;
             let is_missed = has_passed_catalog && copy.has_unreported_partition();
             if is_missed { Err("the event trigger did not report a new partition".to_owned()) } else { Ok(()) }
         });

@@ -17,11 +17,13 @@ pub(super) type Write = Option<Vec<u8>>;
 
 #[derive(Default)]
 pub(super) struct TableWrites {
-    /// Only the keys whose row differs from the stored one. The transaction locks them, so no other commit changes that.
+    /// Omits the keys whose row equals the stored one, which the transaction has locked.
     pub rows: BTreeMap<Vec<u8>, Write>,
     /// One per write of a subtransaction that may still abort.
     undo_entries: Vec<UndoEntry>,
     pub byte_count: usize,
+    /// Whether another commit may change the stored row of a new key, so that every further write is kept.
+    pub is_contending: bool,
 }
 
 struct UndoEntry {
@@ -44,7 +46,8 @@ impl TableWrites {
     }
 
     pub fn write_row(&mut self, store: &RowStore, table: TableId, writer: TransactionId, key: Vec<u8>, write: Write) {
-        let is_stored = store.get_row(table, &key).map(|stored| stored.row).as_deref() == write.as_deref();
+        let is_stored =
+            !self.is_contending && store.get_row(table, &key).map(|stored| stored.row).as_deref() == write.as_deref();
         // An update of columns that no query reads ends here.
         if is_stored && !self.rows.contains_key(&key) {
             return;
