@@ -83,7 +83,14 @@ pub enum Event {
         url: String,
         claims: Claims,
     },
-    /// A `hello` lacks its `token`.
+    /// An attempt that began at `start_time` failed. Recorded only with `client_timeouts`.
+    ConnectFailed {
+        tab: usize,
+        url: String,
+        start_time: f64,
+        reason: String,
+    },
+    /// A `hello` or `refresh` lacks its `token`.
     MessageSent {
         tab: usize,
         message: Value,

@@ -2,7 +2,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use livejoin_history::check::{Fault, check_benchmark, check_history, get_recording_period, parse_faults};
+use livejoin_history::check::{
+    Fault, check_benchmark, check_history, check_history_strictly, get_recording_period, parse_faults,
+};
 use livejoin_history::event::read_history;
 use livejoin_history::record::{RecordOptions, record_history};
 
@@ -16,11 +18,15 @@ enum Command {
         history: PathBuf,
         /// A file with one line `START END`, in Unix seconds, per interval in which a fault was in force.
         /// `kind=cold-start` or `kind=silent-gateway` after the times selects that situation's time limit.
+        /// `nodes=ROLE@HOST,...` after that names the nodes that the fault hit, for --strict.
         #[arg(long)]
         faults: Option<PathBuf>,
         /// The report of a `livejoin bench` that ran beside the recorder. It is held to the same deadlines.
         #[arg(long)]
         benchmark_report: Option<PathBuf>,
+        /// Hold tabs whose nodes are healthy to 2 s and no disconnect during a fault, and limit the time to reconnect.
+        #[arg(long)]
+        strict: bool,
     },
 }
 
@@ -33,11 +39,15 @@ fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Res
 async fn main() -> Result<()> {
     match Command::parse() {
         Command::Record(options) => record_history(options).await,
-        Command::Check { history, faults, benchmark_report } => {
+        Command::Check { history, faults, benchmark_report, strict } => {
             let faults = faults.map(|path| parse_file(&path, parse_faults)).transpose()?.unwrap_or_default();
             let fault_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
             let entries = read_history(&history)?;
-            let mut report = check_history(&entries, &fault_intervals)?;
+            let mut report = if strict {
+                check_history_strictly(&entries, &faults)?
+            } else {
+                check_history(&entries, &fault_intervals)?
+            };
             if let Some(path) = benchmark_report {
                 let benchmark = parse_file(&path, |text| Ok(serde_json::from_str(text)?))?;
                 check_benchmark(&benchmark, get_recording_period(&entries)?, &faults, &mut report);

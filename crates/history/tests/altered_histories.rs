@@ -1,6 +1,6 @@
 //! Shows that the checker accepts a correct history, and names the right guarantee after each alteration of it.
 
-use livejoin_history::check::{Guarantee, check_history};
+use livejoin_history::check::{Guarantee, check_history, check_history_strictly, parse_faults};
 use livejoin_history::event::Entry;
 use serde_json::{Value, json};
 
@@ -49,6 +49,21 @@ impl History {
     }
 
     fn list_violations(self, fault_intervals: &[(f64, f64)]) -> Vec<Guarantee> {
+        check_history(&self.into_entries(), fault_intervals).unwrap().violations.into_keys().collect()
+    }
+
+    /// Returns the violations that only the strict check finds. The other check must find none.
+    #[track_caller]
+    fn list_strict_violations(self, faults_text: &str) -> Vec<Guarantee> {
+        let entries = self.into_entries();
+        let faults = parse_faults(faults_text).unwrap();
+        let intervals: Vec<_> = faults.iter().map(|fault| fault.get_interval()).collect();
+        let report = check_history(&entries, &intervals).unwrap();
+        assert!(report.violations.is_empty(), "{faults_text}: {report:#?}");
+        check_history_strictly(&entries, &faults).unwrap().violations.into_keys().collect()
+    }
+
+    fn into_entries(self) -> Vec<Entry> {
         let convert_entry = |(_, mut entry): (&str, Value)| {
             if let Some(text) = entry.pointer_mut("/event/message_received/text") {
                 *text = text.to_string().into();
@@ -57,7 +72,7 @@ impl History {
         };
         let mut entries: Vec<Entry> = self.0.into_iter().map(convert_entry).collect();
         entries.sort_by(|left, right| left.time.total_cmp(&right.time));
-        check_history(&entries, fault_intervals).unwrap().violations.into_keys().collect()
+        entries
     }
 }
 
@@ -70,7 +85,8 @@ fn build_transfer(balance: i64) -> Vec<Value> {
 /// One tab with a guarded and an ordered subscription sees a transfer, a resume, a rewind and a revocation.
 fn build_history() -> History {
     let mut history = History(Vec::new());
-    let connected = json!({"connected": {"tab": 0, "url": "", "claims": {"team_id": 0, "user_id": 0}}});
+    let connected =
+        json!({"connected": {"tab": 0, "url": "ws://a:7400/v1/live", "claims": {"team_id": 0, "user_id": 0}}});
     let balance_columns = json!([{"name": "id"}, {"name": "balance"}]);
     let receipt_columns = json!([{"name": "id"}]);
     let mut subscriptions = json!([{"id": 1, "query": "team_balances"}, {"id": 2, "query": "recent_receipts"}]);
@@ -107,9 +123,9 @@ fn build_history() -> History {
         json!({"version": [1, 2], "rows": [[2, -5], [1, 5]]}),
     );
 
-    history.add_event("", 20.0, json!({"disconnected": {"tab": 0, "reason": "churn"}}));
+    history.add_event("disconnect", 20.0, json!({"disconnected": {"tab": 0, "reason": "churn"}}));
     history.add_commit("offline commit", 21.0, 3, [1, 3], Vec::new());
-    history.add_event("", 25.0, connected);
+    history.add_event("reconnect", 25.0, connected);
     for subscription in subscriptions.as_array_mut().unwrap() {
         subscription["resume"] = json!({"handle": "", "version": [1, 2]});
     }
@@ -352,4 +368,75 @@ fn detect_unavailability() {
     check_alteration(Guarantee::Availability, |history| {
         history.add_event("", 50.0, json!({"disconnected": {"tab": 0, "reason": "end of stream"}}));
     });
+}
+
+#[test]
+fn hold_a_tab_with_healthy_nodes_to_the_delivery_limit_during_a_fault() {
+    for (faults_text, is_excused) in [
+        ("39 41 nodes=gateway@b", false),
+        ("39 41 nodes=log@a,primary@a,primary@b,engine@a", false),
+        ("37 38 nodes=engine@a\n39 41 nodes=engine@a", false),
+        ("20 21 nodes=engine@a\n39 41 nodes=engine@b", false),
+        // The first engine has recovered at 42.5 s.
+        ("32 32.5 nodes=engine@a\n39 41 nodes=engine@b", false),
+        ("37 38 nodes=engine@a\n39 41 nodes=engine@b", true),
+        ("39 41 nodes=log@a,log@b", true),
+        ("39 41 kind=silent-gateway nodes=gateway@A a comment", true),
+        ("39 41", true),
+    ] {
+        let mut history = build_history();
+        history.get_entry("last update")["time"] = json!(43.0);
+        let expected = if is_excused { vec![] } else { vec![Guarantee::DeliveryDeadline] };
+        assert_eq!(history.list_strict_violations(faults_text), expected, "{faults_text}");
+    }
+}
+
+#[test]
+fn judge_a_tab_by_the_gateway_of_its_current_connection() {
+    for (host, expected) in [("a", vec![Guarantee::DeliveryDeadline]), ("b", vec![])] {
+        let mut history = build_history();
+        history.get_entry("reconnect")["event"]["connected"]["url"] = json!("ws://b:7400/v1/live");
+        history.get_entry("last update")["time"] = json!(43.0);
+        assert_eq!(history.list_strict_violations(&format!("39 41 nodes=gateway@{host}")), expected);
+    }
+}
+
+#[test]
+fn detect_a_late_sync_on_healthy_nodes_during_a_fault() {
+    for (host, expected) in [("a", vec![]), ("b", vec![Guarantee::ReadYourWrites])] {
+        let mut history = build_history();
+        history.add_sent_message(35.0, json!({"type": "sync", "version": [2, 3]}));
+        assert_eq!(history.list_strict_violations(&format!("34 36 nodes=gateway@{host}")), expected);
+    }
+}
+
+#[test]
+fn detect_a_healthy_gateway_that_closes_or_refuses_a_connection_during_a_fault() {
+    for (host, expected) in [("a", vec![]), ("b", vec![Guarantee::Availability])] {
+        let faults_text = format!("19 21 nodes=gateway@{host}");
+        let mut history = build_history();
+        history.get_entry("disconnect")["event"]["disconnected"]["reason"] = json!("end of stream");
+        assert_eq!(history.list_strict_violations(&faults_text), expected);
+
+        let mut history = build_history();
+        let failure = json!({"tab": 0, "url": "ws://a:7410/v1/live", "start_time": 22.0, "reason": "status 503"});
+        history.add_event("", 22.0, json!({"connect_failed": failure}));
+        assert_eq!(history.list_strict_violations(&faults_text), expected);
+    }
+}
+
+#[test]
+fn detect_a_late_resume_after_a_lost_connection() {
+    for (end_time, expected) in [(15.1, vec![]), (14.9, vec![Guarantee::ResumeDeadline])] {
+        let mut history = build_history();
+        history.get_entry("disconnect")["event"]["disconnected"]["reason"] = json!("no answer to a probe");
+        assert_eq!(history.list_strict_violations(&format!("13 {end_time} nodes=gateway@a")), expected);
+    }
+}
+
+#[test]
+fn refuse_invalid_nodes_of_a_fault() {
+    for fields in ["nodes=", "nodes=log", "nodes=log@", "nodes=proxy@a", "nodes=log@a kind=cold-start"] {
+        assert!(parse_faults(&format!("1 2 {fields}")).is_err(), "{fields}");
+    }
 }

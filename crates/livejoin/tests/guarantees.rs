@@ -64,6 +64,7 @@ async fn keep_guarantees_during_process_faults() {
         primary_urls: serde_json::from_value(manifest["primary_urls"].clone()).unwrap(),
         gateway_urls: serde_json::from_value(manifest["gateway_urls"].clone()).unwrap(),
         removed_gateways: None,
+        client_timeouts: false,
         admin_token: SECRET.to_owned(),
         jwt_secret: SECRET.to_owned(),
         duration: Duration::from_secs(20),

@@ -25,6 +25,11 @@ impl Deadlines {
         })
     }
 
+    /// Returns whether a fault or its recovery is in force at any time from `start_time` to `end_time`.
+    pub fn overlaps_fault(&self, start_time: f64, end_time: f64) -> bool {
+        self.fault_intervals.iter().any(|&(start, end)| start <= end_time && start_time < end + RECOVERY_LIMIT)
+    }
+
     /// Returns the time from the end of the newest fault that began before `end_time`, or from `start_time` if that is
     /// later, to `end_time`. It is negative while that fault is in force.
     pub fn get_time_since_healing(&self, start_time: f64, end_time: f64) -> f64 {

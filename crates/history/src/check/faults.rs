@@ -17,12 +17,29 @@ enum FaultKind {
     SilentGateway,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Log,
+    Primary,
+    Engine,
+    Gateway,
+}
+
+/// All nodes of `role` on the machine `host`.
+#[derive(Clone, Debug)]
+struct Target {
+    role: Role,
+    host: String,
+}
+
 /// A fault that was in force between two Unix times.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Fault {
     start: f64,
     end: f64,
     kind: FaultKind,
+    /// `None` stands for every node.
+    targets: Option<Vec<Target>>,
 }
 
 impl Fault {
@@ -41,24 +58,73 @@ impl Fault {
             FaultKind::Ordinary | FaultKind::ColdStart => self.get_interval(),
         }
     }
+
+    fn list_hosts(&self, role: Role) -> impl Iterator<Item = &str> {
+        self.targets.iter().flatten().filter(move |target| target.role == role).map(|target| target.host.as_str())
+    }
+
+    /// Returns whether the two faults together hit two log machines or two engine machines, which may leave no quorum
+    /// or no replica of a partition.
+    fn exceeds_redundancy(&self, other: &Fault) -> bool {
+        [Role::Log, Role::Engine]
+            .into_iter()
+            .any(|role| self.list_hosts(role).any(|host| other.list_hosts(role).any(|other_host| other_host != host)))
+    }
 }
 
-/// Parses one fault `START END [kind=KIND]` per line. Further words on a line are a comment.
+/// Returns the intervals of `faults` in which a tab of a gateway on `gateway_host` may lack healthy nodes.
+///
+/// A node is unhealthy until `RECOVERY_LIMIT` after its fault, so consecutive faults can exceed the redundancy too.
+pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Vec<(f64, f64)> {
+    let mut intervals = Vec::new();
+    for (index, fault) in faults.iter().enumerate() {
+        let (start, end) = fault.get_interval();
+        let hits_gateway = fault.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host));
+        if fault.targets.is_none() || hits_gateway {
+            intervals.push((start, end));
+        }
+        for other in faults[index..].iter().filter(|other| fault.exceeds_redundancy(other)) {
+            let (other_start, other_end) = other.get_interval();
+            let later_start = start.max(other_start);
+            let earlier_end = end.min(other_end);
+            if later_start < earlier_end + RECOVERY_LIMIT {
+                intervals.push((later_start, earlier_end));
+            }
+        }
+    }
+    intervals
+}
+
+/// Parses one fault `START END [kind=KIND] [nodes=ROLE@HOST,...]` per line. Further words on a line are a comment.
 pub fn parse_faults(text: &str) -> Result<Vec<Fault>> {
     text.lines().filter(|line| !line.trim().is_empty()).map(parse_fault).collect()
 }
 
 fn parse_fault(line: &str) -> Result<Fault> {
-    let mut words = line.split_whitespace();
+    let mut words = line.split_whitespace().peekable();
     let mut parse_time = || words.next()?.parse().ok().filter(|time: &f64| time.is_finite());
     let (start, end) =
         parse_time().zip(parse_time()).with_context(|| format!("expected two Unix times, found {line:?}"))?;
     ensure!(start <= end, "END precedes START in {line:?}");
-    let kind = match words.next().and_then(|word| word.strip_prefix("kind=")) {
+    let mut parse_field = |prefix| words.next_if(|word| word.starts_with(prefix))?.strip_prefix(prefix);
+    let kind = match parse_field("kind=") {
         None => FaultKind::Ordinary,
         Some("cold-start") => FaultKind::ColdStart,
         Some("silent-gateway") => FaultKind::SilentGateway,
         Some(kind) => bail!("kind is {kind:?}; expected cold-start or silent-gateway"),
     };
-    Ok(Fault { start, end, kind })
+    let targets = parse_field("nodes=").map(|list| list.split(',').map(parse_target).collect()).transpose()?;
+    ensure!(targets.is_none() || parse_field("kind=").is_none(), "kind= must precede nodes= in {line:?}");
+    Ok(Fault { start, end, kind, targets })
+}
+
+fn parse_target(text: &str) -> Result<Target> {
+    let (role, host) = match text.split_once('@').filter(|(_, host)| !host.is_empty()) {
+        Some(("log", host)) => (Role::Log, host),
+        Some(("primary", host)) => (Role::Primary, host),
+        Some(("engine", host)) => (Role::Engine, host),
+        Some(("gateway", host)) => (Role::Gateway, host),
+        _ => bail!("a node is {text:?}; expected ROLE@HOST with the role log, primary, engine or gateway"),
+    };
+    Ok(Target { role, host: host.to_owned() })
 }

@@ -9,17 +9,21 @@ mod deadlines;
 mod faults;
 mod oracle;
 mod queries;
+mod reconnects;
 mod report;
 mod rows;
 mod tabs;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use reqwest::Url;
 
 pub use self::benchmark::{BenchmarkReport, check_benchmark};
 use self::commits::CommitLog;
 use self::deadlines::Deadlines;
+use self::faults::list_gateway_intervals;
 pub use self::faults::{Fault, parse_faults};
 use self::oracle::Oracle;
 pub use self::report::{Guarantee, Report};
@@ -29,7 +33,23 @@ use crate::event::{Entry, Event, FORMAT_VERSION};
 struct Reference {
     log: CommitLog,
     oracle: Oracle,
+    /// Every fault extends these.
     deadlines: Deadlines,
+    /// In the strict check, the deadlines of the tabs of each gateway URL.
+    gateway_deadlines: BTreeMap<String, Deadlines>,
+}
+
+impl Reference {
+    fn build(entries: &[Entry], fault_intervals: &[(f64, f64)], report: &mut Report) -> Result<Self> {
+        let deadlines = Deadlines::new(get_recording_period(entries)?.start, fault_intervals);
+        let log = CommitLog::build(entries, &deadlines, report);
+        let oracle = Oracle::build(entries, &log, report)?;
+        Ok(Self { log, oracle, deadlines, gateway_deadlines: BTreeMap::new() })
+    }
+
+    fn get_gateway_deadlines(&self, url: &str) -> &Deadlines {
+        self.gateway_deadlines.get(url).unwrap_or(&self.deadlines)
+    }
 }
 
 /// Returns the Unix times at which the recorder started and finished.
@@ -47,11 +67,30 @@ pub fn get_recording_period(entries: &[Entry]) -> Result<Range<f64>> {
 /// Checks `entries`. `fault_intervals` are pairs of Unix times; they extend deadlines, and excuse no wrong result.
 pub fn check_history(entries: &[Entry], fault_intervals: &[(f64, f64)]) -> Result<Report> {
     let mut report = Report::default();
-    let deadlines = Deadlines::new(get_recording_period(entries)?.start, fault_intervals);
-    let log = CommitLog::build(entries, &deadlines, &mut report);
-    let oracle = Oracle::build(entries, &log, &mut report)?;
-    let reference = Reference { log, oracle, deadlines };
+    let reference = Reference::build(entries, fault_intervals, &mut report)?;
     tabs::check_tabs(entries, &reference, &mut report);
+    queries::check_queries(entries, &reference, &mut report);
+    Ok(report)
+}
+
+/// As `check_history`, but a fault extends only the deadlines of tabs that it leaves without healthy nodes, and the
+/// time that a tab takes to reconnect counts too.
+pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Report> {
+    let mut report = Report::default();
+    let fault_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
+    let mut reference = Reference::build(entries, &fault_intervals, &mut report)?;
+    let start_unix_time = get_recording_period(entries)?.start;
+    for entry in entries {
+        if let Event::Connected { url, .. } | Event::ConnectFailed { url, .. } = &entry.event
+            && !reference.gateway_deadlines.contains_key(url)
+        {
+            let parsed_url = Url::parse(url).with_context(|| format!("the gateway URL {url:?} is invalid"))?;
+            let intervals = list_gateway_intervals(faults, parsed_url.host_str().unwrap_or_default());
+            reference.gateway_deadlines.insert(url.clone(), Deadlines::new(start_unix_time, &intervals));
+        }
+    }
+    tabs::check_tabs(entries, &reference, &mut report);
+    reconnects::check_reconnects(entries, &reference, &mut report);
     queries::check_queries(entries, &reference, &mut report);
     Ok(report)
 }

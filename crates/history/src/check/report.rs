@@ -18,6 +18,8 @@ pub enum Guarantee {
     /// Commits have distinct versions, in an order that respects real time.
     CommitOrder,
     DeliveryDeadline,
+    /// A tab that lost its connection resumes within the time limit of the fault. Only the strict check has it.
+    ResumeDeadline,
     RequiredReset,
     ForbiddenReset,
     Guard,

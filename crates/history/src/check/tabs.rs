@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::deadlines::{DELIVERY_LIMIT, RECOVERY_LIMIT};
+use super::deadlines::{DELIVERY_LIMIT, Deadlines, RECOVERY_LIMIT};
 use super::oracle::View;
 use super::rows::{Difference, Rows};
 use super::{Guarantee, Reference, Report};
@@ -133,8 +133,7 @@ impl Subscription<'_> {
     }
 
     /// Checks that nothing was overdue when the subscription, in its present state, received a message or ended at `time`.
-    fn check_deadlines(&self, time: f64, reference: &Reference, report: &mut Report) -> Outcome {
-        let deadlines = &reference.deadlines;
+    fn check_deadlines(&self, time: f64, deadlines: &Deadlines, reference: &Reference, report: &mut Report) -> Outcome {
         let Some(version) = self.version.filter(|_| self.is_active) else {
             report
                 .record_duration("first_result_since_healing", deadlines.get_time_since_healing(self.start_time, time));
@@ -169,6 +168,9 @@ impl Subscription<'_> {
         if deadline == start_time + DELIVERY_LIMIT {
             report.increment_count("healthy_deliveries");
             report.record_duration("healthy_delivery", time - start_time);
+            if reference.deadlines.get_deadline(start_time, DELIVERY_LIMIT) > deadline {
+                report.increment_count("healthy_deliveries_during_faults");
+            }
         } else {
             report.record_duration("delivery_during_faults", time - start_time);
             report.record_duration("delivery_since_healing", deadlines.get_time_since_healing(start_time, time));
@@ -186,6 +188,8 @@ impl Subscription<'_> {
 struct Tab<'a> {
     index: usize,
     reference: &'a Reference,
+    /// Those of the newest connection's gateway.
+    deadlines: &'a Deadlines,
     claims: Claims,
     is_connected: bool,
     /// `reset_differences` of this connection's `hello`.
@@ -219,8 +223,9 @@ impl Tab<'_> {
 
     fn end_subscription(&mut self, id: u64, time: f64, report: &mut Report) {
         let reference = self.reference;
+        let deadlines = self.deadlines;
         self.check_subscriptions(time, report, |other_id, subscription, report| {
-            if other_id == id { subscription.check_deadlines(time, reference, report) } else { Ok(()) }
+            if other_id == id { subscription.check_deadlines(time, deadlines, reference, report) } else { Ok(()) }
         });
         self.subscriptions.remove(&id);
     }
@@ -228,7 +233,7 @@ impl Tab<'_> {
     /// Removes the syncs that `is_answered` selects, and checks their deadlines.
     fn end_syncs(&mut self, time: f64, report: &mut Report, is_answered: impl Fn(Version) -> bool) {
         for (version, sent_time) in self.pending_syncs.extract_if(.., |(version, _)| is_answered(*version)) {
-            if time > self.reference.deadlines.get_deadline(sent_time, DELIVERY_LIMIT) {
+            if time > self.deadlines.get_deadline(sent_time, DELIVERY_LIMIT) {
                 let description =
                     format!("tab {}: no answer to the sync to {version:?} at {sent_time:.3} s", self.index);
                 report.add_violation(Guarantee::ReadYourWrites, time, description);
@@ -238,8 +243,9 @@ impl Tab<'_> {
 
     fn handle_disconnect(&mut self, time: f64, report: &mut Report) {
         let reference = self.reference;
+        let deadlines = self.deadlines;
         self.check_subscriptions(time, report, |_, subscription, report| {
-            subscription.check_deadlines(time, reference, report).map(|()| subscription.is_active = false)
+            subscription.check_deadlines(time, deadlines, reference, report).map(|()| subscription.is_active = false)
         });
         self.end_syncs(time, report, |_| true);
         (self.is_connected, self.accepts_reset_differences, self.version) = (false, false, None);
@@ -338,6 +344,7 @@ impl Tab<'_> {
             }
         }
         let reference = self.reference;
+        let deadlines = self.deadlines;
         self.check_subscriptions(time, report, |id, subscription, report| {
             let difference = results.iter().find(|difference| difference.id == id);
             if difference.is_some() && subscription.is_active == is_subscribed {
@@ -346,7 +353,7 @@ impl Tab<'_> {
             if difference.is_none() && (is_subscribed || !subscription.is_active) {
                 return Ok(());
             }
-            subscription.check_deadlines(time, reference, report)?;
+            subscription.check_deadlines(time, deadlines, reference, report)?;
             subscription.advance(version, difference, reference, report)?;
             if is_subscribed {
                 (subscription.is_active, subscription.start_time) = (true, time);
@@ -361,12 +368,14 @@ pub fn check_tabs(entries: &[Entry], reference: &Reference, report: &mut Report)
     let mut tabs: BTreeMap<usize, Tab> = BTreeMap::new();
     for &Entry { time, ref event } in entries {
         match *event {
-            Event::Connected { tab: index, claims, .. } => {
+            Event::Connected { tab: index, claims, ref url } => {
+                let deadlines = reference.get_gateway_deadlines(url);
                 report.increment_count("connections");
                 let (subscriptions, pending_syncs) = Default::default();
                 let tab = Tab {
                     index,
                     reference,
+                    deadlines,
                     claims,
                     is_connected: true,
                     accepts_reset_differences: false,
@@ -374,7 +383,9 @@ pub fn check_tabs(entries: &[Entry], reference: &Reference, report: &mut Report)
                     subscriptions,
                     pending_syncs,
                 };
-                tabs.entry(index).or_insert(tab).is_connected = true;
+                let tab = tabs.entry(index).or_insert(tab);
+                tab.is_connected = true;
+                tab.deadlines = deadlines;
             }
             Event::MessageSent { tab, ref message } => {
                 tabs.entry(tab).and_modify(|tab| tab.handle_sent_message(time, message, report));
@@ -386,7 +397,8 @@ pub fn check_tabs(entries: &[Entry], reference: &Reference, report: &mut Report)
                 }
             }
             Event::Disconnected { tab, ref reason } => {
-                if reason != "churn" && reference.deadlines.get_deadline(time, 0.0) == time {
+                let deadlines = tabs.get(&tab).map_or(&reference.deadlines, |tab| tab.deadlines);
+                if reason != "churn" && deadlines.get_deadline(time, 0.0) == time {
                     report.add_violation(
                         Guarantee::Availability,
                         time,

@@ -1,5 +1,6 @@
 //! The recorder. It judges nothing: it drives clients and logs their traffic with times from one monotonic clock.
 
+mod client_timeouts;
 mod primary;
 mod tab;
 mod workload;
@@ -42,6 +43,9 @@ pub struct RecordOptions {
     /// A file with the URLs of gateways that are gone for good, one per line. It may appear and grow during the run.
     #[arg(long)]
     pub removed_gateways: Option<PathBuf>,
+    /// Give the tabs the timeouts and the backoff of the TypeScript client. They then ignore --removed-gateways.
+    #[arg(long)]
+    pub client_timeouts: bool,
     #[arg(long, env = "LIVEJOIN_ADMIN_TOKEN", hide_env_values = true)]
     pub admin_token: String,
     #[arg(long, env = "LIVEJOIN_JWT_SECRET", hide_env_values = true)]

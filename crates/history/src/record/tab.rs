@@ -14,6 +14,7 @@ use tokio::time::{interval, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
 
+use super::client_timeouts::{Backoff, HEARTBEAT_INTERVAL, Liveness};
 use super::{REQUEST_TIMEOUT, RETRY_INTERVAL, Recorder, draw_duration, workload};
 use crate::event::{Claims, Event};
 
@@ -23,6 +24,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// No tab disconnects or changes subscriptions this close to the end, so that all end up connected.
 const CHURN_END_MARGIN: Duration = Duration::from_secs(1);
+/// The same with `client_timeouts`, where each dead gateway can delay a connection by 5 s.
+const BACKOFF_CHURN_END_MARGIN: Duration = Duration::from_secs(20);
+const RECONNECT_DELAY: Duration = RETRY_INTERVAL.saturating_mul(2);
 
 type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
@@ -46,38 +50,93 @@ pub(super) async fn run_tab(recorder: &Recorder, index: usize) {
     let mut rng = recorder.create_rng(1 << 20 | index);
     let claims = workload::choose_claims(&mut rng);
     let mut tab = Tab { recorder, index, rng, claims, subscriptions: BTreeMap::new(), next_id: 0 };
-    loop {
-        let url = format!("{}/v1/live", recorder.choose_gateway_url(&mut tab.rng).replacen("http", "ws", 1));
-        let mut offline_time = 2 * RETRY_INTERVAL;
-        if let Ok(Ok((socket, _))) = timeout(REQUEST_TIMEOUT / 3, connect_async_with_config(&url, None, true)).await {
-            recorder.log_event(Event::Connected { tab: index, url, claims });
-            let result = tab.run_connection(socket).await;
-            if result.is_ok() && tab.rng.random_bool(0.3) {
-                let mean = Duration::from_secs(if tab.rng.random_bool(0.2) { 15 } else { 1 });
-                offline_time = draw_duration(&mut tab.rng, mean).min(tab.get_remaining_churn_time());
-            }
-            let reason = result.map_or_else(|error| format!("{error:#}"), |()| "churn".to_owned());
-            recorder.log_event(Event::Disconnected { tab: index, reason });
-        }
-        sleep(offline_time).await;
-    }
+    if recorder.options.client_timeouts { tab.run_with_backoff().await } else { tab.run_with_short_timeouts().await }
+}
+
+fn build_socket_url(gateway_url: &str) -> String {
+    format!("{}/v1/live", gateway_url.replacen("http", "ws", 1))
+}
+
+async fn open_socket(url: &str, handshake_timeout: Duration) -> Result<Socket> {
+    Ok(timeout(handshake_timeout, connect_async_with_config(url, None, true)).await??.0)
 }
 
 impl Tab<'_> {
-    fn get_remaining_churn_time(&self) -> Duration {
-        self.recorder.options.duration.saturating_sub(self.recorder.start.elapsed() + CHURN_END_MARGIN)
+    async fn run_with_short_timeouts(&mut self) {
+        loop {
+            let url = build_socket_url(self.recorder.choose_gateway_url(&mut self.rng));
+            let offline_time = match open_socket(&url, REQUEST_TIMEOUT / 3).await {
+                Ok(socket) => self.record_connection(url, socket, None).await,
+                Err(_) => None,
+            };
+            sleep(offline_time.unwrap_or(RECONNECT_DELAY)).await;
+        }
     }
 
-    /// Returns `Ok` if the tab chose to disconnect.
-    async fn run_connection(&mut self, mut socket: Socket) -> Result<()> {
+    async fn run_with_backoff(&mut self) {
+        let recorder = self.recorder;
+        let mut backoff = Backoff::new(&recorder.options.gateway_urls, &mut self.rng);
+        loop {
+            let url = build_socket_url(backoff.get_url());
+            let start_time = recorder.get_time();
+            let delay = match open_socket(&url, backoff.get_handshake_timeout()).await {
+                Ok(socket) => {
+                    let mut liveness = backoff.create_liveness(Instant::now());
+                    match self.record_connection(url, socket, Some(&mut liveness)).await {
+                        Some(offline_time) => {
+                            backoff = Backoff::new(&recorder.options.gateway_urls, &mut self.rng);
+                            offline_time
+                        }
+                        None => backoff.handle_failure(liveness.is_stable(Instant::now()), &mut self.rng),
+                    }
+                }
+                Err(error) => {
+                    let reason = format!("{error:#}");
+                    recorder.log_event(Event::ConnectFailed { tab: self.index, url, start_time, reason });
+                    backoff.handle_failure(false, &mut self.rng)
+                }
+            };
+            sleep(delay).await;
+        }
+    }
+
+    /// Returns the time to stay offline if the tab chose to disconnect, and `None` if the connection failed.
+    async fn record_connection(
+        &mut self,
+        url: String,
+        socket: Socket,
+        liveness: Option<&mut Liveness>,
+    ) -> Option<Duration> {
+        self.recorder.log_event(Event::Connected { tab: self.index, url, claims: self.claims });
+        let result = self.run_connection(socket, liveness).await;
+        let reason = result.as_ref().map_or_else(|error| format!("{error:#}"), |()| "churn".to_owned());
+        self.recorder.log_event(Event::Disconnected { tab: self.index, reason });
+        result.ok()?;
+        if !self.rng.random_bool(0.3) {
+            return Some(RECONNECT_DELAY);
+        }
+        let mean = Duration::from_secs(if self.rng.random_bool(0.2) { 15 } else { 1 });
+        Some(draw_duration(&mut self.rng, mean).min(self.get_remaining_churn_time()))
+    }
+
+    fn get_remaining_churn_time(&self) -> Duration {
+        let options = &self.recorder.options;
+        let margin = if options.client_timeouts { BACKOFF_CHURN_END_MARGIN } else { CHURN_END_MARGIN };
+        options.duration.saturating_sub(self.recorder.start.elapsed() + margin)
+    }
+
+    /// Returns `Ok` if the tab chose to disconnect. Without `liveness`, pings and `SILENCE_TIMEOUT` detect a dead peer.
+    async fn run_connection(&mut self, mut socket: Socket, mut liveness: Option<&mut Liveness>) -> Result<()> {
         // Half of the passive tabs (even index) and half of the active tabs (odd index) request resets as differences.
         let mut hello = json!({"type": "hello"});
         if self.index % 4 >= 2 {
             hello["reset_differences"] = json!(true);
         }
-        self.recorder.log_event(Event::MessageSent { tab: self.index, message: hello.clone() });
-        hello["token"] = json!(self.recorder.sign_token(self.claims));
-        socket.send(Message::text(hello.to_string())).await?;
+        self.send_with_token(&mut socket, hello).await?;
+        if liveness.is_some() {
+            let request = json!({"type": "heartbeat", "interval_ms": HEARTBEAT_INTERVAL.as_millis()});
+            self.send_message(&mut socket, request).await?;
+        }
         self.subscriptions.values_mut().for_each(|subscription| subscription.is_active = false);
         let mut entries: Vec<Value> = self.subscriptions.values().map(|entry| entry.entry.clone()).collect();
         entries.extend(self.add_subscriptions());
@@ -91,14 +150,26 @@ impl Tab<'_> {
                 frame = socket.next() => {
                     last_frame_time = Instant::now();
                     match frame.context("end of stream")?? {
-                        Message::Text(text) => self.handle_message(&text),
+                        Message::Text(text) => {
+                            if let Some(liveness) = &mut liveness {
+                                liveness.handle_message(last_frame_time);
+                            }
+                            self.handle_message(&text);
+                        }
                         Message::Close(frame) => bail!("close frame {frame:?}"),
                         _ => {}
                     }
                 }
                 _ = ticks.tick() => {
-                    ensure!(last_frame_time.elapsed() < SILENCE_TIMEOUT, "no frame for {SILENCE_TIMEOUT:?}");
-                    socket.send(Message::Ping(Default::default())).await?;
+                    if let Some(liveness) = &mut liveness {
+                        ensure!(!liveness.is_expired(Instant::now()), "no answer to a probe");
+                        if liveness.start_probe(Instant::now()) {
+                            self.send_with_token(&mut socket, json!({"type": "refresh"})).await?;
+                        }
+                    } else {
+                        ensure!(last_frame_time.elapsed() < SILENCE_TIMEOUT, "no frame for {SILENCE_TIMEOUT:?}");
+                        socket.send(Message::Ping(Default::default())).await?;
+                    }
                     // Every other tab is passive, because a request could cause a delivery that was not going to come.
                     if self.index % 2 == 1 && !self.get_remaining_churn_time().is_zero() {
                         if self.rng.random_bool(0.1) {
@@ -146,6 +217,13 @@ impl Tab<'_> {
         let text = message.to_string();
         self.recorder.log_event(Event::MessageSent { tab: self.index, message });
         Ok(socket.send(Message::text(text)).await?)
+    }
+
+    /// Sends `message` with a `token`, which the history omits.
+    async fn send_with_token(&self, socket: &mut Socket, mut message: Value) -> Result<()> {
+        self.recorder.log_event(Event::MessageSent { tab: self.index, message: message.clone() });
+        message["token"] = json!(self.recorder.sign_token(self.claims));
+        Ok(socket.send(Message::text(message.to_string())).await?)
     }
 
     /// Logs `text`, and updates the resume tokens.
