@@ -1,23 +1,48 @@
 # A16: an unannounced restore of several disks reuses versions
 
-**Open.** It was a documented limit, and an independent model showed it.
+**Fixed, except after a rewind in both histories.** It was a documented limit, and an independent model showed it.
 
-**Symptom.** All nodes stop, and two or all log directories go back to older copies. Commits are lost without a sign, their versions are
-acknowledged again, and `sync` confirms them.
+**Symptom.** All nodes stop, and two or all log directories go back to older copies. Commits were lost without a sign, their versions were
+acknowledged again, and `sync` confirmed them.
 
 **Cause.** The nodes start from exactly the bytes of an ordinary restart at the time of the copy, and that must not fork. So no fix can
-detect the restore. It can only make new versions differ from the lost ones, with a clock or with randomness.
+detect the restore or recover the commits. It can only make new versions differ from the lost ones.
 
-**Attempt: a gap in positions.** A prototype made a restarted primary continue at the wall clock's microsecond. No version was then
-acknowledged twice, but both reproductions still failed: the lost version is below the new head, so `sync` and `minimum_version` confirm
-it. To answer `rewound`, every gap would have to be a record, and reach gateways and backups as forks do. That part was not built, and
-nothing shows it to be impossible. These costs and limits would remain:
+**Fix.**
 
-- Every full restart would move positions to about 10^15. A failover's `lag`, and any rewind that a user computes by subtraction, would
-  then stop at the restart.
-- A rewind reuses positions by contract. If the lost history had one, the restored log's next rewind takes the same timeline.
+1. A voter that recovers together with another one, or has no peers, raises `VoterRegistry::restart_number`. Both other voters
+   store it before that voter joins, so every leader that counts the voter knows it.
+2. The leader ends any writer epoch with a lower restart number, which is the epoch's high bits. That also fences a primary which
+   was paused while the lost records replaced it.
+3. A primary whose epoch has another restart number than the application deploys the same application at the Unix time in microseconds,
+   with the skipped range. It does so before its next position, or once a reader awaits a later version. An idle log keeps its version.
+4. Gateways answer `rewound` in a gap, engines resume from the version before it, and `lag` does not count it. The TypeScript client
+   confirmed a passed version without asking, so gateways send it the gaps.
 
-**What changed.** An operator can announce the restore: a voter that starts with [`--accept-data-loss`](L9-two-empty-voters.md) makes the
-log fork. With that option on the restored servers, the reproduction with three restored disks holds, and its client gets a `rewind` reset.
+**Why it is safe.** Raft's rules, terms and entries are unchanged. The registry only grows, and ending an epoch is what any failover does.
+The gap is an ordinary deploy record, and positions were always allowed to be sparse. Gateways adopt a deploy before any result at or above it.
+A gap has no version of its own history, so no surviving commit gets `rewound`, whatever the clock.
 
-**Test.** `reuse_no_version_after_an_unannounced_restore` is the expected failure.
+**Failed and rejected attempts.** A first prototype only skipped the positions, so the lost version was below the head and was confirmed.
+A gap at every epoch would need no change in the log, but every failover would then move the positions. A gap at activation
+would change `/v1/status` without a commit. The engines' directories are no evidence, since they may be restored or absent too.
+
+**What remains.**
+
+- If the lost records had a rewind to `[2, 30]`, and the restored log is then rewound to a position from before the restore, both issue `[2, 31]`.
+  The primary's API prescribes those numbers after an ordinary restart, which has the same bytes, so no fix within the contract exists.
+  For the same reason, a wait for the lost timeline is not answered before the next fork. `--accept-data-loss` avoids both.
+- By reading the code: a copy of running servers may hold an uncommitted record that the lost history replaced. The restored log
+  can commit it below the gap.
+- The TypeScript client of `76a3214` confirms a version that its connection has passed, without a request.
+
+**Tests.** `restored_disks` in the simulation's and the operations tests; `a version in a gap is rejected, ...` in the client's. The random
+schedules have the fault `RestoreBackupWhileStopped` and [a stricter check](F3-two-records-with-one-version.md).
+`reuse_no_version_of_a_lost_rewind` is the expected failure.
+
+Two tests expected the exact timeline of a fork that a reader requests, which is now the restart number, since the lost records may have
+timelines that the reader never saw. Two tests of damaged journals assumed that no checkpoint had just replaced the file, and now ensure it.
+
+**Cost.** After a restart of the log, positions and epochs have 16 digits, and the first commit waits for one more record. A running writer
+loses its epoch, so its requests in flight get 503, and a running `livejoin restore` or PostgreSQL snapshot must start again. One field each in the registry
+and in `Status`, two in the application, and one client message.

@@ -10,8 +10,9 @@
 is behind makes nothing worse. A voter joins Raft one second after it has read the clock, so that no later restore reads the same
 second. Safety in Raft depends neither on the number nor on the delay.
 
-**Remaining limit.** If the restored timeline is within 1,000 of the clock or above it, the minimum decides, and a second restore of that copy
-repeats it. With a correct clock, that takes a copy from after a restore, and two more restores within about half an hour of that one.
+**Second fix.** If the restored timeline is within 1,000 of the clock or above it, the minimum decides, and a second restore of that copy
+repeats the timeline. Its commits now follow a [gap in positions](A16-restored-disks.md), which contains those of the first restore.
+The test is `restored_disks::reuse_no_version_when_two_accepted_losses_start_one_timeline`.
 
 **Rejected.** Adding 1,000 to the clock: `livejoin restore` would then choose a timeline that is too low.
 

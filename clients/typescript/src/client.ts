@@ -235,6 +235,8 @@ export class LiveClient {
       this.#store.setConnectionStaleness(undefined);
     } else if (message.type === "suspended") {
       this.#store.suspendSubscription(message.id, { cause: message.cause, message: message.message });
+    } else if (message.type === "gaps") {
+      this.#waiters.handleGaps(message.gaps);
     } else if (message.type === "rewound") {
       this.#waiters.handleRewound(message.version);
     } else if (message.type === "error" && message.id !== undefined) {

@@ -42,6 +42,7 @@ export type ServerMessage =
   | ResultsMessage
   | ({ type: "description"; log_tag: number } & GatewayLimits)
   | { type: "rewound"; version: Version }
+  | { type: "gaps"; gaps: PositionGap[] }
   | ({ type: "stale" } & Staleness)
   | { type: "current" }
   | ({ type: "suspended"; id: number } & Staleness)
@@ -54,6 +55,13 @@ export interface SubscribeEntry {
   query: string;
   params: object;
   resume?: { handle: string; version: Version };
+}
+
+/** The versions of `timeline` from `start_position` (inclusive) to `end_position` (exclusive). */
+export interface PositionGap {
+  timeline: number;
+  start_position: number;
+  end_position: number;
 }
 
 export type ClientMessage =

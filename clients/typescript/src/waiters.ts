@@ -7,11 +7,13 @@
  * is certainly discarded: one far beyond the end of the old timeline. If its `rewound` arrives first, the commit is in
  * the history of the timeline that the connection had when the probe was sent.
  *
+ * A version in a gap is from a history that the log has lost. The gateway announces each gap before any version above it.
+ *
  * Any number of waiters share one `sync` and one probe at a time.
  */
 
 import { LiveError } from "./error.js";
-import { type ClientMessage, compareVersions } from "./protocol.js";
+import { type ClientMessage, type PositionGap, compareVersions } from "./protocol.js";
 import type { Version } from "./types.js";
 
 interface Waiter {
@@ -31,12 +33,15 @@ export class VersionWaiters {
   /** The version of the last `sync` that asked for an update, until it is answered. */
   #requestedVersion: Version | undefined;
   #probe: Probe | undefined;
+  /** The gaps that the current connection has announced. */
+  #gaps: readonly PositionGap[] = [];
   /** Each barrier is unique, so that its answer cannot be taken for that of a later one. */
   #nextBarrierPosition = Number.MAX_SAFE_INTEGER;
 
   addWaiter(version: Version, signal: AbortSignal | undefined): Promise<void> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
+      if (this.#isInGap(version)) throw createRewoundError(version);
       const handleAbort = () => waiter.settle(signal?.reason as Error);
       const waiter: Waiter = {
         version,
@@ -78,15 +83,23 @@ export class VersionWaiters {
     return versions.map((version) => ({ type: "sync", version }));
   }
 
+  handleGaps(gaps: readonly PositionGap[]): void {
+    this.#gaps = gaps;
+    if (this.#probe && this.#isInGap(this.#probe.version)) this.#probe = undefined;
+    if (this.#requestedVersion && this.#isInGap(this.#requestedVersion)) this.#requestedVersion = undefined;
+    for (const { version, settle } of this.#waiters) if (this.#isInGap(version)) settle(createRewoundError(version));
+  }
+
   /** A rewind keeps a prefix of each timeline, so one answer decides the versions on one side of it. */
   handleRewound(rewoundVersion: Version): void {
+    if (this.#isInGap(rewoundVersion)) return;
     const isDiscarded = (version: Version) => precedesOnTimeline(rewoundVersion, version);
     const probe = this.#probe;
     const keptVersion = probe && compareVersions(probe.barrier, rewoundVersion) === 0 ? probe.version : undefined;
     if (probe && (keptVersion || isDiscarded(probe.version))) this.#probe = undefined;
     if (this.#requestedVersion && isDiscarded(this.#requestedVersion)) this.#requestedVersion = undefined;
     for (const { version, settle } of this.#waiters) {
-      if (isDiscarded(version)) settle(new LiveError("rewound", `a rewind discarded version [${version.join(", ")}]`));
+      if (isDiscarded(version)) settle(createRewoundError(version));
       else if (keptVersion && precedesOnTimeline(version, keptVersion)) settle();
     }
   }
@@ -94,11 +107,18 @@ export class VersionWaiters {
   /** Makes `advanceWaiters` start over, for a new connection. */
   forgetRequests(): void {
     this.#connectionVersion = this.#requestedVersion = this.#probe = undefined;
+    this.#gaps = [];
   }
 
   rejectWaiters(error: LiveError): void {
     this.forgetRequests();
     for (const waiter of this.#waiters) waiter.settle(error);
+  }
+
+  #isInGap([timeline, position]: Version): boolean {
+    return this.#gaps.some(
+      (gap) => gap.timeline === timeline && gap.start_position <= position && position < gap.end_position,
+    );
   }
 
   /** Asks for the lowest of `versions`. The update goes as far as the gateway can, so it usually covers the others. */
@@ -116,6 +136,10 @@ export class VersionWaiters {
     this.#probe = { version, barrier: [version[0], this.#nextBarrierPosition--] };
     return [version, this.#probe.barrier];
   }
+}
+
+function createRewoundError(version: Version): LiveError {
+  return new LiveError("rewound", `a rewind discarded version [${version.join(", ")}]`);
 }
 
 function hasReached(currentVersion: Version | undefined, version: Version): boolean {

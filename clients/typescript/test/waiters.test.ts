@@ -83,3 +83,15 @@ test("a binary search separates 1,500 kept and discarded commits", async () => {
   expect(await answerSyncs(socket, 400)).toBeLessThanOrEqual(22);
   expect(await Promise.all(outcomes)).toEqual(outcomes.map((_, position) => (position > 400 ? "rewound" : "resolved")));
 });
+
+test("a version in a gap is rejected, and the versions around the gap are confirmed", async () => {
+  const { client, socket } = await createLiveClient();
+  const outcomes = [waitForOutcome(client, [1, 11]), waitForOutcome(client, [1, 1001])];
+  expect(await takeSyncVersions(socket)).toEqual([[1, 11]]);
+  socket.emitMessage({ type: "gaps", gaps: [{ timeline: 1, start_position: 11, end_position: 1000 }] });
+  socket.emitMessage({ type: "rewound", version: [1, 11] });
+  socket.emitMessage({ type: "update", version: [1, 1001], results: [] });
+  outcomes.push(waitForOutcome(client, [1, 999]), waitForOutcome(client, [1, 10]));
+  await socket.takeMessages();
+  expect(await Promise.all(outcomes)).toEqual(["rewound", "resolved", "rewound", "resolved"]);
+});

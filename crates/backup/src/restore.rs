@@ -8,6 +8,7 @@
 //! - The application's record expires all earlier versions, so no rewind reaches a partial restore.
 //! - The new timeline is above those of the lost log, so versions keep increasing.
 //! - The forks tell which versions of the lost log survive, so a client that waits for a lost commit is told so.
+//! - A gap precedes the application's record, so no version is reused even if the lost log had the same timeline.
 //! - The log has a new identity, so every resume token is answered by a reset.
 
 use std::path::PathBuf;
@@ -17,9 +18,10 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, ChangeReader};
-use livejoin_progress::Version;
+use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogId, LogState};
+use livejoin_protocol::writer::get_restart_number;
 use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, WriterConfig, WriterEvent};
@@ -166,10 +168,19 @@ impl Backup {
                     writer.add_change(chunk.stream, Change { position, ..change });
                 }
             } else if let Some(application) = self.application.take() {
-                writer.add_deploy(environment, position, application);
+                self.add_application(writer, environment, Application::decode(&application)?);
             }
         }
         Ok(false)
+    }
+
+    /// The gap includes the positions of the rows, since their versions are never served.
+    fn add_application(&self, writer: &mut LogWriter, environment: &dyn Environment, mut application: Application) {
+        let gap = PositionGap::create_after(writer.get_version(), environment.get_unix_time_us());
+        let state = &mut application.writer_state;
+        state.position_gaps.add_gap(PositionGap { start_position: self.version.position.max(1), ..gap });
+        state.restart_number = get_restart_number(writer.get_epoch().expect("the writer holds an epoch"));
+        writer.add_deploy(environment, gap.end_position, application.encode().into());
     }
 }
 

@@ -421,7 +421,9 @@ impl Fetches {
             (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
             (Some(_), Some((handle, resume_version))) => {
                 let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
-                let position = timelines.get_surviving_position(resume_version, version.timeline);
+                let issued_version =
+                    replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
+                let position = timelines.get_surviving_position(issued_version, version.timeline);
                 let resume = Resume { plan, view, version, handle, resume_version, position };
                 match resume.compute_answer(replica, &mut fetch) {
                     Ok(answer) => answer,

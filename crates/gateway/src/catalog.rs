@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livejoin_data::{PartitionId, Schema, Table};
-use livejoin_progress::Version;
+use livejoin_progress::{PositionGaps, Version};
 use livejoin_protocol::change::ColumnNames;
 use livejoin_protocol::client::{Column, Params, StaleCause, Staleness, error_code};
 use livejoin_sql::{Application, JsonObject, Query};
@@ -68,6 +68,10 @@ impl Catalog {
     pub fn list_prepared_queries(&self) -> impl Iterator<Item = (u64, Arc<PreparedQuery>)> {
         let queries = self.application.list_queries().iter();
         queries.map(|query| (query.fingerprint, self.prepared_queries[&query.name].clone()))
+    }
+
+    pub fn get_position_gaps(&self) -> &PositionGaps {
+        &self.application.writer_state.position_gaps
     }
 
     pub fn is_lost_upstream(&self, version: Version) -> bool {

@@ -94,6 +94,8 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             log_tag: 0,
             timelines: TimelineHistory::default(),
             lost_timelines: Default::default(),
+            unissued_ranges: Vec::new(),
+            unissued_ranges_revision: 0,
             output: MessageBuffer::default(),
             timers: BTreeSet::new(),
             reset_pacer: ResetPacer::new(Duration::from_millis(config.max_reset_delay_ms.into()), now),
@@ -334,6 +336,12 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
             self.services.timelines = context.timelines.clone();
+            let catalog = self.services.catalog.as_ref().expect("the first context is a deploy");
+            let unissued_ranges = catalog.get_position_gaps().list_unissued_ranges(&context.timelines);
+            if self.services.unissued_ranges != unissued_ranges {
+                self.services.unissued_ranges = unissued_ranges;
+                self.services.unissued_ranges_revision += 1;
+            }
             self.services.upstream.set_context(&context);
             for id in self.connections.keys().collect::<Vec<_>>() {
                 if is_deploy {

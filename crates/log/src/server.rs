@@ -63,7 +63,7 @@ impl LogServer {
         let durable_head = (!config.is_voter()).then(|| DurableHead::new(log.get_state().head.index));
         let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
         let admission = Admission::new(&config);
-        let recovery = Recovery::new(&storage, &config);
+        let recovery = Recovery::new(&storage, &config, consensus.get_log().get_last_id());
         let confirmations = Confirmations::new(incarnation);
         Ok(Self {
             replica: Replica {
@@ -337,6 +337,7 @@ impl LogServer {
         replica.persist_deferred_entries();
         replica.trim_entries();
         self.repair.handle_tick(replica);
+        writers.is_later_version_awaited = self.feeds.is_later_version_awaited(replica.get_state().head.version);
         writers.request_dropped_parts(replica);
         writers.answer_partial_requests(environment, replica);
         writers.update_leadership(environment, replica);

@@ -1,7 +1,7 @@
 //! Proves that a version which a node saw long ago is still part of the log's history.
 //!
 //! A version alone proves nothing: if all log servers go back to a backup and every other node restarts, later commits
-//! reuse the lost positions without a fork. But they belong to a new writer epoch. One epoch is one chain of records, so
+//! pass the lost positions without a fork. But they belong to a new writer epoch. One epoch is one chain of records, so
 //! the hash of its first record and a version within it identify the whole history up to that version.
 
 use serde::{Deserialize, Serialize};

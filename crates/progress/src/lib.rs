@@ -2,12 +2,14 @@
 
 mod epoch;
 mod frontier;
+mod position_gap;
 mod timeline;
 mod tracker;
 mod version;
 
 pub use epoch::{EpochHistory, EpochStart, VersionProof};
 pub use frontier::{Frontier, Frontiers};
+pub use position_gap::{PositionGap, PositionGaps};
 pub use timeline::TimelineHistory;
 pub use tracker::{FrontierTracker, Outstanding, ProgressError};
 pub use version::Version;

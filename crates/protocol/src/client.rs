@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use livejoin_progress::Version;
+use livejoin_progress::{PositionGap, Version};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -40,7 +40,7 @@ pub enum ClientMessage {
         #[serde(default)]
         suspension: bool,
     },
-    /// Asks for `ServerMessage::Description`.
+    /// Asks for `ServerMessage::Description` and `ServerMessage::Gaps`.
     Describe {
         /// If the gateway follows the same log, no `Subscribed` or `Update` is below this version.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -157,6 +157,11 @@ pub enum ServerMessage {
     },
     Rewound {
         version: Version,
+    },
+    /// Versions that the log has never issued, so that no result includes their commits. Sent only after `Describe`, and
+    /// before the first result above a new gap.
+    Gaps {
+        gaps: Vec<PositionGap>,
     },
     /// The log that the gateway follows, and its limits on one connection.
     Description {

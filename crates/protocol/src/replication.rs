@@ -143,13 +143,20 @@ pub struct VoterRegistry {
     pub processes: [VoterProcess; REPLICA_COUNT],
     /// An operator has accepted the loss of commits on timelines up to this one, so the log must fork above it.
     pub lost_timeline: u32,
+    /// Increases whenever a quorum of the voters restarts together, since all their disks may then be old. The leader ends any
+    /// writer epoch with a lower restart number.
+    pub restart_number: u64,
 }
 
 impl VoterRegistry {
     /// Returns the greater value of each field.
     pub fn merge_registry(self, other: Self) -> Self {
         let processes = std::array::from_fn(|index| self.processes[index].max(other.processes[index]));
-        Self { processes, lost_timeline: self.lost_timeline.max(other.lost_timeline) }
+        Self {
+            processes,
+            lost_timeline: self.lost_timeline.max(other.lost_timeline),
+            restart_number: self.restart_number.max(other.restart_number),
+        }
     }
 }
 

@@ -22,6 +22,15 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// if its link has closed. It affects only liveness.
 pub const WRITER_LEASE: Duration = Duration::from_millis(1000);
 
+/// The bits of a writer epoch below its restart number.
+pub const EPOCH_COUNTER_BITS: u32 = 20;
+
+/// Returns a number that differs between two epochs if the log may have lost committed records between their grants. See
+/// `VoterRegistry::restart_number`.
+pub fn get_restart_number(epoch: u64) -> u64 {
+    epoch >> EPOCH_COUNTER_BITS
+}
+
 /// A log server's process that has answered `PartsStored`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartHolder {
@@ -90,6 +99,8 @@ pub enum WriterResponse {
         oldest_position: u64,
         /// Present if the server leads. Identifies its process and its term.
         leadership_id: Option<u64>,
+        /// Whether a reader waits for a version above the server's head.
+        is_later_version_awaited: bool,
     },
     PartsStored {
         batch_id: u64,

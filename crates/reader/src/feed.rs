@@ -30,6 +30,8 @@ pub(crate) struct Feed {
     pub is_awaiting_fork: bool,
     /// Whether the server has sent `ReaderResponse::ProgressPaced`.
     pub is_paced: bool,
+    /// Whether the server's newest batch had no record. An awaited version may then be lost, which the writer has to learn.
+    pub is_idle: bool,
     /// The highest version of `LogReader::await_version`, and the highest that the server has been sent.
     pub awaited_version: Option<Version>,
     requested_version: Option<Version>,
@@ -127,7 +129,7 @@ impl LogReader {
 
     pub(crate) fn request_awaited_version(&mut self, environment: &mut dyn Environment) {
         let head_version = self.state.as_ref().map(|state| state.head.version);
-        if let Some(server_index) = self.feed.get_open_server().filter(|_| self.feed.is_paced)
+        if let Some(server_index) = self.feed.get_open_server().filter(|_| self.feed.is_paced || self.feed.is_idle)
             && let Some(version) = self.feed.awaited_version
             && Some(version) > head_version.max(self.feed.requested_version)
         {

@@ -328,6 +328,10 @@ impl LogReader {
                 if let Some(attestation) = batch.attestation.filter(|_| self.servers.has_chosen_log(server_index)) {
                     self.attestations.record_attestation(attestation, now);
                 }
+                if self.feed.get_open_server() == Some(server_index) {
+                    self.feed.is_idle = batch.records.as_ref().is_some_and(|range| range.previous == range.through)
+                        && batch.parts.is_empty();
+                }
                 batch.parts.into_iter().for_each(|part| self.handle_pushed_part(part));
                 if let Some(Err(error)) = batch.records.map(|range| self.handle_records(range, now)) {
                     tracing::error!(server = self.servers.get_address(server_index), error, "reopening the feed");

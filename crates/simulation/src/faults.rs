@@ -54,8 +54,10 @@ pub enum Fault {
     LoseDiskOfQuorum,
     /// All disks go back to a backup, and the log does not announce it.
     RestoreBackup,
-    /// As `RestoreBackup`, while every other node restarts and the engines stay down. Positions are then reused.
+    /// As `RestoreBackup`, while the primaries restart and the engines stay down.
     RestoreBackupWithoutReaders,
+    /// As `RestoreBackup`, while every node is stopped, so that no process knows of the lost records.
+    RestoreBackupWhileStopped,
     /// An engine restarts with an empty, old or corrupt disk, or with that of another engine.
     ReplaceEngineDisk,
     /// The disk of a running engine becomes corrupt, full, stalled or slow.
@@ -168,6 +170,11 @@ impl Injector {
             Fault::LoseDiskOfQuorum => self.lose_disk_of_quorum(simulation),
             Fault::RestoreBackup => self.restore_backup(simulation),
             Fault::RestoreBackupWithoutReaders => self.restore_backup_without_readers(simulation),
+            Fault::RestoreBackupWhileStopped => {
+                (0..cluster.hosts.len()).for_each(|node| cluster.crash_process(node, false));
+                self.restore_backup(simulation);
+                heal_faults(simulation);
+            }
             Fault::ReplaceEngineDisk => self.replace_engine_disk(simulation),
             Fault::DegradeEngineDisk => degrade_engine_disk(simulation),
             Fault::JumpClock => jump_clock(simulation, node),

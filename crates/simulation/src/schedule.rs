@@ -18,7 +18,7 @@ use crate::{Simulation, SimulationConfig, Upstream};
 const EPISODE_COUNT: usize = 4;
 
 /// Each fault, the probability that a seed enables it, and its weight if enabled.
-const FAULTS: [(Fault, f64, usize); 32] = [
+const FAULTS: [(Fault, f64, usize); 33] = [
     (Fault::UnreliableLinks, 0.5, 1),
     (Fault::BreakLinks, 0.5, 1),
     (Fault::PartitionOneWay, 0.5, 2),
@@ -39,6 +39,7 @@ const FAULTS: [(Fault, f64, usize); 32] = [
     (Fault::LoseDiskOfQuorum, 0.3, 1),
     (Fault::RestoreBackup, 0.2, 1),
     (Fault::RestoreBackupWithoutReaders, 0.15, 1),
+    (Fault::RestoreBackupWhileStopped, 0.15, 1),
     (Fault::ReplaceEngineDisk, 0.5, 2),
     (Fault::DegradeEngineDisk, 0.5, 1),
     (Fault::JumpClock, 0.5, 1),

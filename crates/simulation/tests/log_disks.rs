@@ -1,9 +1,9 @@
-//! Checks that are stricter than those of the random schedules: full disks stay full, and a version names one record.
+//! Checks that are stricter than those of the random schedules: full disks stay full.
 
 use std::time::Duration;
 
 use livejoin_cluster::Role;
-use livejoin_simulation::{Fault, Injector, Query, Simulation, SimulationConfig, View, heal_faults, measure_delays};
+use livejoin_simulation::{Query, Simulation, SimulationConfig, View, measure_delays};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -26,21 +26,4 @@ fn continue_without_an_operator_after_all_disks_have_filled() {
         );
         simulation.verify_convergence();
     }
-}
-
-#[test]
-#[should_panic(expected = "A16: a version names two records after an unannounced restore of all disks")]
-fn reuse_no_version_after_an_unannounced_restore() {
-    let mut simulation = Simulation::new(SimulationConfig { tab_count: 1, ..SimulationConfig::default() }, 1);
-    let mut injector = Injector::default();
-    simulation.wait_until_ready();
-    injector.take_backup(&mut simulation);
-    simulation.verify_convergence();
-    let lost_version = simulation.history.get_head().point.version;
-    (0..simulation.cluster.hosts.len()).for_each(|node| simulation.cluster.crash_process(node, false));
-    injector.inject_fault(&mut simulation, Fault::RestoreBackup);
-    heal_faults(&mut simulation);
-    simulation.verify_convergence();
-    let record_count = simulation.history.find_records(lost_version).len();
-    assert_eq!(record_count, 1, "A16: a version names two records after an unannounced restore of all disks");
 }

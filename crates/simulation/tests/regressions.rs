@@ -107,7 +107,9 @@ fn fork_a_restored_log_whose_lost_timeline_only_gateways_know() {
     run_load(&mut simulation, SECOND);
     restore_backup_without_readers(&mut simulation, &mut injector);
     simulation.verify_convergence();
-    assert_eq!(simulation.history.get_head().point.version.timeline, 3);
+    let records = simulation.history.list_record_ancestors(simulation.history.get_head_id());
+    let timelines = Vec::from_iter(records.filter(|record| record.is_fork).map(|fork| fork.point.version.timeline));
+    assert!(matches!(timelines[..], [(3..)]), "{timelines:?}");
 }
 
 #[test]

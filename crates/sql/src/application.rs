@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use livejoin_data::{Schema, TableId};
+use livejoin_progress::PositionGaps;
 use serde::{Deserialize, Serialize};
 
 use crate::binder::COLLATION_MISMATCH_TEXT;
@@ -56,6 +57,12 @@ pub struct WriterState {
     /// The simulated primary's newest failovers that had an idempotency key, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failovers: Vec<FailoverIntent>,
+    /// The positions that the simulated primary or a restore has skipped.
+    #[serde(default, skip_serializing_if = "PositionGaps::is_empty")]
+    pub position_gaps: PositionGaps,
+    /// The log's restart number at the newest of `position_gaps`.
+    #[serde(default)]
+    pub restart_number: u64,
 }
 
 /// Stored before a failover's fork. The failover has happened if the log has that fork.

@@ -12,6 +12,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
+use livejoin_protocol::writer::get_restart_number;
 use serde_json::json;
 
 use crate::{LogWriter, Replica, WriterEvent};
@@ -93,9 +94,13 @@ impl WriterNode {
 
     /// Returns the fork at the newest position that a log server has requested. Requires an epoch. An active node
     /// leaves that fork to its owner.
+    ///
+    /// The lost records may have started timelines that no reader has seen. The restart number, a Unix time, is above those.
     pub fn get_requested_fork(&self) -> Option<Version> {
         let version = self.writer.get_version();
-        (self.lost_timeline >= version.timeline).then(|| Version::new(self.lost_timeline + 1, version.position))
+        let restart_timeline = u32::try_from(get_restart_number(self.writer.get_epoch()?)).unwrap_or(0);
+        (self.lost_timeline >= version.timeline)
+            .then(|| Version::new(restart_timeline.max(self.lost_timeline + 1), version.position))
     }
 
     pub fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {

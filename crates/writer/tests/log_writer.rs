@@ -14,6 +14,7 @@ const STATUS: WriterResponse = WriterResponse::Status {
     leader_index: Some(0),
     disk_delay: Duration::ZERO,
     oldest_position: 0,
+    is_later_version_awaited: false,
     leadership_id: None,
 };
 const NOT_LEADER: WriterResponse = WriterResponse::NotLeader { leader_index: None };

@@ -46,6 +46,7 @@ impl Connection {
         if self.blocked_since.is_some() {
             return Ok(());
         }
+        self.announce_gaps(services);
         self.refetch_rewound_cursors(services);
         loop {
             self.cancel_waits(&mut services.upstream);
@@ -55,6 +56,15 @@ impl Connection {
             if !self.take_step(services)? {
                 return Ok(());
             }
+        }
+    }
+
+    fn announce_gaps(&mut self, services: &mut Services) {
+        if let Some(revision) = &mut self.unissued_ranges_revision
+            && *revision != services.unissued_ranges_revision
+        {
+            *revision = services.unissued_ranges_revision;
+            services.output.append_message(&ServerMessage::Gaps { gaps: services.unissued_ranges.clone() });
         }
     }
 

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use livejoin_data::prefetch_value;
-use livejoin_progress::{TimelineHistory, Version};
+use livejoin_progress::{PositionGap, TimelineHistory, Version};
 use livejoin_protocol::client::{QueryRequest, ServerMessage, StaleCause, SubscriptionRequest, error_code};
 use slotmap::Key;
 use smallvec::SmallVec;
@@ -69,6 +69,10 @@ pub(crate) struct Services {
     pub timelines: TimelineHistory,
     /// A copy of `LogSuccession::lost_timelines`.
     pub lost_timelines: BTreeSet<u32>,
+    /// The versions that only a lost history can have issued.
+    pub unissued_ranges: Vec<PositionGap>,
+    /// Counts the changes of `unissued_ranges`.
+    pub unissued_ranges_revision: u32,
     /// The messages for the connection that is being served.
     pub output: MessageBuffer,
     /// When to wake connections whose next update is postponed.
@@ -156,6 +160,8 @@ pub(crate) struct Connection {
     version: Option<Version>,
     /// The version of the client's previous connection, until the first `subscribed`.
     previous_version: Option<Version>,
+    /// The `Services::unissued_ranges_revision` that the client knows, if it has sent `describe`.
+    unissued_ranges_revision: Option<u32>,
     active_subscriptions: Vec<Subscription>,
     pending_groups: Vec<PendingGroup>,
     /// A one-shot query that the known application does not accept.
@@ -192,6 +198,7 @@ impl Connection {
             accepts_suspension: false,
             version: None,
             previous_version: None,
+            unissued_ranges_revision: None,
             active_subscriptions: Vec::new(),
             pending_groups: Vec::new(),
             unbound_query: None,

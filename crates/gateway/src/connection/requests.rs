@@ -43,6 +43,7 @@ impl Connection {
             (ClientMessage::Describe { previous }, true) => {
                 let Services { log_tag, config, output, .. } = services;
                 self.previous_version = previous.filter(|it| it.log_tag == *log_tag).map(|it| it.version);
+                self.unissued_ranges_revision.get_or_insert(0);
                 output.append_message(&ServerMessage::Description {
                     log_tag: *log_tag,
                     max_message_bytes: config.max_message_bytes,

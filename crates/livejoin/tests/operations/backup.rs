@@ -37,7 +37,7 @@ async fn fork_log(cluster: &Cluster, traffic: &mut Traffic) {
     traffic.wait_for_progress().await;
 }
 
-async fn query_at_version(cluster: &Cluster, version: Version) -> u16 {
+pub async fn query_at_version(cluster: &Cluster, version: Version) -> u16 {
     let token = cluster.run_command("token").await.unwrap();
     let request = cluster.client.post(cluster.get_client_url("gateway-0") + "/v1/query").bearer_auth(token.trim());
     let body = json!({"query": "totals", "params": {"owner_id": 1}, "minimum_version": version});
@@ -260,17 +260,12 @@ fn refuse_a_lost_commit_whose_timeline_number_a_restore_reuses() {
 }
 
 #[test]
-#[should_panic(expected = "N72: a restarted gateway confirms a lost commit")]
 fn refuse_a_lost_commit_of_a_reused_timeline_after_a_gateway_restart() {
     run_test(async {
         let (mut cluster, lost_version) = restore_onto_used_timeline().await;
         cluster.stop_node("gateway-0", Signal::KILL).await;
         cluster.start_nodes(&["gateway-0"]).await;
-        assert_ne!(
-            query_at_version(&cluster, lost_version).await,
-            200,
-            "N72: a restarted gateway confirms a lost commit"
-        );
+        assert_eq!(query_at_version(&cluster, lost_version).await, 409);
     });
 }
 

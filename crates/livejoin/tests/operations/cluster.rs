@@ -33,6 +33,8 @@ pub struct Cluster {
     ports: BTreeMap<String, Ports>,
     directory: TempDir,
     pub client: Client,
+    /// Whether log servers start with `--accept-data-loss`.
+    pub accepts_data_loss: bool,
 }
 
 impl Cluster {
@@ -41,8 +43,13 @@ impl Cluster {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let certificate = Certificate::from_der(identity.cert.der()).unwrap();
         let client = Client::builder().no_proxy().tls_certs_only([certificate]).timeout(TIMEOUT).build().unwrap();
-        let mut cluster =
-            Self { processes: BTreeMap::new(), ports: BTreeMap::new(), directory: TempDir::new().unwrap(), client };
+        let mut cluster = Self {
+            processes: BTreeMap::new(),
+            ports: BTreeMap::new(),
+            directory: TempDir::new().unwrap(),
+            client,
+            accepts_data_loss: false,
+        };
         let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
         let application = [("schema.sql", SCHEMA), ("queries.sql", QUERIES), ("livejoin.toml", CONFIGURATION)];
         for (name, contents) in application.into_iter().chain([("tls.crt", &*certificate), ("tls.key", &*key)]) {
@@ -116,6 +123,7 @@ impl Cluster {
         let addresses = format!("--listen={} --http-listen={}", link.get_address(), http.get_address());
         let mut command =
             self.create_command(&format!("{role} --name={name} --machine=machine-{index} {addresses} {role_options}"));
+        command.args((role == "log" && self.accepts_data_loss).then_some("--accept-data-loss"));
         let log_file = File::options().create(true).append(true).open(self.get_path("nodes.log")).unwrap();
         self.processes.insert(name.to_owned(), command.stderr(log_file).spawn().unwrap());
     }

@@ -8,6 +8,7 @@ mod compatibility;
 mod expected_failures;
 mod monitoring;
 mod procedures;
+mod restored_disks;
 mod traffic;
 
 /// Runs `test` on a runtime in which `spawn_local` works.

@@ -16,6 +16,11 @@
 //! from a third that may lag. A damaged voter also gives no report, so that empty ones create no new log. If the operator
 //! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter.
 //!
+//! The argument needs a quorum of intact disks. If a voter gets a report from another recovering one, or is the only server, a whole
+//! quorum may have returned to older copies, which looks like any restart. Its registration then raises the restart number, so
+//! the leader ends the writer's epoch, and the next writer skips the positions that may be lost. Of two such voters, the first to
+//! join has used a report of the other.
+//!
 //! After a `CleanStop`, the reports of one peer can suffice.
 //!
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader, and does so again if
@@ -27,7 +32,9 @@ use std::time::Instant;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, ServerLayout, ServerReport, VoterProcess};
 
-use super::accepted_loss::{ACCEPTED_LOSS_DELAY, compute_lost_counter_max, compute_lost_timeline};
+use super::accepted_loss::{
+    ACCEPTED_LOSS_DELAY, compute_lost_counter_max, compute_lost_timeline, compute_restart_number,
+};
 use super::snapshot::{decode_snapshot, encode_snapshot, is_head_lost};
 use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
 use crate::replica::Replica;
@@ -50,6 +57,12 @@ pub struct Recovery {
     blocked_tick_count: u32,
     /// Present from step 2 on.
     process: Option<VoterProcess>,
+    /// Whether another voter has been in recovery together with this one, while either held entries.
+    has_recovering_peer: bool,
+    /// Whether the directory held entries at the start.
+    had_entries: bool,
+    /// The restart number that this process has raised the registry to, if it has.
+    restart_number: Option<u64>,
     /// The entry after which to copy. `None` stands for this server's last entry.
     cursor: Option<EntryId>,
     /// The link of the unanswered request for entries.
@@ -97,9 +110,13 @@ fn prepare_directory(replica: &mut Replica) -> bool {
 }
 
 impl Recovery {
-    pub fn new(storage: &Storage, config: &LogConfig) -> Self {
+    pub fn new(storage: &Storage, config: &LogConfig, last_entry: EntryId) -> Self {
         let needs_all_voters = config.accepts_data_loss || storage.quarantine.is_rebuilding();
-        Self { clean_stop: storage.clean_stop.filter(|_| !needs_all_voters), ..Self::default() }
+        Self {
+            clean_stop: storage.clean_stop.filter(|_| !needs_all_voters),
+            had_entries: last_entry.index > 0,
+            ..Self::default()
+        }
     }
 
     /// Called at each tick.
@@ -127,6 +144,7 @@ impl Recovery {
             self.reports.remove(&server_index);
             return self.report_conflict(format!("expected {expected_layout:?}, but reached {:?}", report.layout));
         }
+        self.has_recovering_peer |= report.predecessors.is_none() && (self.had_entries || report.last_entry.index > 0);
         self.empty_voters.remove(&server_index);
         self.empty_voters.extend((report.term == 0).then_some(server_index));
         if let Some(catch_up) = catch_up
@@ -260,9 +278,18 @@ impl Recovery {
             registry.lost_timeline = compute_lost_timeline(timeline, environment.get_unix_time_us());
             self.loss_accepted_at = Some(environment.get_time());
         }
+        let may_have_old_quorum = self.has_recovering_peer
+            || replica.config.accepts_data_loss
+            || (self.had_entries && !replica.config.has_peers());
+        if may_have_old_quorum && self.restart_number.is_none() {
+            let restart_number = compute_restart_number(registry, environment.get_unix_time_us());
+            registry.restart_number = *self.restart_number.insert(restart_number);
+        }
         if replica.is_superseded() {
             let generation = registry.processes[server_index].generation + 1;
             registry.processes[server_index] = *self.process.insert(VoterProcess { generation, incarnation });
+        }
+        if registry != replica.storage.registry {
             replica.is_registered = false;
             replica.merge_registry(registry);
         }
@@ -271,9 +298,9 @@ impl Recovery {
     }
 
     fn has_registered_process(&self, report: &ServerReport, config: &LogConfig) -> bool {
-        self.process
-            .zip(report.registry)
-            .is_some_and(|(process, registry)| registry.processes[config.server_index] == process)
+        self.process.zip(report.registry).is_some_and(|(process, registry)| {
+            registry.processes[config.server_index] == process && Some(registry.restart_number) >= self.restart_number
+        })
     }
 
     /// Returns whether all known log ids agree. Fails if the other voters agree on one that is not this server's.

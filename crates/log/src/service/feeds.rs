@@ -172,6 +172,10 @@ impl Feeds {
         self.is_dirty = true;
     }
 
+    pub fn is_later_version_awaited(&self, head: Version) -> bool {
+        self.readers.iter().any(|(_, reader)| reader.awaited_version > Some(head))
+    }
+
     /// Must follow `flush_progress`, so that no record is filtered but unsent.
     pub fn acknowledge_follow(&mut self, environment: &mut dyn Environment, key: ReaderKey, request_id: u64) {
         match &mut self.readers[key] {

@@ -6,7 +6,7 @@ use livejoin_cluster::Environment;
 use livejoin_progress::Version;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogId, Record, RecordBody, RecordPoint};
-use livejoin_protocol::writer::{PartHolder, RefusalCause, WriterResponse};
+use livejoin_protocol::writer::{EPOCH_COUNTER_BITS, PartHolder, RefusalCause, WriterResponse, get_restart_number};
 
 use super::early_records::EarlyRecords;
 use crate::consensus::{Command, ReplicatedState, compute_lost_counter_max};
@@ -103,6 +103,14 @@ impl Leader {
                 body: RecordBody::Fork,
             };
             self.propose_command(replica, &Command::Append(record));
+        }
+    }
+
+    /// Ends an epoch from before the restart of a quorum. Lost records may have replaced its writer, and used its next positions.
+    pub fn end_outdated_epoch(&mut self, replica: &mut Replica) {
+        let restart_number = replica.storage.registry.restart_number;
+        if get_restart_number(self.tail.writer_epoch) < restart_number {
+            self.propose_command(replica, &Command::GrantEpochAbove(restart_number << EPOCH_COUNTER_BITS));
         }
     }
 

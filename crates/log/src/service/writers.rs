@@ -61,6 +61,8 @@ pub struct Writers {
     announced_leader_index: Option<usize>,
     /// Renewed when the active writer is heard, and when this server starts.
     lease_expires_at: Option<Instant>,
+    /// For `WriterResponse::Status`.
+    pub is_later_version_awaited: bool,
 }
 
 /// The parts of a record that its writer has abandoned stay in memory until another record takes its index. Several
@@ -107,6 +109,7 @@ impl Writers {
             stored_epoch: 0,
             announced_leader_index: None,
             lease_expires_at: None,
+            is_later_version_awaited: false,
         }
     }
 
@@ -174,6 +177,7 @@ impl Writers {
                     disk_delay,
                     oldest_position,
                     leadership_id: replica.get_leadership_id(),
+                    is_later_version_awaited: self.is_later_version_awaited,
                 })
             }
             WriterRequest::ReplaceLeader { epoch, leader_index: slow_leader_index } => {
@@ -387,7 +391,10 @@ impl Writers {
             tracing::info!(term = consensus.get_term(), "elected leader");
             self.leader = Leader::new(replica, self.new_log_id);
         }
-        self.leader.iter_mut().for_each(|leader| leader.propose_due_fork(replica, environment));
+        if let Some(leader) = &mut self.leader {
+            leader.propose_due_fork(replica, environment);
+            leader.end_outdated_epoch(replica);
+        }
         let leader_index = replica.consensus.get_leader_index();
         if std::mem::replace(&mut self.announced_leader_index, leader_index) != leader_index
             && let Some(leader_index) = leader_index

@@ -40,11 +40,14 @@ impl JournalDamage {
 
 fn stop_with_damage(mut cluster: Cluster, damage: JournalDamage) -> Cluster {
     cluster.stop_writers();
-    // The new term is journaled after the newest checkpoint.
-    for _ in 0..2 {
+    // After a start without a checkpoint, the journal file ends with the new term, and not with recycled bytes.
+    let (mut restart_count, mut previous_names) = (0, Vec::new());
+    while restart_count < 2 || previous_names != cluster.list_files(0, "journal-") {
+        previous_names = cluster.list_files(0, "journal-");
         cluster.crash_server(0);
         cluster.start_server(0).unwrap();
         cluster.wait_until_ready();
+        restart_count += 1;
     }
     cluster.crash_server(0);
     damage.apply_to_disk(&cluster.hosts[0].disk);

@@ -13,6 +13,8 @@ fn commit_without_third_voter(seed: u64) -> (Cluster, u64) {
     let shared_index = cluster.model.get_head().index;
     cluster.crash_server(2);
     cluster.wait_for_commits(30);
+    // Directly after a checkpoint, a server has no journal file.
+    cluster.run_until(|cluster| (0..2).all(|index| !cluster.list_files(index, "journal-").is_empty()));
     (0..2).for_each(|index| cluster.crash_server(index));
     cluster.run_for(500);
     (cluster, shared_index)

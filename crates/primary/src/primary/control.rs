@@ -29,19 +29,26 @@ impl<Caller> Primary<Caller> {
     }
 
     pub(super) fn has_internal_control_work(&self) -> bool {
-        self.is_directory_due() || self.node.get_requested_fork().is_some() || self.needs_routing_update()
+        self.is_position_gap_due()
+            || self.is_directory_due()
+            || self.node.get_requested_fork().is_some()
+            || self.needs_routing_update()
     }
 
-    fn is_directory_due(&self) -> bool {
+    pub(super) fn is_directory_due(&self) -> bool {
         self.directory.needs_deploy(self.node.replica.get_application().map(Arc::as_ref))
             && !self.get_active().is_directory_postponed
     }
 
     pub(super) fn start_internal_control_work(&mut self, environment: &dyn Environment) {
-        if self.is_directory_due() {
-            self.deploy_directory(environment);
-        } else if let Some(fork) = self.node.get_requested_fork() {
+        if let Some(fork) =
+            self.node.get_requested_fork().filter(|_| self.needs_position_gap() || !self.is_directory_due())
+        {
             self.start_fork(environment, fork, false);
+        } else if self.is_position_gap_due() {
+            self.start_position_gap(environment);
+        } else if self.is_directory_due() {
+            self.deploy_directory(environment);
         } else {
             self.update_routings(environment);
         }
@@ -100,7 +107,7 @@ impl<Caller> Primary<Caller> {
                 Ok(version)
             }
             Request::Failover { lag } => {
-                let position = version.position.saturating_sub(*lag);
+                let position = self.subtract_lag(*lag);
                 if self.is_expired(position) {
                     Err(ApiError::PositionNotRetained { position, version })
                 } else if self.start_withdrawal(environment, position) {
@@ -139,6 +146,15 @@ impl<Caller> Primary<Caller> {
             self.add_tick(environment.get_unix_time_us() as i64);
             position += 1;
         }
+        self.start_deploy_at(environment, position, application)
+    }
+
+    pub(super) fn start_deploy_at(
+        &mut self,
+        environment: &dyn Environment,
+        position: u64,
+        application: Application,
+    ) -> Version {
         let version = self.node.writer.add_deploy(environment, position, application.encode().into());
         tracing::info!(%version, "deploying an application");
         self.get_active_mut().barrier = Some(Barrier::Deploy(Arc::new(application)));

@@ -33,7 +33,7 @@ impl<Caller> Primary<Caller> {
                 return Some(Ok(self.start_fork(environment, fork, true)));
             }
         }
-        let fork_position = head.position.saturating_sub(lag);
+        let fork_position = self.subtract_lag(lag);
         if self.is_expired(fork_position) {
             return Some(Err(ApiError::PositionNotRetained { position: fork_position, version: head }));
         }

@@ -4,6 +4,7 @@
 
 mod control;
 mod failover;
+mod position_gaps;
 mod requests;
 mod routings;
 mod ticks;

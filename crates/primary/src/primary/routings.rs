@@ -78,7 +78,13 @@ impl<Caller> Primary<Caller> {
 
     fn deploy_routings(&mut self, environment: &dyn Environment, current: &Application, required: &RequiredRoutings) {
         let schema = self.plan_schema(current, required);
-        if schema != **current.get_schema() {
+        if schema == **current.get_schema() {
+            return;
+        }
+        if self.needs_position_gap() {
+            self.get_active_mut().are_routings_checked = false;
+            self.start_position_gap(environment);
+        } else {
             self.start_deploy(environment, current.replace_schema(schema));
         }
     }

@@ -117,7 +117,8 @@ fn start_a_new_timeline_when_all_disks_go_back() {
     cluster.disks = old_disks;
     (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
     cluster.run_for(Duration::from_secs(10));
-    assert_eq!(cluster.commit_operations(&[create_insert(2, 3)]), Ok(Version::new(2, 2)));
+    let version = cluster.commit_operations(&[create_insert(2, 3)]).unwrap();
+    assert!(version.timeline > 2 && version.position > 2, "lost records may have used {version}");
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 3, null, 2]]));
 }
 

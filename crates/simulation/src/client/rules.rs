@@ -1,7 +1,7 @@
 //! What a gateway may send, given the committed history: results, resets and errors.
 //!
-//! After a restore from a backup, one version can name a lost record and a new one. A result must then be exact for
-//! one of them, and come with a reset if that same record requires one. Any reset is allowed.
+//! After a restore from a backup, any reset is allowed. Where `History::check_version_is_new` lets one version name a lost
+//! record and a new one, a result must be exact for one of them, and come with a reset if that same record requires one.
 
 use std::time::Duration;
 
@@ -104,6 +104,7 @@ impl Rules<'_> {
             let mut records =
                 self.history.list_record_ancestors(id).take_while(|it| it.point.version > minimum_version);
             self.find_result_error(view, id, rows).is_none()
+                && (self.history.is_postgres || !self.history.is_version_lost(minimum_version, id))
                 && !records.any(|it| it.is_fork && it.point.version.position < minimum_version.position)
         };
         let is_contained = version >= minimum_version && self.history.find_records(version).iter().any(is_consistent);
@@ -116,13 +117,19 @@ impl Rules<'_> {
 
     pub fn check_rewound(&self, version: Version) {
         let mut later_timelines = self.history.list_records_from(Version::new(version.timeline + 1, 0));
-        let is_on_earlier_timeline = |id: RecordId| self.history.records[id].point.version.timeline < version.timeline;
         let is_discarded = later_timelines.any(|record| {
-            let skips_timeline = record.previous.is_some_and(is_on_earlier_timeline);
-            record.is_fork && (record.point.version.position < version.position || skips_timeline)
-                || self.history.find_switch_lsn(record).is_some_and(|lsn| lsn < version.position)
+            record.is_fork && record.point.version.position < version.position
+                || self.history.is_lost_by_reload(version, record)
         });
-        assert!(is_discarded, "unjustified error: {version} was reported as rewound, but no fork discards it");
+        let mut records = self.history.records.iter().enumerate();
+        let is_lost = records.any(|(id, record)| {
+            let is_next = record.previous.is_some_and(|id| self.history.records[id].point.version < version);
+            is_next && record.point.version > version && self.history.is_version_lost(version, id)
+        });
+        assert!(
+            is_discarded || is_lost,
+            "unjustified error: {version} was reported as rewound, but no fork discards it"
+        );
     }
 
     /// Checks that the subscription was reset if it had to be, and otherwise only for a reason that holds.
@@ -311,9 +318,28 @@ mod tests {
         check_ambiguous_answer([1, 1]);
     }
 
+    #[test]
+    #[should_panic(expected = "no fork discards it")]
+    fn refuse_rewound_for_a_skipped_timeline_without_a_restore() {
+        let mut history = History::default();
+        commit_record(&mut history, (1, 2), Variant::default());
+        commit_record(&mut history, (3, 2), Variant::default());
+        create_rules(&history).check_rewound(Version::new(2, 2));
+    }
+
+    #[test]
+    #[should_panic(expected = "version reused")]
+    fn refuse_a_record_that_issues_a_lost_version() {
+        let mut history = History::default();
+        commit_record(&mut history, (1, 2), Variant::default());
+        history.restore_chain(vec![0]);
+        commit_record(&mut history, (1, 3), Variant::default());
+    }
+
     /// Moves an empty board, without a reset, to a version that names a lost record and a new one.
     fn check_ambiguous_transition(lost_variant: Variant, new_variant: Variant) {
         let mut history = History::default();
+        history.is_postgres = true;
         commit_record(&mut history, (1, 1), Variant::default());
         commit_record(&mut history, (1, 2), lost_variant);
         history.chain.pop();

@@ -6,7 +6,7 @@
 //!
 //! With a PostgreSQL source, the state at each record is instead that of the modeled server at the record's LSN.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub struct Commit {
 pub struct UpstreamState {
     /// The server's newest commit at the record's position.
     pub commit: Rc<UpstreamCommit>,
+    /// Increases whenever the server is promoted or restored.
+    pub history_index: usize,
     /// A position is an LSN plus this.
     pub lsn_offset: u64,
     /// Whether the record deploys a snapshot. Any other must continue the server's history that the log has.
@@ -51,6 +53,8 @@ pub struct UpstreamState {
 pub struct CommittedRecord {
     pub point: RecordPoint,
     pub is_fork: bool,
+    /// The lowest version that the record issues. Only a record of commits issues more than one.
+    pub first_version: Version,
     /// The newest commit that is visible at the record's version.
     pub commit: CommitId,
     pub deployment: Deployment,
@@ -66,7 +70,7 @@ pub struct History {
     pub records: Vec<CommittedRecord>,
     /// The log's records, by record index.
     pub chain: Vec<RecordId>,
-    /// Whether the log was ever restored from a backup. Only then can two records have the same version.
+    /// Whether the log was ever restored from a backup. See `check_version_is_new`.
     pub has_lost_records: bool,
     pub is_postgres: bool,
     /// By the hash of a proposed record. A record without an entry shows the same state as its predecessor.
@@ -88,6 +92,7 @@ impl Default for History {
         let origin = CommittedRecord {
             point: RecordPoint::ORIGIN,
             is_fork: false,
+            first_version: version,
             commit: 0,
             deployment: Deployment::default(),
             committed_at: Duration::ZERO,
@@ -145,6 +150,12 @@ impl History {
         std::iter::successors(Some(&self.records[id]), |record| record.previous.map(|id| &self.records[id]))
     }
 
+    /// Returns whether a restore has removed `version` from the history of record `id`, which is at or above it.
+    pub fn is_version_lost(&self, version: Version, id: RecordId) -> bool {
+        let mut records = self.list_record_ancestors(id).take_while(|record| record.point.version >= version);
+        self.has_lost_records && records.all(|record| record.first_version > version)
+    }
+
     /// Returns commit `id` and the earlier commits that it contains, newest first.
     pub fn list_commit_ancestors(&self, id: CommitId) -> impl Iterator<Item = (CommitId, &Commit)> {
         std::iter::successors(Some(id), |&id| self.commits[id].previous).map(|id| (id, &self.commits[id]))
@@ -156,13 +167,22 @@ impl History {
         commit.expect("the first commit is at position 0").0
     }
 
-    /// If `record` deploys the snapshot of a reload, returns the end of the newest commit of the server that both the snapshot
-    /// and the replaced rows include. The log's fork may be above it.
-    pub fn find_switch_lsn(&self, record: &CommittedRecord) -> Option<u64> {
-        let snapshot = &self.upstream_states.get(&record.point.hash).filter(|state| state.is_snapshot)?.commit;
-        let replaced = self.commits[self.records[record.previous?].commit].upstream_commit.as_ref()?;
-        let replaced_commits: BTreeSet<_> = replaced.list_ancestors().map(Rc::as_ptr).collect();
-        Some(snapshot.list_ancestors().find(|commit| replaced_commits.contains(&Rc::as_ptr(commit)))?.end_lsn)
+    /// Returns whether `record` deploys a snapshot of another WAL than that of `version`, and the newest commit of both is below
+    /// `version`. The log's fork may be above it.
+    pub fn is_lost_by_reload(&self, version: Version, record: &CommittedRecord) -> bool {
+        let find_state = |record: &CommittedRecord| self.upstream_states.get(&record.point.hash);
+        let Some(snapshot) = find_state(record).filter(|state| state.is_snapshot) else { return false };
+        let issues_version =
+            |&id: &RecordId| (self.records[id].first_version..=self.records[id].point.version).contains(&version);
+        let mut states = (0..self.records.len())
+            .filter(issues_version)
+            .filter_map(|id| self.list_record_ancestors(id).find_map(find_state));
+        states.any(|state| {
+            let is_shared =
+                |commit: &&Rc<UpstreamCommit>| snapshot.commit.list_ancestors().any(|it| Rc::ptr_eq(it, commit));
+            state.history_index != snapshot.history_index
+                && state.commit.list_ancestors().find(is_shared).is_some_and(|commit| commit.end_lsn < version.position)
+        })
     }
 
     /// Returns whether the record at `version` is known to lack the server's newest commit at `earlier_version`.
@@ -276,9 +296,47 @@ impl History {
         tracing::debug!(?now, index = point.index, version = %point.version, ?deployment, "committed");
         let previous = Some(self.get_head_id());
         let committed_at = self.applied_times.get(point.index as usize).copied().unwrap_or(now);
-        self.records.push(CommittedRecord { point, is_fork, commit, deployment, committed_at, previous });
+        let first_version = match record.body {
+            RecordBody::Commits(_) => Version::new(record.version.timeline, record.previous.version.position + 1),
+            RecordBody::Fork | RecordBody::Deploy(_) => record.version,
+        };
+        self.records.push(CommittedRecord {
+            point,
+            is_fork,
+            first_version,
+            commit,
+            deployment,
+            committed_at,
+            previous,
+        });
+        self.check_version_is_new(id);
         self.record_ids.entry(point.version).or_default().push(id);
         id
+    }
+
+    /// Checks that no lost record has issued a version of record `id`. There are two exceptions, in which the contract
+    /// prescribes the version: the LSNs of PostgreSQL, and a timeline that a rewind has started after the restore.
+    fn check_version_is_new(&self, id: RecordId) {
+        let record = &self.records[id];
+        if self.is_postgres || record.point.version == Version::INITIAL {
+            return;
+        }
+        let find_rewind = |record| {
+            let mut ancestors =
+                std::iter::successors(Some(record), |it: &&CommittedRecord| Some(&self.records[it.previous?]));
+            let fork = ancestors.find(|it| it.is_fork)?;
+            (ancestors.next()?.point.version.timeline + 1 == fork.point.version.timeline).then_some(fork.point)
+        };
+        for other in self.list_records_from(record.first_version).filter(|it| it.first_version <= record.point.version)
+        {
+            assert!(
+                find_rewind(record).is_some_and(|rewind| Some(rewind) != find_rewind(other)),
+                "version reused: {:?} and {:?} both issue {}",
+                other.point,
+                record.point,
+                record.first_version.max(other.first_version)
+            );
+        }
     }
 
     /// Adds the server's commits between `previous` and `state`, which is that of the record at `version`.

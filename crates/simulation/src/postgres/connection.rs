@@ -47,7 +47,12 @@ impl Client {
         let correspondence = self.correspondences.iter().rfind(|it| it.first_version <= version)?;
         let StreamOrigin { history_index, lsn_offset, is_snapshot } = correspondence.stream?;
         let commit = server.histories[history_index].find_commit_at(version.position - lsn_offset).clone();
-        Some(UpstreamState { commit, lsn_offset, is_snapshot: is_snapshot && version == correspondence.first_version })
+        Some(UpstreamState {
+            commit,
+            history_index,
+            lsn_offset,
+            is_snapshot: is_snapshot && version == correspondence.first_version,
+        })
     }
 }
 

@@ -190,7 +190,14 @@ impl LogWriter {
             session.waiting_since = None;
         }
         match response {
-            WriterResponse::Status { leader_index, disk_delay, oldest_position, leadership_id } => {
+            WriterResponse::Status {
+                leader_index,
+                disk_delay,
+                oldest_position,
+                leadership_id,
+                is_later_version_awaited,
+            } => {
+                session.is_later_version_awaited |= is_later_version_awaited;
                 session.oldest_position = session.oldest_position.max(oldest_position);
                 server.record_leadership(leadership_id, environment.get_time());
                 server.record_probe_response(environment.get_time());
@@ -419,6 +426,11 @@ impl LogWriter {
     /// Returns a position below which the log would refuse a fork. Its actual limit may be higher by one heartbeat.
     pub fn get_oldest_position(&self) -> u64 {
         self.get_session().oldest_position.min(self.get_committed_state().head.version.position)
+    }
+
+    /// Returns whether a reader has waited for a version above the log's head during this epoch.
+    pub fn is_later_version_awaited(&self) -> bool {
+        self.get_session().is_later_version_awaited
     }
 
     /// Returns whether everything that was added is committed.

@@ -57,6 +57,7 @@ pub(super) struct Session {
     version: Version,
     /// The highest position that a server has reported as its oldest retained one.
     pub oldest_position: u64,
+    pub is_later_version_awaited: bool,
     group: Group,
     /// Names the parts that have been taken from the open group.
     part_entries: Vec<PartEntry>,
@@ -86,6 +87,7 @@ impl Session {
             epoch,
             version: state.head.version,
             oldest_position: 0,
+            is_later_version_awaited: false,
             group: Group::default(),
             part_entries: Vec::new(),
             is_commit_incomplete: false,

@@ -155,7 +155,10 @@ impl Client {
                 self.subscriptions.get_mut(&id).unwrap().is_active = false;
                 self.suspensions.push((id, staleness.cause));
             }
-            ServerMessage::Description { .. } | ServerMessage::Refreshed { .. } | ServerMessage::Heartbeat { .. } => {}
+            ServerMessage::Description { .. }
+            | ServerMessage::Gaps { .. }
+            | ServerMessage::Refreshed { .. }
+            | ServerMessage::Heartbeat { .. } => {}
         }
         self.messages.push(text);
     }

@@ -1,0 +1,66 @@
+//! All nodes stop, and the log's disks return to older copies without an announcement.
+
+use std::time::Duration;
+
+use livejoin_simulation::{
+    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, View, heal_faults,
+};
+
+fn crash_all_nodes(simulation: &mut Simulation) {
+    (0..simulation.cluster.hosts.len()).for_each(|node| simulation.cluster.crash_process(node, false));
+}
+
+fn restore_disks(simulation: &mut Simulation, injector: &mut Injector) {
+    crash_all_nodes(simulation);
+    injector.inject_fault(simulation, Fault::RestoreBackup);
+    heal_faults(simulation);
+}
+
+fn start_simulation() -> (Simulation, Injector) {
+    let mut simulation = Simulation::new(SimulationConfig { tab_count: 1, ..SimulationConfig::default() }, 1);
+    let mut injector = Injector::default();
+    simulation.wait_until_ready();
+    injector.take_backup(&mut simulation);
+    (simulation, injector)
+}
+
+fn insert_issue(simulation: &mut Simulation, id: i64) {
+    let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+    simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
+    simulation.run_for(Duration::from_secs(5));
+}
+
+#[test]
+fn reuse_no_version_after_an_unannounced_restore() {
+    let (mut simulation, mut injector) = start_simulation();
+    for _ in 0..3 {
+        simulation.verify_convergence();
+        let lost_version = simulation.history.get_head().point.version;
+        restore_disks(&mut simulation, &mut injector);
+        simulation.verify_convergence();
+        assert_eq!(simulation.history.find_records(lost_version).len(), 1);
+        assert!(simulation.history.get_head().point.version > lost_version);
+    }
+}
+
+#[test]
+fn reset_a_tab_only_if_it_shows_a_lost_commit() {
+    for is_restored in [false, true] {
+        let (mut simulation, mut injector) = start_simulation();
+        simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+        insert_issue(&mut simulation, -1);
+        simulation.tabs[0].offline_until = Duration::MAX;
+        if is_restored {
+            restore_disks(&mut simulation, &mut injector);
+        } else {
+            crash_all_nodes(&mut simulation);
+            heal_faults(&mut simulation);
+        }
+        insert_issue(&mut simulation, -2);
+        simulation.tabs[0].offline_until = Duration::ZERO;
+        simulation.verify_convergence();
+        assert_eq!(simulation.history.get_head().point.version.timeline, 1);
+        let reasons = Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys());
+        assert_eq!(reasons, Vec::from_iter(is_restored.then_some("Rewind")));
+    }
+}
