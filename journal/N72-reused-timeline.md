@@ -6,14 +6,13 @@
 
 **Cause.** The restored log forked above the lost timelines, but its history kept its own timeline 2, which made that commit seem to survive.
 
-**Fix.** When a gateway changes logs, it records the timelines that the new log has not inherited, and answers `rewound` for their versions.
-A timeline is inherited if both logs have the same fork, and the new log has never been reported on it or below it.
+**First attempt.** A gateway that changed logs recorded the timelines that the new log had not inherited. A gateway that restarted knew
+none, and one that kept them refused surviving commits ([N152](N152-second-restore.md)). That code is removed.
 
-**Tests.** `backup::refuse_a_lost_commit_whose_timeline_number_a_restore_reuses` among the operations tests, and
-`distinguish_a_reused_timeline_from_an_inherited_one_with_an_equal_fork` in `crates/gateway`.
+**Fix.** The restore writes its application after a [gap in positions](A16-restored-disks.md), at the Unix time in microseconds. The log itself then
+tells every gateway that it never issued the lower versions of that timeline. No client sees those, since nothing is served without an application.
 
-**Cost.** A commit that the restored log makes on the reused timeline, before its fork, gets `rewound` too: its version is ambiguous.
+**Tests.** `refuse_a_lost_commit_whose_timeline_number_a_restore_reuses` and `refuse_a_lost_commit_of_a_reused_timeline_after_a_gateway_restart`
+among the operations tests.
 
-**What remains.** A version does not name its log. A gateway that never served the lost log cannot detect the reuse. Neither can one that first
-sees the restored log after its fork, if both logs started the timeline at the same position. The expected failure
-`refuse_a_lost_commit_of_a_reused_timeline_after_a_gateway_restart` covers the former. The default timeline avoids both while the clock is correct.
+**Cost.** A restored log has positions of 16 digits.

@@ -141,12 +141,13 @@ impl Engine {
                     replica.lease_partition(&mut self.reader, partition, environment.get_time());
                 }
             }
-            ViewRequest::AnnounceTimeline { log_tag, timeline } => {
-                // A log on its first timeline is a new database, whose versions start over.
-                let head_timeline = self.reader.get_log_state().map_or(0, |state| state.head.version.timeline);
-                if self.replica.as_ref().is_some_and(|replica| replica.log_tag != log_tag)
-                    && (Version::INITIAL.timeline + 1..=timeline).contains(&head_timeline)
-                {
+            ViewRequest::AnnounceTimeline { log_tag, timeline, superseded_log_tags } => {
+                let (Some(replica), Some(state)) = (&self.replica, self.reader.get_log_state()) else { return };
+                let head_timeline = state.head.version.timeline;
+                // The versions of a new database start over.
+                let is_new_database =
+                    head_timeline == Version::INITIAL.timeline && !superseded_log_tags.contains(&replica.log_tag);
+                if replica.log_tag != log_tag && head_timeline <= timeline && !is_new_database {
                     self.reader.request_fork(environment, timeline);
                 }
             }

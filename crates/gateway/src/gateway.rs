@@ -93,7 +93,6 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             catalog: None,
             log_tag: 0,
             timelines: TimelineHistory::default(),
-            lost_timelines: Default::default(),
             unissued_ranges: Vec::new(),
             unissued_ranges_revision: 0,
             output: MessageBuffer::default(),
@@ -295,7 +294,6 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             return self.services.upstream.abandon_link(environment, link);
         }
         if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
-            self.log_succession.record_context(&context);
             let outcome = if self.services.upstream.is_log_followed(self.services.now) {
                 Err("other engines still follow the log in use")
             } else {
@@ -310,7 +308,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.close_connections(self.connections.keys().collect(), "the log has been replaced");
             self.services.upstream.close_links_with_context(environment);
             self.services.freshness = Freshness::default();
-            self.services.lost_timelines.clone_from(&self.log_succession.lost_timelines);
+            self.services.upstream.superseded_log_tags = self.log_succession.superseded_tags.iter().copied().collect();
             self.context = None;
         }
         let version = context.version;

@@ -58,8 +58,9 @@ pub enum ViewRequest {
     /// Names a version that another engine has reported, and which the log may have lost since. If the log does not
     /// reach it, the engine asks for a fork. Answered by `Context` once the engine is at or above `version`.
     VerifyVersion { log_tag: u32, version: Version },
-    /// Names the timeline of a log that the gateway has served. An engine of a restored log asks for a fork above it.
-    AnnounceTimeline { log_tag: u32, timeline: u32 },
+    /// Names the timeline of a log that the gateway has served. An engine of a restored log asks for a fork above it,
+    /// and so does one of a log that the gateway has left.
+    AnnounceTimeline { log_tag: u32, timeline: u32, superseded_log_tags: Vec<u32> },
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.

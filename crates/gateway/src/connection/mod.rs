@@ -67,8 +67,6 @@ pub(crate) struct Services {
     /// Of the context that `catalog` is from.
     pub log_tag: u32,
     pub timelines: TimelineHistory,
-    /// A copy of `LogSuccession::lost_timelines`.
-    pub lost_timelines: BTreeSet<u32>,
     /// The versions that only a lost history can have issued.
     pub unissued_ranges: Vec<PositionGap>,
     /// Counts the changes of `unissued_ranges`.

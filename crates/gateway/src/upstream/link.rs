@@ -75,11 +75,18 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn open(environment: &mut dyn Environment, address: &Address, highest_version: Option<(u32, Version)>) -> Self {
+    pub fn open(
+        environment: &mut dyn Environment,
+        address: &Address,
+        highest_version: Option<(u32, Version)>,
+        superseded_log_tags: &[u32],
+    ) -> Self {
         let (id, now) = (environment.open_link(address), environment.get_time());
         environment.send_message(id, ViewRequest::Hello.into());
         if let Some((log_tag, Version { timeline, .. })) = highest_version {
-            environment.send_message(id, ViewRequest::AnnounceTimeline { log_tag, timeline }.into());
+            let superseded_log_tags = superseded_log_tags.to_vec();
+            environment
+                .send_message(id, ViewRequest::AnnounceTimeline { log_tag, timeline, superseded_log_tags }.into());
         }
         Self {
             id,

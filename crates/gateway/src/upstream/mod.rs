@@ -85,6 +85,8 @@ pub(crate) struct Upstream {
     /// No view has a gap at or above this version.
     highest_gap_end: Version,
     timelines: TimelineHistory,
+    /// A copy of `LogSuccession::superseded_tags`.
+    pub superseded_log_tags: Vec<u32>,
     /// The log's tag, and the highest version of any adopted context or closed link.
     highest_version: Option<(u32, Version)>,
     woken_connections: Vec<ConnectionId>,
@@ -113,6 +115,7 @@ impl Upstream {
             context_version: Version::INITIAL,
             highest_gap_end: Version::INITIAL,
             timelines: TimelineHistory::default(),
+            superseded_log_tags: Vec::new(),
             highest_version: None,
             woken_connections: Vec::new(),
         }

@@ -133,7 +133,8 @@ impl Upstream {
 
     pub(super) fn get_or_open_link(&mut self, environment: &mut dyn Environment, address: &Address) -> LinkKey {
         self.find_link(address).unwrap_or_else(|| {
-            let key = self.links.insert(Link::open(environment, address, self.highest_version));
+            let key =
+                self.links.insert(Link::open(environment, address, self.highest_version, &self.superseded_log_tags));
             self.links_by_id.insert(self.links[key].id, key);
             key
         })

@@ -270,6 +270,63 @@ fn refuse_a_lost_commit_of_a_reused_timeline_after_a_gateway_restart() {
 }
 
 #[test]
+fn confirm_a_commit_that_a_second_restore_has_recovered() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        cluster.run_command("backup --output=older").await.unwrap();
+        commit_note(&cluster, 1).await;
+        cluster.run_command("rewind --position=1").await.unwrap();
+        let version = commit_note(&cluster, 2).await;
+        assert_eq!(query_at_version(&cluster, version).await, 200);
+        cluster.run_command("backup --output=newer").await.unwrap();
+        for (options, expected_status) in [("--input=older --timeline=10", 409), ("--input=newer --timeline=20", 200)] {
+            cluster.stop_node("primary-0", Signal::KILL).await;
+            cluster.replace_log().await;
+            cluster.run_command(&format!("restore {options}")).await.unwrap();
+            cluster.start_nodes(&["primary-0"]).await;
+            wait_for_gateway_timeline(&cluster).await;
+            assert_eq!(query_at_version(&cluster, version).await, expected_status, "{options}");
+        }
+    });
+}
+
+/// Stops the primary, and restarts the log servers after moving their directories to `old_suffix` and from `new_suffix`.
+async fn swap_log_directories(cluster: &mut Cluster, old_suffix: &str, new_suffix: &str) {
+    let names = ["log-0", "log-1", "log-2"];
+    cluster.stop_node("primary-0", Signal::KILL).await;
+    for name in names {
+        cluster.stop_node(name, Signal::KILL).await;
+        let [old_path, path, new_path] =
+            [old_suffix, "", new_suffix].map(|suffix| cluster.get_path(&format!("{name}{suffix}")));
+        std::fs::create_dir_all(&new_path).unwrap();
+        std::fs::rename(&path, old_path).unwrap();
+        std::fs::rename(new_path, path).unwrap();
+    }
+    cluster.start_nodes(&names).await;
+}
+
+#[test]
+fn fork_the_original_log_above_an_abandoned_restore() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        swap_log_directories(&mut cluster, ".original", ".empty").await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+        wait_for_gateway_timeline(&cluster).await;
+        let lost_version = commit_note(&cluster, 1).await;
+        swap_log_directories(&mut cluster, ".restored", ".original").await;
+        cluster.start_nodes(&["primary-0"]).await;
+        let has_forked = async || {
+            cluster.get_json("gateway-0", "/v1/node").await["status"]["timeline"].as_u64()
+                > Some(lost_version.timeline.into())
+        };
+        wait_until("the gateway serves a higher timeline", has_forked).await;
+        assert_eq!(query_at_version(&cluster, lost_version).await, 409);
+    });
+}
+
+#[test]
 fn keep_a_gateway_from_returning_to_a_lost_log() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0", "engine-0", "gateway-0"]).await;
