@@ -1,6 +1,6 @@
 //! Frees the state of ended and restarted views in slices.
 //!
-//! Invariant: the circuit does nothing else while it has garbage. So no operator sees a binding that is partly freed.
+//! Invariant: no operator runs while the circuit has garbage, so none sees a binding that is partly freed.
 
 use super::{Circuit, Resources};
 use crate::bindings::{ROOT_SCOPE, ScopeId};
@@ -59,6 +59,13 @@ impl Circuit {
     #[inline]
     pub fn collect_garbage(&mut self, resources: &mut Resources) {
         self.free_garbage(resources, &mut { usize::MAX });
+    }
+
+    /// As `collect_garbage`, but a large circuit keeps the state of its ended views for `free_garbage`.
+    pub fn collect_small_garbage(&mut self, resources: &mut Resources) {
+        if !self.is_large() {
+            self.collect_garbage(resources);
+        }
     }
 
     /// As `collect_garbage`, but subtracts the freed rows from `fuel`, and returns false if it ran out first.

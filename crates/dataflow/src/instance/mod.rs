@@ -150,9 +150,7 @@ impl Instance {
         for binding in bindings {
             self.circuit.release_view(binding, self.views.remove_view(binding).result);
         }
-        if !self.circuit.is_large() {
-            self.circuit.collect_garbage(resources);
-        }
+        self.circuit.collect_small_garbage(resources);
     }
 
     /// Returns the circuit, which frees the results of the views with its own rows.
@@ -221,10 +219,10 @@ impl Instance {
 
     /// Processes complete records and hydrates views, and subtracts the work from the runner's fuel.
     pub fn run(&mut self, runner: &mut Runner<'_, '_>, frontiers: &impl Frontiers<InputId>) -> Outcome {
-        if self.circuit.has_garbage() && !self.circuit.free_garbage(runner.resources, &mut runner.fuel) {
-            return Outcome::OutOfFuel;
-        }
         loop {
+            if self.circuit.has_garbage() && !self.circuit.free_garbage(runner.resources, &mut runner.fuel) {
+                return Outcome::OutOfFuel;
+            }
             let task = match self.progress.running_task {
                 Some(task) => task,
                 None => match self.start_next_task(runner.resources, frontiers, runner.fuel) {

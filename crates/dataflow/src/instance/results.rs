@@ -59,7 +59,7 @@ impl ResultWriter {
                 // The rows that a suspended view still lacks may cancel its error.
                 failures.retain(|(binding, _)| !target.views.is_suspended(*binding));
                 target.fail_views(failures, *sink);
-                target.circuit.collect_garbage(resources);
+                target.circuit.collect_small_garbage(resources);
             }
             if let Task { kind: TaskKind::Skip { previous }, version } = target.task {
                 target.views.iter_live_ids().for_each(|view| sink(view, ViewEvent::Skipped { previous, version }));
@@ -119,7 +119,7 @@ impl ResultWriter {
             match outcome {
                 Err(error) => {
                     target.end_view(binding, error, sink);
-                    target.circuit.collect_garbage(resources);
+                    target.circuit.collect_small_garbage(resources);
                 }
                 Ok(()) if is_live && !update.delta.is_empty() => {
                     let (previous_checksum, delta) = (update.previous_checksum, &update.delta);

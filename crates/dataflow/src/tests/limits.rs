@@ -384,3 +384,23 @@ fn free_dropped_views_in_steps() {
     }
     assert!(count_rows(&project) < 100);
 }
+
+#[test]
+fn free_the_views_that_one_record_fails_in_steps() {
+    let sql = "SELECT sum((SELECT max(k.id + :offset) FROM issues k WHERE k.id = i.id) / (i.id - 500)) FROM issues i";
+    let mut project = Project::new(sql, 500);
+    (0..40).for_each(|offset| _ = project.open_view(&[offset]));
+    project.run();
+    let initial_row_count = project.dataflow.get_statistics().intermediate_row_count;
+    project.change_issues(500..501, true);
+    let frontier = Frontier::after(Version { position: 1, ..Version::INITIAL });
+    let mut row_count = initial_row_count;
+    while row_count > 0 {
+        let has_work = project.dataflow.step(&|_| frontier, 1, &mut |_, _| {});
+        let previous_row_count =
+            std::mem::replace(&mut row_count, project.dataflow.get_statistics().intermediate_row_count);
+        assert!(previous_row_count < row_count + initial_row_count / 10, "one step frees many views");
+        assert!(has_work || row_count == 0);
+    }
+    assert_eq!(project.dataflow.get_statistics().view_count, 0);
+}
