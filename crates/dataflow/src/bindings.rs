@@ -116,6 +116,15 @@ impl Bindings {
         !self.unreferenced.is_empty()
     }
 
+    /// Returns the binding that `remove_unreferenced` removes next.
+    #[inline]
+    pub fn peek_unreferenced(&self) -> Option<(ScopeId, Slot)> {
+        self.unreferenced.iter().copied().rfind(|&(scope, slot)| {
+            let binding = &self.scopes[scope].bindings[slot as usize];
+            binding.reference_count == 0 && binding.values.is_some()
+        })
+    }
+
     /// Returns the last slot of the last scope that has any. It may be free.
     pub fn find_last_binding(&self) -> Option<(ScopeId, Slot)> {
         let scope = self.scopes.iter().rposition(|scope| !scope.bindings.is_empty())?;

@@ -97,6 +97,10 @@ impl Circuit {
             if let Some(result) = self.garbage.as_mut().and_then(|garbage| garbage.results.pop()) {
                 freed_count += 1 + result.build_empty_delta().row_count as usize;
             } else if let Some((scope, binding)) = self.bindings.find_last_binding() {
+                if let Some(item_count) = self.free_operator_items(scope, binding) {
+                    freed_count += item_count;
+                    continue;
+                }
                 freed_count += 1 + self.bindings.get_row_count(scope, binding);
                 self.drop_last_binding(scope, binding);
             } else {
@@ -104,6 +108,18 @@ impl Circuit {
             }
         }
         false
+    }
+
+    /// Frees one slice of the operator state of a large binding, and returns its length. Returns `None` if there is none.
+    #[inline]
+    fn free_operator_items(&mut self, scope: ScopeId, binding: Slot) -> Option<usize> {
+        if self.bindings.get_row_count(scope, binding) <= self.chunk_length {
+            return None;
+        }
+        self.program.stateful_steps[scope].iter().find_map(|&step| {
+            let StepKind::Operator(operator) = self.program.steps[step].kind else { return None };
+            Some(self.operators[operator].free_items(binding, self.chunk_length)).filter(|&count| count > 0)
+        })
     }
 
     fn drop_last_binding(&mut self, scope: ScopeId, binding: Slot) {
@@ -117,9 +133,15 @@ impl Circuit {
         self.bindings.pop_binding(scope);
     }
 
-    /// Frees one binding or result, and returns its number of rows. Returns `None` if nothing is left.
+    /// Frees one binding, a slice of one, or one result, and returns its number of rows. Returns `None` if nothing is left.
     #[inline]
     fn free_next_item(&mut self, garbage: &mut Garbage, resources: &mut Resources) -> Option<usize> {
+        let restarted_view = garbage.restarted_views.last().map(|&binding| (ROOT_SCOPE, binding));
+        if let Some((scope, binding)) = restarted_view.or_else(|| self.bindings.peek_unreferenced())
+            && let Some(item_count) = self.free_operator_items(scope, binding)
+        {
+            return Some(item_count);
+        }
         let previous_row_count = self.bindings.get_total_row_count();
         if let Some(binding) = garbage.restarted_views.pop() {
             self.discard_view_state(binding, resources);

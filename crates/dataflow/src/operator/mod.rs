@@ -55,6 +55,11 @@ pub(crate) trait Operator {
     /// Discards the state of `binding` without output, including deferred output.
     fn remove_binding(&mut self, _binding: Slot) {}
 
+    /// Frees up to `count_max` items of a binding whose removal follows, if freeing all at once is slow. Returns their number.
+    fn free_items(&mut self, _binding: Slot, _count_max: usize) -> usize {
+        0
+    }
+
     fn apply_change(&mut self, change: RowChange, context: &mut Context<'_>);
 
     /// Emits one unit of the output that the operator defers until its input is drained. Returns false if none is left.

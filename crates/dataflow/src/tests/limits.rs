@@ -404,3 +404,17 @@ fn free_the_views_that_one_record_fails_in_steps() {
     }
     assert_eq!(project.dataflow.get_statistics().view_count, 0);
 }
+
+#[test]
+fn free_the_window_partitions_of_one_view_in_steps() {
+    let sql = "SELECT max(r + :offset) FROM (SELECT rank() OVER (PARTITION BY id + 1 ORDER BY title) r FROM issues) s";
+    let mut project = Project::new(sql, 1000);
+    let views = Vec::from_iter((0..40).map(|offset| project.open_view(&[offset])));
+    project.run();
+    project.dataflow.drop_view(views[0]);
+    let has_work = || project.dataflow.step(&|_| Frontier::after(Version::INITIAL), 1, &mut |_, _| {});
+    assert!(std::iter::repeat_with(has_work).take(8).all(|has_work| has_work), "8 steps have freed 1,000 partitions");
+    let view = project.open_view(&[0]);
+    project.run();
+    assert_eq!(project.list_first_column(view), [1]);
+}

@@ -76,6 +76,10 @@ impl Operator for WindowFunctions {
         self.dirty_partitions.extract_if(keys, |_| true).for_each(drop);
     }
 
+    fn free_items(&mut self, binding: Slot, count_max: usize) -> usize {
+        self.partitions.extract_if((binding, 0)..=(binding, KeyHash::MAX), |_, _| true).take(count_max).count()
+    }
+
     fn apply_change(&mut self, mut change: RowChange, context: &mut Context<'_>) {
         let (binding, id) = (change.binding, change.id);
         for &scan in &self.definition.paged_scans {
