@@ -14,9 +14,10 @@ can fail is now also gated by the later operands that have no such subquery.
 That first fix left operands that both have such a subquery in their written order. If one of them tests a claim, they now run in this
 order: those that can fail only by their row count or a parameter before those that can fail on a value, and within each, those that test a claim first.
 
-**Limits.** A subquery without a claim can still fail first, by returning two rows, if the tenant's own subquery can fail on a value. So can the
+**Open.** A subquery without a claim can still fail first, by returning two rows, if the tenant's own subquery can fail on a value. So can the
 first of two that both test a claim. Deferring those errors needs subqueries whose error is a value. Evaluating a muted copy of each operand
 as the other's gate was rejected: two failing operands would hide each other.
+The expected failure is `ignore_an_invalid_value_between_two_fallible_subqueries_with_claims`.
 
 **Tests.** `ignore_an_invalid_value_that_a_nested_condition_excludes` and
 `ignore_an_invalid_value_that_a_later_fallible_subquery_excludes` in `differential`.

@@ -161,3 +161,15 @@ fn fail_in_a_nested_subquery_that_no_operand_excludes() {
     let condition = ("", "f.team_id = (SELECT team_id FROM members WHERE user_id = :jwt_sub)");
     check_statements(&[statement], &[condition], &[ROWS]);
 }
+
+#[test]
+#[should_panic(expected = "N80: a nested subquery fails on a row that a later subquery excludes")]
+fn ignore_an_invalid_value_between_two_fallible_subqueries_with_claims() {
+    let statement = "SELECT f.id FROM $fields f
+        WHERE f.value::int IN (SELECT team_id FROM members WHERE user_id = :jwt_sub) AND $conditions OR f.id = 0";
+    let condition = ("", "EXISTS (SELECT FROM members m WHERE m.team_id + 0 = f.team_id AND m.user_id = :jwt_sub)");
+    let transactions = [ROWS, "UPDATE fields SET value = 'secret' WHERE id = 2"];
+    check_statements(&[statement], &[condition], &transactions[..1]);
+    let outcome = std::panic::catch_unwind(|| check_statements(&[statement], &[condition], &transactions));
+    assert!(outcome.is_ok(), "N80: a nested subquery fails on a row that a later subquery excludes");
+}
