@@ -66,6 +66,26 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
+/// Maps memory in arenas of 128 MiB, which double after every eighth, unless `MIMALLOC_ARENA_RESERVE` is set.
+///
+/// `RLIMIT_DATA` counts a whole arena, and the default of 1 GiB leaves a small limit no room for other mappings. The
+/// standard library allocates before `main`, so the loader calls this.
+#[cfg(target_os = "linux")]
+#[used]
+// SAFETY: the section holds pointers to functions, and this one needs nothing that `main` sets up.
+#[unsafe(link_section = ".init_array")]
+static ARENA_SIZE_CONSTRUCTOR: extern "C" fn() = {
+    /// `mi_option_arena_reserve`, in KiB.
+    const ARENA_RESERVE_OPTION: ffi::mi_option_t = 23;
+    const ARENA_KIB: std::ffi::c_long = 128 << 10;
+
+    extern "C" fn reduce_arena_size() {
+        // SAFETY: the function only writes an entry of a table of options, which no other thread is reading yet.
+        unsafe { ffi::mi_option_set_default(ARENA_RESERVE_OPTION, ARENA_KIB) };
+    }
+    reduce_arena_size
+};
+
 /// Keeps freed memory for reuse, unless `MIMALLOC_PURGE_DELAY` is set. The process then stays at its peak size.
 ///
 /// By default freed memory returns to the kernel after 1 s. A process that cycles through large buffers faults it in

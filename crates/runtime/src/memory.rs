@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use livejoin_cluster::MemoryPressure;
+use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::metrics::read_resident_bytes;
@@ -43,7 +44,8 @@ fn read_memory_limit() -> anyhow::Result<u64> {
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
     let process = system.process(pid).context("cannot read the memory limit; pass --memory-bytes-max")?;
-    Ok(process.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory))
+    let resident_bytes_max = process.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+    Ok(getrlimit(Resource::Data).current.map_or(resident_bytes_max, |bytes| bytes.min(resident_bytes_max)))
 }
 
 #[derive(Default)]

@@ -6,8 +6,8 @@ use rand::prelude::*;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::create_source;
 use crate::support::Cluster;
+use crate::{create_source, start_cluster};
 
 const BUDGET_MIB: usize = 384;
 /// An engine peaks at about 330 MiB. It samples its memory, so the margin covers a machine that delays the samples.
@@ -23,9 +23,9 @@ const QUERIES: &str = "
 -- name: newest_item
 SELECT id, length(body) FROM items WHERE team_id = :team_id ORDER BY id DESC LIMIT 1;";
 
-fn read_peak_mib(process_id: u64) -> usize {
+fn read_status_mib(process_id: u64, field_name: &str) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+    let line = status.lines().find(|line| line.starts_with(field_name)).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() >> 10
 }
 
@@ -64,7 +64,16 @@ async fn bound_the_memory_during_a_bulk_write_beyond_the_budget() {
     assert_eq!(client.histories[&first_view].get_rows(), &json!([[row_count - 2, BODY_BYTES]]));
     assert_eq!(client.histories[&second_view].get_rows(), &json!([[row_count - 1, BODY_BYTES]]));
     for engine in cluster.manifest["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "engine") {
-        let peak_mib = read_peak_mib(engine["pid"].as_u64().unwrap());
+        let peak_mib = read_status_mib(engine["pid"].as_u64().unwrap(), "VmHWM:");
         assert!(peak_mib < PEAK_MIB_MAX, "{} peaked at {peak_mib} MiB", engine["name"]);
     }
+}
+
+/// `RLIMIT_DATA` limits `VmData`, which includes mapped memory that is never used.
+#[tokio::test]
+async fn leave_room_below_a_data_segment_limit_of_one_gibibyte() {
+    let cluster = start_cluster(&create_source(SCHEMA, QUERIES)).await;
+    let engine = cluster.manifest["nodes"].as_array().unwrap().iter().find(|node| node["role"] == "engine").unwrap();
+    let data_mib = read_status_mib(engine["pid"].as_u64().unwrap(), "VmData:");
+    assert!(data_mib < 512, "an empty engine has a data segment of {data_mib} MiB");
 }
