@@ -3,12 +3,14 @@
 //! This crate has no I/O. `livejoin-runtime` implements [`Environment`] with sockets and clocks, and the simulation
 //! implements it without them.
 
+mod loaded_partitions;
 mod metrics;
 mod node;
 mod placement;
 mod pressure;
 mod role;
 
+pub use loaded_partitions::LoadedPartitions;
 pub use metrics::create_latency_histogram;
 pub use node::{Environment, Keepalive, LinkId, Member, MemberState, Node};
 pub use placement::Placement;

@@ -69,12 +69,23 @@ impl Placement {
     /// are routed to it now (or would be, were it `Ready`), and those that will be once all `Joining` engines are
     /// `Ready`. It is empty if `name` is not a member. Costs a few hashes per partition, however many engines exist.
     pub fn compute_loaded_partitions(&self, name: &str, partition_count: u32) -> Vec<PartitionId> {
-        let Some(member_index) = self.members.iter().position(|member| member.name == name) else { return Vec::new() };
         let routed_state = self.routing.candidates.first().map(|candidate| self.members[candidate.member_index].state);
-        let rankings = [
-            Ranking::new(&self.members, |member| member.name == name || Some(member.state) == routed_state),
-            Ranking::new(&self.members, |member| member.name == name || member.state != MemberState::Draining),
-        ];
+        let ranking = Ranking::new(&self.members, |member| member.name == name || Some(member.state) == routed_state);
+        self.list_partitions(&[ranking, self.create_final_ranking(name)], name, partition_count)
+    }
+
+    /// Returns, in ascending order, the partitions of engine `name` once all `Joining` engines are `Ready`.
+    pub(crate) fn compute_final_partitions(&self, name: &str, partition_count: u32) -> Vec<PartitionId> {
+        self.list_partitions(&[self.create_final_ranking(name)], name, partition_count)
+    }
+
+    fn create_final_ranking(&self, name: &str) -> Ranking {
+        Ranking::new(&self.members, |member| member.name == name || member.state != MemberState::Draining)
+    }
+
+    /// Returns the partitions of which engine `name` is a replica in any of `rankings`.
+    fn list_partitions(&self, rankings: &[Ranking], name: &str, partition_count: u32) -> Vec<PartitionId> {
+        let Some(member_index) = self.members.iter().position(|member| member.name == name) else { return Vec::new() };
         let candidate = Candidate::new(member_index, &self.members[member_index]);
         (0..partition_count)
             .map(PartitionId)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node, Placement};
+use livejoin_cluster::{Environment, LinkId, LoadedPartitions, Member, MemoryPressure, Node, Placement};
 use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
@@ -65,6 +65,7 @@ pub struct Engine {
     /// The store, while no replica uses it.
     idle_store: Option<Store>,
     placement: Option<Placement>,
+    loaded_partitions: LoadedPartitions,
     verification: Verification,
     releases: Releases,
     availability: AvailabilityReporter,
@@ -85,6 +86,7 @@ impl Engine {
             published: PublishedFrontier::new(),
             idle_store: store,
             placement: None,
+            loaded_partitions: LoadedPartitions::default(),
             verification: Verification::default(),
             releases: Releases::default(),
             availability: AvailabilityReporter::default(),
@@ -263,9 +265,9 @@ impl Engine {
             return;
         };
         let partition_count = replica.application.get_schema().partition_count;
-        let partitions = placement.compute_loaded_partitions(&self.config.name, partition_count);
+        let partitions = self.loaded_partitions.update_partitions(placement, &self.config.name, partition_count);
         let has_served = replica.views.has_had_views();
-        replica.inputs.set_owned_partitions(&mut self.reader, &replica.application, &partitions, has_served, now);
+        replica.inputs.set_owned_partitions(&mut self.reader, &replica.application, partitions, has_served, now);
     }
 
     /// Removes a bounded number of closed subscribers, and returns when to call again.
