@@ -1,12 +1,20 @@
 # N46: a healthy gateway closes its connections during other nodes' faults
 
-**Open. No fix was attempted.**
-
 **Found by** the checker of random histories, in two of six runs. An independent model that checked a recorded history saw it too.
 
 **Symptom.** A gateway without a fault of its own closed its connections with 1012. No result was wrong. `76a3214` kept them open.
 
-**Cause,** from the code and not traced in these runs. A gateway counts as [cut off](../docs/protocol.md#errors) if no engine follows the
-log and some engine does not answer. An engine's failure during an outage of the log looks the same.
+**Cause.** A gateway counted as [cut off](../docs/protocol.md#errors) if no engine followed the log and some engine did not answer. The
+loss of all engines, or of one during an outage of the log, looks the same from its links.
 
-**Test.** None yet.
+**Fix.** Closing helps only if another gateway does better. So a gateway without a current engine requests the other gateways' reports. If
+it is among a majority of them and none is current, it keeps its clients. An only gateway has to reach a majority of the log servers
+instead. Each such round restarts the 2.5 s, so the gateway that recovers first does not make the others close. Results stay marked as stale.
+
+**Rejected by reasoning.** A majority of the member list: gossip probes two nodes per second, so an isolated node of a large cluster keeps
+its majority for over 10 s. A majority of the engines: it cannot tell that all have failed.
+
+**Test.** `procedures::keep_connections_while_no_gateway_reaches_an_engine` in `crates/livejoin/tests/operations`.
+
+**Cost.** During an outage each gateway requests up to five reports per second from every other. An only gateway that loses the engines but
+not the log stays ready. A healthy gateway still closes if half of the gateways fail during such an outage, which it cannot tell from a partition.

@@ -145,6 +145,16 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         &mut self.services.authenticator
     }
 
+    /// Returns whether the gateway reaches an engine that follows the log.
+    pub fn is_log_followed(&self) -> bool {
+        self.services.upstream.is_log_followed(self.services.now)
+    }
+
+    /// Reports that no other gateway is current either, so that this one does not count as cut off for a while.
+    pub fn handle_shared_outage(&mut self, now: Instant) {
+        self.isolation.handle_shared_outage(now);
+    }
+
     /// Returns why a new connection would be refused, if it would.
     pub fn check_admission(&self) -> Result<(), ClientError> {
         let limit = self.services.config.max_connections;
@@ -534,6 +544,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         status["connection_count"] = json!(self.connections.len());
         status["is_memory_exhausted"] = json!(self.memory_pressure == MemoryPressure::Exhausted);
         status["is_isolated"] = json!(self.isolation.is_isolated());
+        status["is_log_followed"] = json!(self.is_log_followed());
         status["staleness"] = self.staleness_report.get_status(&self.services);
         status["timeline"] = json!(self.services.timelines.get_current_timeline());
         status

@@ -1,7 +1,8 @@
 //! Decides whether the gateway is cut off from the cluster, so that another gateway would serve its clients better.
 //!
 //! If every engine answers and none follows the log, the log itself is down. All gateways are then equally stale, so
-//! this one keeps its clients and still answers from the engines' last version.
+//! this one keeps its clients and still answers from the engines' last version. The same holds while the other gateways
+//! report that they share the outage.
 
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,9 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub(crate) struct Isolation {
-    /// When an engine last reported that it follows the log.
-    followed_log_at: Option<Instant>,
-    /// Stays set until an engine follows the log, because the member list soon drops the unreachable engines.
+    /// When an engine last reported that it follows the log, or the outage was last known to be shared.
+    connected_at: Option<Instant>,
+    /// Stays set until one of those recurs, because the member list soon drops the unreachable engines.
     is_isolated: bool,
 }
 
@@ -23,14 +24,21 @@ impl Isolation {
         self.is_isolated
     }
 
+    pub fn handle_shared_outage(&mut self, now: Instant) {
+        self.connected_at = Some(now);
+        if std::mem::take(&mut self.is_isolated) {
+            tracing::info!("no other gateway is current; accepting clients again");
+        }
+    }
+
     pub fn update_state(&mut self, upstream: &Upstream, now: Instant) {
         let contact = upstream.get_engine_contact(now);
-        self.followed_log_at = self.followed_log_at.max(upstream.get_log_followed_time());
+        self.connected_at = self.connected_at.max(upstream.get_log_followed_time());
         if contact == EngineContact::Following {
             if std::mem::take(&mut self.is_isolated) {
                 tracing::info!("reached an engine that follows the log; accepting clients again");
             }
-        } else if now >= *self.followed_log_at.get_or_insert(now) + ISOLATION_TIMEOUT
+        } else if now >= *self.connected_at.get_or_insert(now) + ISOLATION_TIMEOUT
             && contact != EngineContact::AllWithoutLog
             && !std::mem::replace(&mut self.is_isolated, true)
         {

@@ -31,6 +31,13 @@ pub struct NodeReport {
     pub(crate) metrics: Metrics,
 }
 
+impl NodeReport {
+    /// Returns whether the node is a gateway that reaches an engine that follows the log.
+    pub fn is_log_followed(&self) -> bool {
+        self.status.is_log_followed
+    }
+}
+
 /// The fields of all roles that the collector reads.
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -57,6 +64,7 @@ pub(crate) struct RoleStatus {
     pub busy_tenants: Vec<BusyTenant>,
     /// Whether a gateway is cut off from the cluster.
     pub is_isolated: bool,
+    pub is_log_followed: bool,
     pub staleness: Vec<Staleness>,
 }
 

@@ -6,6 +6,7 @@ mod memory;
 mod metrics;
 mod monitor;
 mod options;
+mod peers;
 mod process;
 mod report;
 mod secret;
@@ -14,6 +15,7 @@ mod transport;
 pub use http::{HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};
+pub use peers::Peers;
 pub use process::{
     LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,
     wake_after_io,

@@ -3,6 +3,7 @@
 mod descriptors;
 mod http;
 mod keys;
+mod outage;
 #[cfg(target_os = "linux")]
 mod retransmission;
 mod socket;
@@ -104,6 +105,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     }
     let handle = runtime.get_local_handle();
     spawn_local(budget.watch_pressure(move |pressure| handle.call(|gateway, _| gateway.set_memory_pressure(pressure))));
+    spawn_local(outage::detect_shared_outages(runtime.get_local_handle(), runtime.create_peers()));
     spawn_local(accept_clients(server, listener));
     runtime.run().await
 }

@@ -69,6 +69,11 @@ impl MembershipService {
         MemberList { live_nodes: gossip.list_live_nodes().cloned().collect(), starts }
     }
 
+    pub fn list_other_nodes(&self) -> Vec<Identity> {
+        let gossip = self.gossip.borrow();
+        gossip.list_live_nodes().filter(|node| node.id != gossip.get_identity().id).cloned().collect()
+    }
+
     pub fn get_state(&self) -> NodeState {
         self.gossip.borrow().get_identity().state
     }

@@ -31,7 +31,7 @@ use crate::metrics::RuntimeMetrics;
 use crate::monitor::{MemberSource, Monitor};
 use crate::report::Reporter;
 use crate::transport::{Authenticator, Purpose, accept_connection, bind_link_sockets, bind_listener};
-use crate::{ClientOptions, HttpServer, NodeOptions, ServerTls};
+use crate::{ClientOptions, HttpServer, NodeOptions, Peers, ServerTls};
 
 /// A node that is not drained this long after SIGTERM exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -131,6 +131,10 @@ impl<N: Node + 'static> NodeRuntime<N> {
 
     pub fn get_remote_handle(&self) -> RemoteHandle<N> {
         self.remote_handle.clone()
+    }
+
+    pub fn create_peers(&self) -> Peers {
+        Peers::new(self.membership.clone(), self.local_handle.0.authenticator.clone())
     }
 
     /// Moves the I/O of the links that the node opens from now on to `thread_count` other threads.

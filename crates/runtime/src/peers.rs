@@ -1,0 +1,55 @@
+//! Lets a role's shell request the reports of other nodes, including those that have just left the member list.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use livejoin_cluster::Role;
+use livejoin_monitor::NodeReport;
+
+use crate::membership::{Identity, MembershipService, NodeState};
+use crate::report::request_report;
+use crate::transport::{Authenticator, Purpose};
+
+/// Exceeds the time for which a node can lose members before it notices that it is cut off itself.
+const RETENTION_PERIOD: Duration = Duration::from_secs(10);
+
+pub struct Peers {
+    membership: Rc<MembershipService>,
+    authenticator: Authenticator,
+    /// By name, each with the time at which it was last a member. Omits this node.
+    nodes: BTreeMap<String, (Identity, Instant)>,
+}
+
+impl Peers {
+    pub(crate) fn new(membership: Rc<MembershipService>, authenticator: Authenticator) -> Self {
+        Self { membership, authenticator, nodes: BTreeMap::new() }
+    }
+
+    /// Adds the current members, and removes those that are shutting down.
+    pub fn update_members(&mut self) {
+        for node in self.membership.list_other_nodes() {
+            match node.state {
+                NodeState::Draining => self.nodes.remove(&node.name),
+                _ => self.nodes.insert(node.name.clone(), (node, Instant::now())),
+            };
+        }
+    }
+
+    /// Must not be called while this node may be cut off, since its member list then loses healthy nodes.
+    pub fn remove_departed_nodes(&mut self) {
+        self.nodes.retain(|_, (_, seen_at)| seen_at.elapsed() < RETENTION_PERIOD);
+    }
+
+    /// Returns one entry per other node with `role`: its report, or `None` if it has sent none within `timeout`.
+    pub async fn request_reports(&self, role: Role, timeout: Duration) -> Vec<Option<NodeReport>> {
+        let fetch_report = async |node: &Identity| {
+            let mut connection =
+                self.authenticator.connect_to(&node.address.to_string(), Purpose::Reports).await.ok()?;
+            request_report(&mut connection).await.ok()
+        };
+        let nodes = self.nodes.values().map(|(node, _)| node).filter(|node| node.role == role);
+        join_all(nodes.map(async |node| tokio::time::timeout(timeout, fetch_report(node)).await.ok().flatten())).await
+    }
+}
