@@ -59,9 +59,30 @@ pub(crate) struct PendingFetch {
     started_at: Option<Instant>,
     /// The result at the position that the fetch resumes from.
     pub past_result: Option<Box<(u64, PastResult)>>,
+    /// Whether that result is computed again, without the routings that were completed after its position.
+    pub avoids_later_routings: bool,
 }
 
 impl PendingFetch {
+    /// Returns a resume of an open view.
+    #[cfg(test)]
+    pub fn create_resume(gateways: &mut Gateways, request_id: u64) -> Self {
+        let request = Fetch {
+            request_id,
+            view: livejoin_protocol::view::ViewId(request_id),
+            query_fingerprint: 0,
+            parameters: Default::default(),
+            minimum_version: Version::INITIAL,
+            resume: Some((Handle { log_tag: 0, query_tag: 0, checksum: 0 }, Version::INITIAL)),
+            tenant: request_id.to_string(),
+        };
+        let link_view = LinkView { generation: 0, view: Some(ViewId(0)) };
+        gateways.links.entry(LinkId(0)).or_default().views.insert(request.view, link_view);
+        let mut fetches = Fetches::default();
+        fetches.add_fetch(gateways, None, LinkId(0), request, Instant::now());
+        fetches.queue.pop_fetches().remove(0)
+    }
+
     fn is_in_progress(&self, now: Instant) -> bool {
         self.started_at.is_some_and(|time| now < time + IN_PROGRESS_DURATION_MAX)
     }
@@ -172,6 +193,7 @@ impl Fetches {
             received_at: now,
             started_at: None,
             past_result: None,
+            avoids_later_routings: false,
         };
         self.queue.push_fetch(fetch);
     }
@@ -433,13 +455,8 @@ impl Fetches {
                     }
                     Err(MissingResult::NotRetained) => {
                         metrics.log_resumes.inc();
-                        let inputs = replica.views.get_query(plan.fingerprint).query.get_inputs(plan.partition);
-                        replica.past_results.add_fetch(
-                            fetch,
-                            plan,
-                            inputs,
-                            Version::new(resume_version.timeline, position),
-                        );
+                        let as_of = Version::new(resume_version.timeline, position);
+                        replica.past_results.add_fetch(fetch, plan, &replica.application, as_of);
                         return None;
                     }
                 }
@@ -565,10 +582,21 @@ impl Resume {
             (false, true) => ResetReason::QueryChanged,
             (false, false) => ResetReason::Expired,
         });
+        // A routing may have lacked rows at the position, or only a column that another query reads.
+        let may_lack_routed_rows = is_before_copy
+            && self.position >= replica.application.get_schema().complete_position
+            && !fetch.avoids_later_routings;
         if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
             return Ok((reset, None));
         }
-        let rows = match self.compute_past_result(replica, fetch)? {
+        let past_result = self.compute_past_result(replica, fetch)?;
+        if may_lack_routed_rows
+            && !matches!(&past_result, PastResult::Rows(rows) if rows.checksum == self.handle.checksum)
+        {
+            fetch.avoids_later_routings = true;
+            return Err(MissingResult::NotRetained);
+        }
+        let rows = match past_result {
             PastResult::Rows(rows) => rows,
             PastResult::Pending(_) => unreachable!("a pending result is missing"),
             PastResult::Failed => return Ok((reset, None)),
@@ -590,6 +618,7 @@ impl Resume {
         let evaluation = match past_result {
             Some(PastResult::Pending(evaluation)) => evaluation,
             Some(result) => return Ok(result),
+            None if fetch.avoids_later_routings => return Err(MissingResult::NotRetained),
             None => match replica.dataflow.start_evaluation(
                 self.plan,
                 &fetch.request.parameters,

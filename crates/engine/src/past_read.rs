@@ -19,6 +19,8 @@ use crate::record_parts::merge_parts;
 pub(crate) struct ReadKey {
     pub inputs: Vec<InputId>,
     pub timeline: u32,
+    /// If present, the plans use only the routings that were complete at this position.
+    pub routing_position: Option<u64>,
 }
 
 pub(crate) struct Request {
@@ -53,6 +55,8 @@ pub(crate) struct PastRead {
     /// The rows that the log has sent.
     pub loaded_bytes: usize,
     pub is_expired: bool,
+    /// Whether a deploy has followed its start, so that it may lack the plans of later requests.
+    pub is_outdated: bool,
 }
 
 impl PastRead {
@@ -75,6 +79,7 @@ impl PastRead {
             changes: BTreeMap::new(),
             loaded_bytes: 0,
             is_expired: false,
+            is_outdated: false,
         }
     }
 

@@ -14,7 +14,7 @@ use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::{HeldRows, LogReader, SnapshotId, SnapshotOutcome};
-use livejoin_sql::Application;
+use livejoin_sql::{Application, withdraw_routings};
 use livejoin_store::{BaseHandle, StoreError};
 
 use crate::bases::Bases;
@@ -50,18 +50,49 @@ pub(crate) struct PastResults {
     reads: BTreeMap<SnapshotId, PastRead>,
     /// The requests of reads that have exceeded `loaded_bytes_max`.
     refused_requests: Vec<Request>,
+    /// The current application with only its older routings, by `ReadKey::routing_position`.
+    earlier_applications: BTreeMap<u64, Arc<Application>>,
 }
 
 impl PastResults {
     pub fn new(log_id: LogId, limits: Limits, loaded_bytes_max: usize) -> Self {
-        let (waiting, queue, retries, reads, refused_requests) = Default::default();
-        Self { log_id, limits, loaded_bytes_max, waiting, queue, retries, reads, refused_requests }
+        let (waiting, queue, retries, reads, refused_requests, earlier_applications) = Default::default();
+        Self {
+            log_id,
+            limits,
+            loaded_bytes_max,
+            waiting,
+            queue,
+            retries,
+            reads,
+            refused_requests,
+            earlier_applications,
+        }
+    }
+
+    pub fn handle_deploy(&mut self) {
+        self.earlier_applications.clear();
+        self.reads.values_mut().for_each(|read| read.is_outdated = true);
+    }
+
+    fn select_application(&mut self, current: &Arc<Application>, routing_position: Option<u64>) -> Arc<Application> {
+        let Some(position) = routing_position else { return current.clone() };
+        let compile_application = || match withdraw_routings(current.get_schema(), position) {
+            Some(schema) => Arc::new(current.replace_schema(schema)),
+            None => current.clone(),
+        };
+        self.earlier_applications.entry(position).or_insert_with(compile_application).clone()
     }
 
     /// Takes `fetch` until `evaluate_results` returns it with its past result.
-    pub fn add_fetch(&mut self, fetch: PendingFetch, plan: PlanId, mut inputs: Vec<InputId>, as_of: Version) {
-        inputs.sort();
-        let key = ReadKey { inputs, timeline: as_of.timeline };
+    pub fn add_fetch(&mut self, fetch: PendingFetch, plan: PlanId, application: &Arc<Application>, as_of: Version) {
+        // All positions between the completions of two routings share their reads.
+        let completions = application.get_schema().routings.iter().map(|routing| routing.complete_position);
+        let last_completion = completions.filter(|position| *position <= as_of.position).max().unwrap_or(0);
+        let routing_position = fetch.avoids_later_routings.then_some(last_completion);
+        let application = self.select_application(application, routing_position);
+        let query = application.get_query_by_fingerprint(plan.fingerprint).expect("routings change no fingerprint");
+        let key = ReadKey { inputs: query.get_inputs(plan.partition), timeline: as_of.timeline, routing_position };
         if !self.waiting.contains_key(&key) {
             self.queue.push_back(key.clone());
         }
@@ -107,6 +138,9 @@ impl PastResults {
             let version = Version::new(key.timeline, oldest.position);
             let through = Version::new(key.timeline, newest.position);
             let bases = bases.filter(|_| requests.iter().all(|request| !request.has_base_failed));
+            // A base has only the columns that the current plans read from its input.
+            let bases = bases.filter(|_| key.routing_position.is_none());
+            let application = self.select_application(application, key.routing_position);
             let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
             for &input in &key.inputs {
                 let base = bases.and_then(|bases| find_base(bases, reader, input, version, through));
@@ -114,7 +148,7 @@ impl PastResults {
                 base_handles.extend(base.map(|(handle, _)| (input, handle)));
             }
             let snapshot = reader.read_snapshot_from_held_rows(sources, version, Some(through.position));
-            let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
+            let dataflow = Dataflow::new(application, self.log_id.0, self.limits);
             self.reads.insert(snapshot, PastRead::new(key, requests, dataflow, version, base_handles));
         }
         self.reads.len() - previous_count
@@ -153,7 +187,9 @@ impl PastResults {
         let Some(read) = self.reads.get_mut(&snapshot) else { return };
         read.finish_input(input, outcome == SnapshotOutcome::CaughtUp);
         read.is_expired |= outcome == SnapshotOutcome::Expired;
-        if let (0, Some(waiting)) = (read.remaining_input_count, self.waiting.get_mut(&read.key)) {
+        if let (0, Some(waiting)) = (read.remaining_input_count, self.waiting.get_mut(&read.key))
+            && !read.is_outdated
+        {
             let positions = read.version.position..=read.requests[0].position;
             read.requests.extend(waiting.extract_if(.., |request| positions.contains(&request.position)));
             read.requests.sort_by_key(|request| Reverse(request.position));
@@ -244,4 +280,47 @@ fn find_base(
     let is_in_history = !timelines.is_discarded(base.version) && !timelines.is_discarded(through);
     let rows = HeldRows { version: base.version, proof: base.proof.filter(|_| is_in_history)? };
     Some((handle, rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_reader::ReaderConfig;
+    use livejoin_sql::ApplicationSource;
+
+    use super::*;
+
+    fn compile_application(column: &str) -> Arc<Application> {
+        let source = ApplicationSource {
+            schema_sql: "CREATE TABLE items (id int PRIMARY KEY, rank int)".to_owned(),
+            queries_sql: format!("-- name: items\nSELECT {column} FROM items;"),
+            config_toml: None,
+        };
+        Arc::new(Application::compile(&source, None).unwrap())
+    }
+
+    #[test]
+    fn evaluate_a_query_that_was_deployed_during_a_read_of_its_inputs() {
+        let config = ReaderConfig { log_servers: vec!["log".into()], seed: 0, pending_bytes_max: 1 << 20 };
+        let (mut reader, mut gateways) = (LogReader::new(config, Default::default()), Gateways::new(1));
+        let mut results = PastResults::new(LogId([0; 16]), Limits::default(), usize::MAX);
+        let applications = ["id", "rank"].map(compile_application);
+        for (request_id, application) in (0..).zip(&applications) {
+            results.handle_deploy();
+            let query = &application.list_queries()[0];
+            let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
+            let fetch = PendingFetch::create_resume(&mut gateways, request_id);
+            results.add_fetch(fetch, plan, application, Version::new(1, 5));
+            results.start_reads(&mut reader, application, None, &mut gateways);
+        }
+        let mut fetches = Vec::new();
+        while let Some((&snapshot, read)) = results.reads.first_key_value() {
+            results.handle_input_ended(snapshot, read.key.inputs[0], SnapshotOutcome::Complete);
+            while results.has_runnable_read() {
+                fetches.append(&mut results.evaluate_results());
+            }
+            results.start_reads(&mut reader, &applications[1], None, &mut gateways);
+        }
+        let has_rows = |fetch: &PendingFetch| matches!(fetch.past_result.as_deref(), Some((_, PastResult::Rows(_))));
+        assert_eq!(Vec::from_iter(fetches.iter().map(has_rows)), [true, true]);
+    }
 }

@@ -89,6 +89,7 @@ impl Replica {
             reader.reload_input(input, InvalidationCause::Requested);
         }
         self.inputs.set_stale_inputs(stale_inputs);
+        self.past_results.handle_deploy();
         self.application = application;
     }
 

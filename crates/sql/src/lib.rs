@@ -49,7 +49,7 @@ pub use pages::PagedScan;
 pub use plan::*;
 pub use query::{JsonObject, Parameter, ParameterError, Query, ResultColumn};
 pub use ranges::ScanRange;
-pub use routing::RequiredRoutings;
+pub use routing::{RequiredRoutings, withdraw_routings};
 pub use row_security::find_row_security_problem;
 pub use schema_file::check_stream_count;
 pub use source::ApplicationSource;

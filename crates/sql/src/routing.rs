@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livejoin_data::{Route, Schema};
+use livejoin_data::{Route, Routing, Schema};
 
 use crate::Application;
 use crate::plan::{Node, Operator, Scan};
@@ -41,6 +41,15 @@ impl Application {
         let routings = scans.filter_map(|scan| schema.get_routing(scan.table));
         routings.map(|routing| routing.complete_position).fold(schema.complete_position, u64::max)
     }
+}
+
+/// Returns `schema` with the routings that were not complete at `position` hidden from queries, or `None` if it has
+/// none. The result must be deployed before a fork at `position`, since a fork keeps the application.
+pub fn withdraw_routings(schema: &Schema, position: u64) -> Option<Schema> {
+    let is_affected = |routing: &Routing| !routing.complete_columns.is_empty() && routing.complete_position > position;
+    let mut schema = schema.routings.iter().any(is_affected).then(|| schema.clone())?;
+    schema.routings.iter_mut().filter(|routing| is_affected(routing)).for_each(|it| it.complete_columns.clear());
+    Some(schema)
 }
 
 /// Confines each scan below `node` to its routing, if `schema` has that with all the scan's columns complete.

@@ -14,10 +14,11 @@ mod undo;
 mod workers;
 
 pub use clock::{TICK_INTERVAL, advance_clock, read_clock};
+pub use livejoin_sql::withdraw_routings;
 pub use log_writer::{LogWriter, UpstreamProgress, WriterConfig, WriterEvent, WriterMetrics};
 pub use node::{NodeEvent, WriterNode};
 pub use replica::{BUILT_IN_TABLES, Replica, ReplicaContents, SYSTEM_PARTITION_COUNT, SYSTEM_TABLE, list_streams};
-pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange, withdraw_routings};
+pub use routing::{FanOutLimits, Router, RoutingDeploy, UpcomingChange};
 pub use staging::{PartitionedRow, TableStage};
 pub use store::{
     RowAccess, RowCodec, RowFile, RowFileConfig, RowFileMetrics, RowStore, StoredRow, WritePressure, prefetch_memory,

@@ -147,7 +147,7 @@ impl Rules<'_> {
                         interval.is_discarded()
                             && (interval.has_touched_stream(self.partition_count) || interval.has_later_routing())
                     }
-                    ResetReason::QueryChanged => interval.has_changed_query() || interval.has_switched_routing(),
+                    ResetReason::QueryChanged => interval.has_changed_query(),
                     ResetReason::Expired => interval.get_superseded_time() + self.resume_window <= self.now,
                     ResetReason::FrontierViolation => self.has_late_message,
                     ResetReason::UnknownHistory => false,
@@ -229,13 +229,6 @@ impl<'a> Interval<'a> {
             |deployment: Deployment| (view.get_definition(deployment), view.list_table_ids(deployment));
         let description = describe_query(self.history.records[self.new_record].deployment);
         self.list_deployments().any(|deployment| describe_query(deployment) != description)
-    }
-
-    /// Returns whether the view has switched to a routing that lacks the rows of the old version.
-    fn has_switched_routing(&self) -> bool {
-        let positions = self.list_deployments().map(|deployment| self.transition.view.get_routing_position(deployment));
-        let positions: Vec<u64> = positions.collect();
-        positions.array_windows().any(|&[newer, older]| newer != older && newer > self.surviving_position)
     }
 
     /// Returns the deployment at each record from the new version back to the old one.

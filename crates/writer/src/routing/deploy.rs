@@ -77,12 +77,3 @@ impl RoutingDeploy<'_> {
         })
     }
 }
-
-/// Returns `schema` with the routings that were not complete at `position` hidden from queries, or `None` if it has
-/// none. The result must be deployed before a fork at `position`, since a fork keeps the application.
-pub fn withdraw_routings(schema: &Schema, position: u64) -> Option<Schema> {
-    let is_affected = |routing: &Routing| !routing.complete_columns.is_empty() && routing.complete_position > position;
-    let mut schema = schema.routings.iter().any(is_affected).then(|| schema.clone())?;
-    schema.routings.iter_mut().filter(|routing| is_affected(routing)).for_each(|it| it.complete_columns.clear());
-    Some(schema)
-}

@@ -33,7 +33,7 @@ use livejoin_data::{Change, Route, Routing, Schema, StreamId, TableId};
 use self::backfills::Backfills;
 pub use self::budget::FanOutLimits;
 use self::commit_images::{CommitImages, RowImages};
-pub use self::deploy::{RoutingDeploy, withdraw_routings};
+pub use self::deploy::RoutingDeploy;
 use self::fan_out::FanOutResolver;
 use self::graph::{RouteGraph, RowSource};
 use self::moves::MoveResolver;
