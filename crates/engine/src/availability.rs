@@ -101,7 +101,9 @@ impl AvailabilityReporter {
 /// Returns the inputs that wait for a part from the log, or for rows from the disk.
 fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<InputId, Availability> {
     let missing_parts = reader.get_stalled_inputs().map(|stalled| (stalled.input, stalled.since));
-    let waits = missing_parts.chain(replica.bases.iter().flat_map(Bases::list_awaited_inputs));
+    // The reads of a takeover delay each other, which is no reason to move live views to another cold replica.
+    let bases = replica.bases.iter().filter(|_| !replica.dataflow.has_takeover_backlog);
+    let waits = missing_parts.chain(bases.flat_map(Bases::list_awaited_inputs));
     let mut stalls = BTreeMap::new();
     for (input, since) in waits.filter(|(_, since)| *since + DELAYED_STALL_MIN <= now) {
         let stall = stalls.entry(input).or_insert(Availability::Delayed);

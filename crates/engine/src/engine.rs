@@ -23,7 +23,7 @@ use crate::gateways::{Gateways, LogContact, Subscriber};
 use crate::memory::MemoryState;
 use crate::metrics::EngineMetrics;
 use crate::releases::Releases;
-use crate::replica::Replica;
+use crate::replica::{Replica, STEP_ROW_COUNT};
 use crate::verification::Verification;
 use crate::views::end_subscription;
 
@@ -31,6 +31,7 @@ use crate::views::end_subscription;
 const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
+const READ_ROUND_ROW_COUNT: usize = 512;
 /// This many waiting fetches mean a takeover or a reconnect of many tabs, to which background work yields.
 const FETCH_BACKLOG_COUNT_MIN: usize = 512;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
@@ -115,8 +116,7 @@ impl Engine {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));
                 for fetch in fetches {
-                    let partition = self.replica.as_ref().and_then(|replica| replica.views.find_partition(&fetch));
-                    self.fetches.add_fetch(&mut self.gateways, link, fetch, partition, now);
+                    self.fetches.add_fetch(&mut self.gateways, self.replica.as_mut(), link, fetch, now);
                 }
             }
             ViewRequest::Close(views) => {
@@ -301,7 +301,7 @@ impl Engine {
     fn run_replica(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let Self { reader, replica: Some(replica), gateways, metrics, .. } = self else { return None };
-        let has_plan_work = replica.step(reader, gateways);
+        let has_plan_work = replica.step(reader, gateways, STEP_ROW_COUNT);
         let fetch_deadline = self.fetches.poll(&mut FetchContext {
             environment,
             reader,
@@ -316,6 +316,7 @@ impl Engine {
         if self.fetches.get_waiting_count() >= FETCH_BACKLOG_COUNT_MIN {
             replica.postpone_background_work(now);
         }
+        replica.update_takeover(self.fetches.queue.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN, now);
         let input_deadline = replica.maintain_inputs(reader, now);
         [step_deadline, fetch_deadline, input_deadline].into_iter().flatten().min()
     }
@@ -399,16 +400,16 @@ impl Node for Engine {
             replica.apply_backlog_slice(&mut self.reader);
             self.apply_reader_events(environment);
         }
-        let mut replica_deadline = self.run_replica(environment);
+        let replica_deadline = self.run_replica(environment);
         let mut has_read_rows = self.exchange_reads(environment);
-        // The store answers at once from its cache, so the plans that asked can finish before the batches are sent.
-        for _ in 0..READ_ROUND_COUNT_MAX {
-            if has_read_rows && replica_deadline.is_none_or(|deadline| deadline > now) {
-                replica_deadline = self.run_replica(environment);
-                has_read_rows = self.exchange_reads(environment);
-            }
-        }
         let read_deadline = has_read_rows.then_some(now);
+        // The store answers at once from its cache, so the plans that asked can finish before the batches are sent.
+        // These rounds are short and start no fetch, since the log is read only between polls.
+        for _ in 0..READ_ROUND_COUNT_MAX {
+            let Some(replica) = self.replica.as_mut().filter(|_| has_read_rows) else { break };
+            replica.step(&self.reader, &mut self.gateways, READ_ROUND_ROW_COUNT);
+            has_read_rows = self.exchange_reads(environment);
+        }
         let bases = self.replica.as_ref().and_then(|replica| replica.bases.as_ref());
         self.reader.set_loads_paused(environment, bases.is_some_and(Bases::is_load_queue_full));
         let reader_deadline = self.reader.poll(environment);

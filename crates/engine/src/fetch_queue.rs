@@ -3,6 +3,8 @@
 //! When an engine takes over the views of another, most belong to partitions that have not changed since their resume
 //! points. Their clients miss nothing yet, so they wait for the others, and move up with their partition's next change.
 //! They start one partition at a time, whose rows share blocks on disk. All other fetches start in turns of their tenants.
+//!
+//! A takeover has thousands of tenants, so it yields as a whole to the fetches of the engine's other clients.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -17,27 +19,39 @@ use crate::fetches::PendingFetch;
 /// The fetches of one turn. A typical connection has fewer, and is answered only once all of them are.
 const TURN_FETCH_COUNT_MAX: usize = 16;
 
-/// The unchanged partitions get at least one turn in this many.
+/// A takeover gets a turn after at most this many other fetches.
+const OVERTAKING_COUNT_MAX: usize = 4 * TURN_FETCH_COUNT_MAX;
+
+/// The unchanged partitions get at least one in this many turns of a takeover.
 const UNCHANGED_TURN_PERIOD: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct FetchQueue {
-    by_tenant: FairQueue<PendingFetch>,
-    /// The resumes of partitions without a later change. No list is empty.
+    ordinary_fetches: FairQueue<PendingFetch>,
+    /// The resumes of a takeover, except for `unchanged_resumes`.
+    changed_resumes: FairQueue<PendingFetch>,
+    /// The resumes of a takeover in partitions without a later change. No list is empty.
     unchanged_resumes: BTreeMap<PartitionId, Vec<PendingFetch>>,
     unchanged_count: usize,
     last_started_partition: Option<PartitionId>,
     last_changes: FxHashMap<PartitionId, Version>,
     turn_count: u64,
+    /// The ordinary fetches that have started since the last turn of a takeover.
+    overtaking_count: usize,
 }
 
 impl FetchQueue {
     pub fn get_length(&self) -> usize {
-        self.by_tenant.get_length() + self.unchanged_count
+        self.ordinary_fetches.get_length() + self.get_takeover_count()
+    }
+
+    pub fn get_takeover_count(&self) -> usize {
+        self.changed_resumes.get_length() + self.unchanged_count
     }
 
     pub fn iter_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
-        self.by_tenant.iter_items().chain(self.unchanged_resumes.values().flatten())
+        let resumes = self.changed_resumes.iter_items().chain(self.unchanged_resumes.values().flatten());
+        self.ordinary_fetches.iter_items().chain(resumes)
     }
 
     #[inline]
@@ -45,28 +59,36 @@ impl FetchQueue {
         self.last_changes.insert(partition, version);
         for fetch in self.unchanged_resumes.remove(&partition).into_iter().flatten() {
             self.unchanged_count -= 1;
-            self.by_tenant.push_back(fetch.tenant.clone(), fetch);
+            self.changed_resumes.push_back(fetch.tenant.clone(), fetch);
         }
     }
 
     pub fn push_fetch(&mut self, fetch: PendingFetch) {
         let resume_version = fetch.request.resume.map(|(_, version)| version);
-        let is_unchanged = |partition: &PartitionId| self.last_changes.get(partition).copied() <= resume_version;
-        match fetch.partition.filter(|partition| resume_version.is_some() && is_unchanged(partition)) {
-            Some(partition) => {
+        match fetch.partition.filter(|_| fetch.is_takeover) {
+            Some(partition) if self.last_changes.get(&partition).copied() <= resume_version => {
                 self.unchanged_count += 1;
                 self.unchanged_resumes.entry(partition).or_default().push(fetch);
             }
-            None => self.by_tenant.push_back(fetch.tenant.clone(), fetch),
+            Some(_) => self.changed_resumes.push_back(fetch.tenant.clone(), fetch),
+            None => self.ordinary_fetches.push_back(fetch.tenant.clone(), fetch),
         }
     }
 
     /// Returns a few fetches of one tenant or partition, or none if the queue is empty.
     pub fn pop_fetches(&mut self) -> Vec<PendingFetch> {
+        let has_takeover = self.get_takeover_count() > 0;
+        if !self.ordinary_fetches.is_empty() && (self.overtaking_count < OVERTAKING_COUNT_MAX || !has_takeover) {
+            let fetches = pop_turn(&mut self.ordinary_fetches);
+            self.overtaking_count += fetches.len();
+            return fetches;
+        }
+        self.overtaking_count = 0;
         self.turn_count += 1;
-        let is_unchanged_turn = self.by_tenant.is_empty() || self.turn_count.is_multiple_of(UNCHANGED_TURN_PERIOD);
+        let is_unchanged_turn =
+            self.changed_resumes.is_empty() || self.turn_count.is_multiple_of(UNCHANGED_TURN_PERIOD);
         let fetches = is_unchanged_turn.then(|| self.pop_unchanged_resumes()).flatten();
-        fetches.unwrap_or_else(|| pop_turn(&mut self.by_tenant))
+        fetches.unwrap_or_else(|| pop_turn(&mut self.changed_resumes))
     }
 
     fn pop_unchanged_resumes(&mut self) -> Option<Vec<PendingFetch>> {
@@ -90,4 +112,24 @@ pub(crate) fn pop_turn(queue: &mut FairQueue<PendingFetch>) -> Vec<PendingFetch>
     let fetches: Vec<_> = std::iter::from_fn(|| queue.pop_item(&turn)).take(TURN_FETCH_COUNT_MAX).collect();
     queue.finish_turn(turn, fetches.len());
     fetches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateways::Gateways;
+
+    #[test]
+    fn start_other_fetches_ahead_of_a_takeover_without_starving_it() {
+        let (mut queue, mut gateways) = (FetchQueue::default(), Gateways::new(1));
+        queue.handle_change(PartitionId(0), Version::new(1, 1));
+        for request_id in 0..2000 {
+            let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
+            fetch.partition = Some(PartitionId(0));
+            fetch.is_takeover = request_id < 1000;
+            queue.push_fetch(fetch);
+        }
+        let fetches = (0..3 * (OVERTAKING_COUNT_MAX + 1)).flat_map(|_| queue.pop_fetches());
+        assert_eq!(fetches.filter(|fetch| fetch.is_takeover).count(), 3);
+    }
 }

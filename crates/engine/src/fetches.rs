@@ -27,7 +27,7 @@ use crate::gateways::{Gateways, LinkView, Subscriber};
 use crate::memory::{MEMORY_WAIT_TIMEOUT, create_memory_failure};
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResult;
-use crate::replica::Replica;
+use crate::replica::{Replica, STEP_ROW_COUNT};
 use crate::views::end_subscription;
 
 /// The fetches that one poll starts, and those of the long blocked ones that it tries again.
@@ -54,6 +54,8 @@ pub(crate) struct PendingFetch {
     generation: u64,
     /// The partition whose streams its view reads, if any.
     pub partition: Option<PartitionId>,
+    /// Whether it resumes in a partition that another engine has served.
+    pub is_takeover: bool,
     pub received_at: Instant,
     /// When the engine began to work on it, which it does only once it has reached the fetch's version.
     started_at: Option<Instant>,
@@ -173,9 +175,9 @@ impl Fetches {
     pub fn add_fetch(
         &mut self,
         gateways: &mut Gateways,
+        replica: Option<&mut Replica>,
         link: LinkId,
         mut request: Fetch,
-        partition: Option<PartitionId>,
         now: Instant,
     ) {
         let Some(views) = gateways.links.get_mut(&link).map(|link| &mut link.views) else { return };
@@ -184,12 +186,16 @@ impl Fetches {
         let generation = views.entry(request.view).or_insert_with(create_view).generation;
         let subscriber = Subscriber { link, view: request.view };
         let tenant = Tenant::from(std::mem::take(&mut request.tenant));
+        let partition = replica.as_ref().and_then(|replica| replica.views.find_partition(&request));
+        let is_takeover = request.resume.is_some()
+            && replica.zip(partition).is_some_and(|(replica, partition)| replica.register_resume(partition, now));
         let fetch = PendingFetch {
             request,
             tenant,
             subscriber,
             generation,
             partition,
+            is_takeover,
             received_at: now,
             started_at: None,
             past_result: None,
@@ -255,7 +261,7 @@ impl Fetches {
             let fetches = self.queue.pop_fetches();
             start_count = start_count.saturating_sub(self.open_views(context, fetches, &mut admitted));
         }
-        let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways);
+        let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways, STEP_ROW_COUNT);
         for (plan, fetch) in admitted {
             if let Some(blocked) = self.answer_fetch(context, plan, fetch, false) {
                 self.block_fetch(blocked, now);

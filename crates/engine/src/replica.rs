@@ -25,13 +25,15 @@ use crate::past_results::PastResults;
 use crate::views::Views;
 
 /// The rows that the dataflow processes between two reads of the sockets: a few milliseconds of work.
-const STEP_ROW_COUNT: usize = 4096;
+pub(crate) const STEP_ROW_COUNT: usize = 4096;
 /// Old row versions are kept this long, within `EngineConfig::history_bytes_max`. It covers the resume window.
 const HISTORY_DURATION: Duration = Duration::from_secs(330);
 /// Replaces the above with a store, whose old bases serve older resumes. Changes reach the disk only once they have left
 /// the history, so a restart fetches at least these. It still covers a stream that is stalled for a minute.
 pub(crate) const STORED_HISTORY_DURATION: Duration = Duration::from_secs(90);
 const POSTPONEMENT_DURATION: Duration = Duration::from_secs(1);
+/// A takeover ends this long after its first resume, or after its backlog.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 /// No deferred load starts while the store sorts this many inputs, which keeps those loads to about one core.
 const SORTING_COUNT_MAX: usize = 2;
 const HISTORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,6 +52,7 @@ pub(crate) struct Replica {
     pub newest_fork: Version,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
+    takeover_end: Option<Instant>,
     metrics: EngineMetrics,
 }
 
@@ -72,6 +75,7 @@ impl Replica {
             inputs: InputManager::default(),
             newest_fork: Version::INITIAL,
             history_samples: VecDeque::new(),
+            takeover_end: None,
             application,
             bases,
             log_tag,
@@ -108,6 +112,25 @@ impl Replica {
         // The gateway may still have an application with more partitions.
         if partition.0 < schema.partition_count {
             self.inputs.lease_partition(reader, schema, partition, now);
+        }
+    }
+
+    /// Returns whether a resume in `partition` is part of a takeover, which starts in a partition without views.
+    pub fn register_resume(&mut self, partition: PartitionId, now: Instant) -> bool {
+        if !self.views.partition_view_counts.contains_key(&partition) {
+            self.dataflow.takeover_partitions.insert(partition);
+            self.takeover_end.get_or_insert(now + TAKEOVER_DURATION);
+        }
+        self.dataflow.takeover_partitions.contains(&partition)
+    }
+
+    /// `has_backlog` tells whether many resumes of the takeover have yet to start.
+    pub fn update_takeover(&mut self, has_backlog: bool, now: Instant) {
+        self.dataflow.has_takeover_backlog = has_backlog;
+        if has_backlog {
+            self.takeover_end = Some(now + TAKEOVER_DURATION);
+        } else if self.takeover_end.take_if(|end| *end <= now).is_some() {
+            self.dataflow.takeover_partitions.clear();
         }
     }
 
@@ -307,43 +330,41 @@ impl Replica {
         Some(if is_constant { reader.get_committed_frontier().get_complete_version() } else { version })
     }
 
-    /// Runs the plans whose inputs are complete, for a bounded time. Returns whether work remains.
-    pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways) -> bool {
+    /// Runs the plans whose inputs are complete, for about `row_count` rows. Returns whether work remains.
+    pub fn step(&mut self, reader: &LogReader, gateways: &mut Gateways, row_count: usize) -> bool {
         let Self { dataflow, backlog, views, metrics, newest_fork, .. } = self;
         let move_count = dataflow.get_tenant_move_count();
-        let has_work =
-            dataflow.step(&backlog.get_applied_frontiers(reader), STEP_ROW_COUNT, &mut |id, event| match event {
-                ViewEvent::Hydrated { .. } => {}
-                ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
-                ViewEvent::Skipped { previous, version } => {
-                    metrics.skips.inc();
-                    views.send_skip(gateways, id, previous, version);
+        let has_work = dataflow.step(&backlog.get_applied_frontiers(reader), row_count, &mut |id, event| match event {
+            ViewEvent::Hydrated { .. } => {}
+            ViewEvent::DeltaSlice(slice) => views.encode_delta_slice(id, slice),
+            ViewEvent::Skipped { previous, version } => {
+                metrics.skips.inc();
+                views.send_skip(gateways, id, previous, version);
+            }
+            ViewEvent::Emptied { version } => views.report_empty_result(gateways, id, version),
+            ViewEvent::Changed { version, previous_checksum, delta } => {
+                metrics.deltas.inc();
+                if version <= *newest_fork {
+                    *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
                 }
-                ViewEvent::Emptied { version } => views.report_empty_result(gateways, id, version),
-                ViewEvent::Changed { version, previous_checksum, delta } => {
-                    metrics.deltas.inc();
-                    if version <= *newest_fork {
-                        *views.get_past_checksum_mut(id) = Some((version, delta.checksum));
-                    }
-                    let record = reader.get_record_times().find_record_from(version);
-                    let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
-                    views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
-                }
-                // A failure below a fork may be that of a discarded version.
-                ViewEvent::Failed { version, error } if version >= *newest_fork || views.is_view_constant(id) => {
-                    // A plan without inputs stays at the initial version, and a gateway retries a failure below its own.
-                    let committed_version = reader.get_committed_frontier().get_complete_version();
-                    let version = if views.is_view_constant(id) { committed_version } else { version };
-                    metrics.failed_views.inc();
-                    let cause =
-                        EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
-                    views.end_view(gateways, id, &cause);
-                }
-                ViewEvent::Failed { .. } | ViewEvent::Invalidated => {
-                    metrics.invalidated_views.inc();
-                    views.end_view(gateways, id, &EndCause::Invalidated);
-                }
-            });
+                let record = reader.get_record_times().find_record_from(version);
+                let commit_unix_time_us = record.map_or(0, |record| record.unix_time_us);
+                views.send_delta(gateways, id, (version, commit_unix_time_us), previous_checksum, delta);
+            }
+            // A failure below a fork may be that of a discarded version.
+            ViewEvent::Failed { version, error } if version >= *newest_fork || views.is_view_constant(id) => {
+                // A plan without inputs stays at the initial version, and a gateway retries a failure below its own.
+                let committed_version = reader.get_committed_frontier().get_complete_version();
+                let version = if views.is_view_constant(id) { committed_version } else { version };
+                metrics.failed_views.inc();
+                let cause = EndCause::Failed { version, code: error.get_code().to_owned(), message: error.to_string() };
+                views.end_view(gateways, id, &cause);
+            }
+            ViewEvent::Failed { .. } | ViewEvent::Invalidated => {
+                metrics.invalidated_views.inc();
+                views.end_view(gateways, id, &EndCause::Invalidated);
+            }
+        });
         metrics.moved_tenants.inc_by(dataflow.get_tenant_move_count() - move_count);
         has_work
     }

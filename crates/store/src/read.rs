@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 
 use livejoin_data::{Change, InputId, append_change};
 use livejoin_dataflow::{ReadRequest, ReadResponse};
@@ -54,6 +55,8 @@ pub(crate) struct ReadQueue {
     /// The other reads that can start, oldest first.
     ordinary: VecDeque<Read>,
     running_job_count: usize,
+    /// One batch per job that has not started, the urgent ones first. A job takes the first when it starts.
+    batches: Arc<Mutex<VecDeque<Vec<Seek>>>>,
     /// Reads that wait for a load, for an index or for the retry of a write.
     waiting: BTreeMap<InputId, Vec<Read>>,
     /// The inputs with a job that builds an index. A second one would occupy a thread only to wait for the first.
@@ -133,7 +136,14 @@ impl ReadQueue {
 
     fn submit_batch(&mut self, batch: Vec<Seek>, jobs: &Jobs) {
         self.running_job_count += 1;
-        jobs.submit(Lane::Fetch, |context| {
+        let is_urgent = |batch: &Vec<Seek>| batch[0].read.request.is_urgent;
+        let mut queue = self.batches.lock().expect("no holder panics");
+        let index = if is_urgent(&batch) { queue.partition_point(is_urgent) } else { queue.len() };
+        queue.insert(index, batch);
+        drop(queue);
+        let batches = self.batches.clone();
+        jobs.submit(Lane::Fetch, move |context| {
+            let batch = batches.lock().expect("no holder panics").pop_front().expect("each job has a batch");
             Completion::Reads(batch.into_iter().map(|seek| seek.complete(context)).collect())
         });
     }

@@ -9,9 +9,10 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use livejoin_data::{CLOCK_INPUT, Change, ChangeReader, InputId};
+use livejoin_data::{CLOCK_INPUT, Change, ChangeReader, InputId, PartitionId};
 use livejoin_progress::{Frontiers, Version};
 use livejoin_sql::Application;
+use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use crate::arrangement::RecordId;
@@ -78,6 +79,10 @@ pub struct Dataflow {
     lanes: Lanes,
     views: Slab<ViewLocation>,
     scheduler: Scheduler,
+    /// The partitions whose views are being taken over from another engine. Their instances take turns like one tenant.
+    pub takeover_partitions: FxHashSet<PartitionId>,
+    /// While this is set, no live view ends for a change of its lane. The takeover delays every lane, and each new fetch.
+    pub has_takeover_backlog: bool,
     evictor: Evictor,
     paused_instance: Option<Slot>,
     /// The large circuits of removed instances, which later steps free.
@@ -98,6 +103,8 @@ impl Dataflow {
             lanes: Lanes::default(),
             views: Slab::new(),
             scheduler: Scheduler::default(),
+            takeover_partitions: FxHashSet::default(),
+            has_takeover_backlog: false,
             evictor: Evictor::default(),
             paused_instance: None,
             discarded_circuits: Vec::new(),
@@ -327,7 +334,7 @@ impl Dataflow {
         for input in &self.instances[slot].circuit.inputs {
             self.resources.arrangements[input.arrangement].readers.push(slot as Slot);
         }
-        self.scheduler.set_yielded(slot as Slot, tenant.clone());
+        self.yield_instance(slot as Slot, tenant.clone());
         Ok(evaluation)
     }
 
@@ -408,7 +415,7 @@ impl Dataflow {
             LaneChoice::New { lane, owner } => {
                 let instance = self.create_instance(plan, lane)?;
                 self.instances[instance].usage.owner = owner;
-                self.scheduler.set_yielded(instance as Slot, tenant.clone());
+                self.yield_instance(instance as Slot, tenant.clone());
                 instance
             }
         };

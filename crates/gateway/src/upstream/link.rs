@@ -44,6 +44,8 @@ pub(super) struct Link {
     pub context_version: Option<Version>,
     pub reported_load: Option<ReportedLoad>,
     pub frontier: Option<Frontier>,
+    /// When `frontier` last changed, or else when the link was opened.
+    pub advanced_at: Instant,
     /// As in the newest batch.
     pub is_streaming: bool,
     /// The number of batches that have been applied as a whole.
@@ -94,6 +96,7 @@ impl Link {
             context_version: None,
             reported_load: None,
             frontier: None,
+            advanced_at: now,
             is_streaming: false,
             batch_count: 0,
             part_count: 0,
@@ -145,7 +148,9 @@ impl Link {
         exceptions: &[FrontierException],
         woken_connections: &mut Vec<ConnectionId>,
     ) {
-        self.frontier = Some(frontier);
+        if self.frontier.replace(frontier) != Some(frontier) {
+            self.advanced_at = self.heard_at;
+        }
         self.batch_count += 1;
         self.part_count = 0;
         self.exceptions.clear();

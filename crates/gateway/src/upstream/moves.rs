@@ -1,4 +1,5 @@
-//! Moves views gradually from a working engine to their route, after an engine has joined, recovered or begun to drain.
+//! Moves views gradually from a working engine to their route, after an engine has joined or recovered, or has begun to lag
+//! or drain.
 //!
 //! A view's connections wait while it fetches, and the new engine may first have to read its rows from disk. So the view is
 //! opened there under a second id, as a *warm-up* whose events are dropped, and moves only once that is answered.
@@ -13,6 +14,7 @@ use livejoin_cluster::{Environment, Member, MemberState};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{Availability, ViewId, ViewRequest};
 
+use super::router::Health;
 use super::view::View;
 use super::{LinkKey, Upstream, ViewKey};
 
@@ -140,6 +142,7 @@ impl Upstream {
         let is_draining_source = |member: &Member| member.state == MemberState::Draining && member.address == *address;
         let is_behind = |&cursor| self.find_resume_version(cursor).is_some_and(|version| version < load.version);
         now < load.reported_at + CATCH_UP_TIMEOUT
+            && self.router.get_health(address) < Health::Lagging
             && self.router.get_availability(address, &view.spec) < Availability::Unavailable
             && !self.router.get_members().iter().any(is_draining_source)
             && view.cursors.iter().any(is_behind)

@@ -27,8 +27,10 @@ pub(super) enum Health {
     /// Also an engine that has not been tried.
     Healthy,
     Recovering,
-    /// The link is open, and silent or behind.
+    /// The link is behind, but its frontier advances.
     Lagging,
+    /// The link is open, and silent or behind, and its frontier does not advance.
+    Stalled,
     /// The link has closed, and no new one has delivered a batch.
     Down,
 }

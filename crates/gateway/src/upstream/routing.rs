@@ -1,7 +1,8 @@
 //! The health of links, and the moves of views to the engines that `Router` chooses.
 //!
-//! Views leave at once an engine that is unhealthy or cannot serve their partition, and follow every other change
-//! gradually. Timers here decide only whom to ask: a wrong decision costs fetches, never a right answer.
+//! Views leave at once an engine that has stalled or cannot serve their partition, and follow every other change
+//! gradually. That includes an engine that only lags: the other replica has to read their rows from disk, which can take
+//! far longer than the lag. Timers here decide only whom to ask: a wrong decision costs fetches, never a right answer.
 
 use std::time::{Duration, Instant};
 
@@ -177,7 +178,8 @@ impl Upstream {
             if now >= link.heard_at + silence_timeout && !environment.is_receiving(link_id, silence_timeout) {
                 self.abandon_link(environment, link_id);
             } else if is_lagging {
-                self.set_health(&address, Health::Lagging, now);
+                let health = if now < link.advanced_at + LAG_TIMEOUT { Health::Lagging } else { Health::Stalled };
+                self.set_health(&address, health, now);
             } else if let Some(failed_at) = self.router.get_failure_time(&address) {
                 if link.frontier.is_some() {
                     let health = if now >= failed_at + RECOVERY_PERIOD { Health::Healthy } else { Health::Recovering };
@@ -273,11 +275,12 @@ impl Upstream {
             let Some(route) = self.router.get_route(&view.spec).filter(|route| *route != address).cloned() else {
                 continue;
             };
-            if self.router.get_health(&route) >= Health::Lagging {
+            let is_stalled = self.router.get_health(address) >= Health::Stalled;
+            if self.router.get_health(&route) >= if is_stalled { Health::Stalled } else { Health::Lagging } {
                 continue;
             }
             let get_availability = |address| self.router.get_availability(address, &view.spec);
-            if self.router.get_health(address) >= Health::Lagging
+            if is_stalled
                 || (get_availability(address) == Availability::Unavailable
                     && get_availability(&route) == Availability::Current)
             {

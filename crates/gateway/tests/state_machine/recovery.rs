@@ -92,6 +92,25 @@ fn keep_a_view_on_its_substitute_until_the_recovered_engine_can_answer() {
 }
 
 #[test]
+fn keep_a_view_on_a_lagging_engine_until_the_other_replica_can_answer() {
+    let mut cluster = Cluster::start();
+    let (client, engine_index) = (cluster.add_client(&[("items", 0)]), cluster.find_engine(0));
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cold = true);
+    cluster.engines[engine_index].is_cut_off = true;
+    let mut versions = Vec::new();
+    for _ in 0..50 {
+        versions.extend([cluster.commit_change(0), cluster.commit_change(0)]);
+        cluster.engines[engine_index].record_index += 1;
+        cluster.run_for_ms(100);
+    }
+    assert!(cluster.clients[client].has_reached(versions[49]));
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cold = false);
+    cluster.run_for_ms(20);
+    cluster.assert_current(client);
+    assert_eq!((cluster.count_views(engine_index), cluster.clients[client].resets.len()), (0, 0));
+}
+
+#[test]
 fn keep_views_in_place_when_no_replica_is_better() {
     let mut cluster = Cluster::start();
     let client = cluster.add_client(&[("items", 0)]);

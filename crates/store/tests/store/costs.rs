@@ -137,3 +137,17 @@ fn start_an_urgent_read_ahead_of_a_backlog() {
     assert!(matches!(&events[0], StoreEvent::Read { request, .. } if request.is_urgent));
     assert_eq!(events.len() + driver.run_for(Duration::from_secs(1)).len(), 20_001);
 }
+
+#[test]
+fn start_an_urgent_read_ahead_of_submitted_jobs() {
+    let mut driver = start_large_store(BY_LIST);
+    let index = &create_layout(&[BY_LIST]).list_indexes()[0];
+    (0..500).for_each(|id| driver.store.read(driver.create_request(index, id, 1)));
+    driver.store.poll(driver.now);
+    let mut urgent_request = driver.create_request(index, ROW_COUNT - 1, 1);
+    urgent_request.is_urgent = true;
+    driver.store.read(urgent_request);
+    driver.store.poll(driver.now);
+    driver.disk.run_job(0);
+    assert!(matches!(&driver.store.poll(driver.now)[..], [StoreEvent::Read { request, .. }] if request.is_urgent));
+}
