@@ -1,7 +1,5 @@
 # N102: non-voters kept the lost history after an accepted loss
 
-**Fixed: such a non-voter no longer joins. Open: it needs an operator to rejoin.**
-
 **Found by** an independent model that tested `--accept-data-loss` with five servers.
 
 **Symptom.** The voters were restored from copies. The non-voters joined with a lost record, acknowledged parts, and exited with `BrokenChain`.
@@ -16,10 +14,14 @@ acknowledges no part until it has repeated the check, which to the leader is a l
 checked entry confirmed any: the non-voter now refuses if a later epoch of the snapshot starts below its own head, which no
 prefix of the leader's log can show.
 
-**Why it does not rejoin by itself.** Applied records cannot be undone, so it would have to discard its directory. Two non-voters are a
-write quorum of some shards, and with six servers they are all replicas of one, so that could discard the only copy of a commit that was not lost.
+**Rejoining.** Applied records cannot be undone, so the non-voter waits for its disk jobs, closes its links, and starts over as after a lost
+checkpoint, with a new incarnation. To the other nodes that is a restart with an empty disk. It keeps its files as `retained-*`.
 
-**Tests.** `accepted_losses::refuse_non_voters_with_lost_records_until_their_directories_are_empty`, and the two after it.
-`accepted_losses::rejoin_with_non_voters_that_have_lost_records` is the expected failure.
+Two non-voters are a write quorum of some shards, so they may hold the only copy of a commit that was not lost. The rebuild therefore needs a leader
+that has applied the fork of an accepted loss, and for each shard a voter that holds every part through the end of that leader's log. Later records cannot count this
+server's parts: it has acknowledged none since its start, and one that was running first starts again with its files. With six servers a shard has no voter,
+and an operator must supply a copy.
 
-**Cost.** One election if the option is passed to a voter of a running log.
+**Tests.** In `accepted_losses`: `rejoin_with_non_voters_that_have_lost_records`, and the three after it.
+
+**Cost.** One election if the option is passed to a voter of a running log. The retained files take disk space until an operator removes them.

@@ -14,4 +14,9 @@ was started with a wrong list creates a log on timeline 1, and is still ignored.
 
 **Test.** `log_identity::follow_a_single_server_once_its_log_has_a_higher_timeline` in `crates/primary`.
 
-**Cost.** One field in the link protocol. A restore to one server on a timeline that is not above the lost one still needs a restart of the engines.
+**Second fix.** That missed a restore on a timeline that is not higher. A restore now [ends at the Unix time](N72-reused-timeline.md) as its position, so
+a reader also follows a forked log whose position is between its own choice of a log and the present. An earlier restore is below that range, and
+a log that was only rewound has small positions. The test is `follow_a_single_server_on_the_same_timeline_once_its_position_is_a_recent_time`.
+
+**Cost.** Two fields in the link protocol. If the timeline is not higher and the clock of the restore is also wrong, the log looks like that of an
+earlier restore, which must not be followed. The engines then need a restart.

@@ -205,7 +205,9 @@ impl Job for RestoreJob {
             match event {
                 WriterEvent::EpochGranted(state) => require_empty_log(&state)?,
                 WriterEvent::Fenced(_) => {
-                    bail!("another writer took over. Stop all primaries, empty the log, and repeat")
+                    bail!(
+                        "another writer took over. Stop all primaries, empty the log, start it without --accept-data-loss, and repeat"
+                    )
                 }
                 WriterEvent::ForkRefused => {
                     bail!("the log refused a fork. Empty it, raise its --retention, and repeat")

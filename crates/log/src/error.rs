@@ -27,6 +27,8 @@ pub enum LogError {
     Superseded { server_index: usize },
     #[error("{cause}; acknowledged commits may be lost: restore the file, or start once with --accept-data-loss")]
     JournalLoss { cause: Box<LogError> },
+    #[error("this server has applied records whose loss the voters have accepted")]
+    LostRecords,
     #[error("a committed record follows {previous:?}, but this server has applied {head:?}")]
     BrokenChain { previous: RecordPoint, head: RecordPoint },
     #[error("entry {entry_index} of the replicated log cannot be decoded")]

@@ -13,6 +13,7 @@ mod metrics;
 mod replica;
 mod server;
 mod service;
+mod shared_disk;
 mod shell;
 mod storage;
 

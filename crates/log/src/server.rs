@@ -10,20 +10,25 @@ use livejoin_protocol::reader::{ReaderRequest, ReaderResponse};
 use livejoin_protocol::record::LogId;
 use livejoin_protocol::replication::{CopyOutcome, ReplicationMessage};
 use livejoin_protocol::writer::WriterResponse;
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::consensus::{
-    CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, Recovery, TICK_INTERVAL, Waiter,
+    CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, RecordLog, Recovery, TICK_INTERVAL, Waiter,
     answer_report_request,
 };
 use crate::replica::Replica;
 use crate::service::{
     Admission, CopyTask, Feeds, FetchTask, LoadTask, PartReport, ReadTask, Reads, Repair, Retention, Writers,
 };
-use crate::storage::{Event, open_storage};
+use crate::shared_disk::SharedDisk;
+use crate::storage::{Event, Storage, open_for_rebuild, open_storage};
 use crate::{Disk, LogConfig, LogError, LogMetrics};
 
 pub struct LogServer {
+    disk: SharedDisk,
+    /// Whether this learner waits for its disk jobs, after which it starts over. It handles no input meanwhile.
+    is_rebuild_due: bool,
     replica: Replica,
     /// Present until the restart rule is satisfied.
     recovery: Option<Recovery>,
@@ -53,19 +58,34 @@ impl LogServer {
     /// be cryptographically secure, because it yields the id of a new log.
     pub fn open(
         config: LogConfig,
-        disk: impl Disk + 'static,
+        disk: impl Disk + Sync + 'static,
         metrics: LogMetrics,
         random: &mut impl Rng,
     ) -> Result<Self, LogError> {
         config.validate()?;
         let incarnation = random.random();
-        let (storage, log) = open_storage(Box::new(disk), &config, &metrics, incarnation)?;
+        let disk = SharedDisk::new(disk);
+        let (storage, log) = open_storage(Box::new(disk.clone()), &config, &metrics, incarnation)?;
+        Ok(Self::new(config, disk, metrics, storage, log, incarnation, LogId(random.random())))
+    }
+
+    fn new(
+        config: LogConfig,
+        disk: SharedDisk,
+        metrics: LogMetrics,
+        storage: Storage,
+        log: RecordLog,
+        incarnation: u64,
+        new_log_id: LogId,
+    ) -> Self {
         let durable_head = (!config.is_voter()).then(|| DurableHead::new(log.get_state().head.index));
         let (consensus, peers) = (Consensus::new(log, &config), Peers::new(&config, incarnation));
         let admission = Admission::new(&config);
         let recovery = Recovery::new(&storage, &config, consensus.get_log().get_last_id());
         let confirmations = Confirmations::new(incarnation);
-        Ok(Self {
+        Self {
+            disk,
+            is_rebuild_due: false,
             replica: Replica {
                 config,
                 metrics,
@@ -80,7 +100,7 @@ impl LogServer {
                 rejected_links: Vec::new(),
             },
             recovery: Some(recovery),
-            writers: Writers::new(LogId(random.random())),
+            writers: Writers::new(new_log_id),
             feeds: Feeds::default(),
             reads: Reads::default(),
             repair: Repair::default(),
@@ -92,7 +112,31 @@ impl LogServer {
             drain_tick_count: None,
             is_stopped: false,
             failure: None,
-        })
+        }
+    }
+
+    /// Replaces this learner by an empty one with another incarnation, as if it had restarted without its checkpoint.
+    ///
+    /// One that has joined first restarts with its files, and repeats the check: until the leader knows of a new incarnation, it may
+    /// count parts that the old one has acknowledged.
+    fn start_rebuild(&mut self, environment: &mut dyn Environment) -> Result<(), LogError> {
+        let (config, disk, metrics) = (self.replica.config.clone(), self.disk.clone(), self.replica.metrics.clone());
+        let mut random = StdRng::seed_from_u64(self.replica.peers.own_incarnation);
+        let incarnation = random.random();
+        let (storage, log) = if self.replica.consensus.is_started() {
+            open_storage(Box::new(disk.clone()), &config, &metrics, incarnation)?
+        } else {
+            let (mut storage, log) =
+                open_for_rebuild(Box::new(disk.clone()), &config, &metrics, incarnation, LogError::LostRecords)?;
+            // The files of an unidentified directory are retained. They may be the last copy of the lost commits.
+            storage.identity = None;
+            (storage, log)
+        };
+        let links = self.replica.peers.list_links().chain(self.writers.list_links()).chain(self.feeds.list_links());
+        links.for_each(|link| environment.close_link(link));
+        // A learner never creates a log, so the id need not be secret.
+        *self = Self::new(config, disk, metrics, storage, log, incarnation, LogId(random.random()));
+        Ok(())
     }
 
     /// Returns the error that has stopped the server, such as a full disk. It then ignores all input, and its process
@@ -259,6 +303,13 @@ impl LogServer {
 
     /// Returns whether more work is possible at once.
     fn run_poll(&mut self, environment: &mut dyn Environment, is_tick: bool) -> Result<bool, LogError> {
+        self.is_rebuild_due |= self.recovery.as_ref().is_some_and(|recovery| recovery.is_rebuild_due(&self.replica));
+        if self.is_rebuild_due {
+            if !self.disk.has_unfinished_jobs() && self.drain_tick_count.is_none() {
+                self.start_rebuild(environment)?;
+            }
+            return Ok(false);
+        }
         let (now, replica) = (environment.get_time(), &mut self.replica);
         if self.recovery.is_none() && replica.is_superseded() {
             return Err(LogError::Superseded { server_index: replica.config.server_index });
@@ -450,7 +501,7 @@ impl LogServer {
 impl Node for LogServer {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         match message {
-            _ if self.failure.is_some() || self.is_stopped => environment.close_link(link),
+            _ if self.failure.is_some() || self.is_stopped || self.is_rebuild_due => environment.close_link(link),
             Message::WriterRequest(request) => {
                 self.writers.handle_request(environment, &mut self.replica, link, request)
             }

@@ -26,6 +26,8 @@ pub struct LogIdentity {
     pub servers: Vec<Address>,
     /// The timeline of the head, or `None` while the log has no application. Readers are sent each change.
     pub timeline: Option<u32>,
+    /// The position of the head when this was sent.
+    pub position: u64,
 }
 
 /// Returns whether enough of a node's `server_count` log servers report one log for the node to switch to it. A single

@@ -122,6 +122,8 @@ pub struct ServerReport {
     pub is_leader: bool,
     /// Of the newest applied record.
     pub timeline: u32,
+    /// An upper bound of the index of the last record, committed or not.
+    pub record_index_max: u64,
     /// Absent while a change of it is not yet durable.
     pub registry: Option<VoterRegistry>,
     /// By server index: the process that the registered one has replaced on this server. Absent during its recovery.

@@ -400,7 +400,8 @@ impl LogReader {
 
     /// Abandons silent servers, and unhealthy ones that the reader depends on while another is healthy.
     fn check_servers(&mut self, environment: &mut dyn Environment) {
-        self.servers.choose_log(self.state.as_ref().map(|state| state.head.version.timeline));
+        self.servers
+            .choose_log(self.state.as_ref().map(|state| state.head.version.timeline), environment.get_unix_time_us());
         self.servers.update_health(environment, self.prefers_throughput);
         for index in 0..self.servers.get_count() {
             let is_replaceable = self.servers.is_replaceable(environment, index) && self.uses_server(index);

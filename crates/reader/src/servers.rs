@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId};
+use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, is_log_corroborated};
@@ -61,6 +62,8 @@ pub(crate) struct Servers {
     servers: Vec<Server>,
     /// The log that the reader follows, or is about to. A server of another log is never healthy.
     log_id: Option<LogId>,
+    /// The Unix time in microseconds since which the reader has followed that log.
+    followed_since_us: Option<u64>,
     /// Spreads readers over the servers.
     rotation: usize,
     are_loads_paused: bool,
@@ -76,6 +79,7 @@ impl Servers {
         Self {
             servers: servers.collect(),
             log_id: None,
+            followed_since_us: None,
             rotation,
             are_loads_paused: false,
             first_healthy_at: None,
@@ -135,12 +139,20 @@ impl Servers {
     /// Switches to a corroborated log that has a quorum, unless the current one has a quorum and as many servers.
     ///
     /// A log of one server cannot be corroborated. It is taken for a restore, and not for a server that was started with a
-    /// wrong list, if it has an application and a timeline above `current_timeline`.
-    pub fn choose_log(&mut self, current_timeline: Option<u32>) {
+    /// wrong list or an earlier log, if it has an application and is newer than the current one. That holds for a timeline above
+    /// `current_timeline`, and for a forked log whose position, which a restore sets to its time, is from after the current log was chosen.
+    pub fn choose_log(&mut self, current_timeline: Option<u32>, unix_time_us: u64) {
+        let followed_since_us =
+            self.log_id.map_or(unix_time_us, |_| *self.followed_since_us.get_or_insert(unix_time_us));
+        let is_newer = |identity: &LogIdentity| {
+            identity.timeline > current_timeline
+                || identity.timeline > Some(Version::INITIAL.timeline)
+                    && (followed_since_us..unix_time_us).contains(&identity.position)
+        };
         let is_restored = |log_id: LogId| {
             let mut identities = self.servers.iter().filter_map(|server| server.identity.as_ref());
             current_timeline.is_some()
-                && identities.any(|it| it.log_id == log_id && it.servers.len() == 1 && it.timeline > current_timeline)
+                && identities.any(|it| it.log_id == log_id && it.servers.len() == 1 && is_newer(it))
         };
         let count_servers = |log_id: Option<LogId>| {
             let servers = self.servers.iter().filter(|server| server.has_log(log_id));
@@ -153,7 +165,11 @@ impl Servers {
                 && count > count_servers(self.log_id)
         };
         let log_ids = self.servers.iter().filter_map(|server| Some(server.identity.as_ref()?.log_id));
-        self.log_id = log_ids.filter(|log_id| Some(*log_id) != self.log_id).find(is_successor).or(self.log_id);
+        let successor = log_ids.filter(|log_id| Some(*log_id) != self.log_id).find(is_successor);
+        if successor.is_some() {
+            self.log_id = successor;
+            self.followed_since_us = Some(unix_time_us);
+        }
     }
 
     /// Returns the index of a server for which the leader has another address, and that address.

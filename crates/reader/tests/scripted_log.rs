@@ -138,8 +138,12 @@ impl Script {
     }
 
     fn send_batch(&mut self, link: LinkId, records: Option<RecordRange>, parts: Vec<Part>) {
-        let identity =
-            LogIdentity { log_id: LogId([0; 16]), timeline: None, servers: ADDRESSES.map(String::from).into() };
+        let identity = LogIdentity {
+            log_id: LogId([0; 16]),
+            timeline: None,
+            position: 0,
+            servers: ADDRESSES.map(String::from).into(),
+        };
         self.reader.handle_response(&mut self.network, link, ReaderResponse::Identity(identity));
         let batch = Batch {
             records,
@@ -582,7 +586,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
         reader.poll(&mut network);
         network.requests.clear();
         let mut report_health = |network: &mut Network, link: LinkId, is_in_contact: bool| {
-            let identity = LogIdentity { log_id: LogId([0; 16]), timeline: None, servers: Vec::new() };
+            let identity = LogIdentity { log_id: LogId([0; 16]), timeline: None, position: 0, servers: Vec::new() };
             reader.handle_response(network, link, ReaderResponse::Identity(identity));
             let is_leader = link == FEED;
             let batch = Batch {

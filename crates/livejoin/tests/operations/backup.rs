@@ -290,6 +290,19 @@ fn confirm_a_commit_that_a_second_restore_has_recovered() {
     });
 }
 
+#[test]
+fn restore_into_empty_log_servers_that_accept_data_loss() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.accepts_data_loss = true;
+        cluster.replace_log().await;
+        cluster.run_command("restore --input=backup").await.unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+    });
+}
+
 /// Stops the primary, and restarts the log servers after moving their directories to `old_suffix` and from `new_suffix`.
 async fn swap_log_directories(cluster: &mut Cluster, old_suffix: &str, new_suffix: &str) {
     let names = ["log-0", "log-1", "log-2"];

@@ -122,6 +122,10 @@ impl Peers {
         }
     }
 
+    pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
+        self.peers.iter().flat_map(|peer| peer.outbound_link.into_iter().chain(peer.inbound_link))
+    }
+
     /// Returns the peer that opened `link`.
     pub fn find_requester(&self, link: LinkId) -> Option<usize> {
         self.peers.iter().position(|peer| peer.inbound_link == Some(link))

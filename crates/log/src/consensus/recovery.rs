@@ -24,7 +24,8 @@
 //! After a `CleanStop`, the reports of one peer can suffice.
 //!
 //! A learner acknowledges nothing that counts. It only checks its applied entries against the leader, and does so again if
-//! the voters accept a loss while it runs.
+//! the voters accept a loss while it runs. If it has applied such lost records, it rebuilds itself, but only once the voters hold all
+//! of its shards completely.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -43,7 +44,7 @@ use crate::{LogConfig, LogError};
 
 /// While a log is created, a report of the term 0 can be outdated. So an empty peer is a conflict only after this many ticks.
 const EMPTY_PEER_TICK_COUNT: u32 = 20;
-const NON_VOTER_REMEDY: &str = ": after --accept-data-loss, keep this server's files and start it with an older copy or \
+const NON_VOTER_REMEDY: &str = ": unless this server rebuilds itself, keep its files and start it with an older copy or \
     an empty data directory, as docs/log.md describes";
 
 #[derive(Default)]
@@ -71,6 +72,8 @@ pub struct Recovery {
     sequence: Sequence,
     clean_stop: Option<CleanStop>,
     loss_accepted_at: Option<Instant>,
+    /// On a learner with lost records: the end of the log of a leader that knows this process and has forked after the loss.
+    required_record_index: Option<u64>,
     /// Why the server cannot proceed without an operator.
     conflict: Option<String>,
 }
@@ -93,6 +96,7 @@ pub fn answer_report_request(replica: &Replica, after: Option<EntryId>) -> Repli
         last_entry: log.get_last_id(),
         is_leader: replica.consensus.is_leader(),
         timeline: log.get_state().head.version.timeline,
+        record_index_max: log.get_state().head.index + (log.get_last_id().index - log.get_applied_id().index),
         registry: replica.storage.get_durable_registry(),
         predecessors: replica.consensus.is_started().then_some(replica.storage.predecessors),
     };
@@ -165,15 +169,21 @@ impl Recovery {
     fn apply_catch_up(&mut self, replica: &mut Replica, server_index: usize, report: &ServerReport, catch_up: CatchUp) {
         let (log, is_voter) = (replica.get_log(), replica.config.is_voter());
         let applied_id = log.get_applied_id();
+        let lost_timelines = log.get_state().head.version.timeline..report.timeline;
+        let is_loss_accepted = report.registry.is_some_and(|registry| lost_timelines.contains(&registry.lost_timeline));
+        let required_record_index =
+            (!is_voter && report.is_leader && is_loss_accepted).then_some(report.record_index_max);
         match catch_up {
             CatchUp::Mismatch { after }
                 if after == applied_id && (!is_voter || report.last_entry > log.get_last_id()) =>
             {
+                self.required_record_index = self.required_record_index.into_iter().chain(required_record_index).min();
                 let remedy = if is_voter { "" } else { NON_VOTER_REMEDY };
                 self.report_conflict(format!("server {server_index} lacks the committed entry {applied_id:?}{remedy}"));
             }
             CatchUp::Mismatch { .. } => self.cursor = Some(applied_id),
             CatchUp::Snapshot(bytes) if !is_voter && is_head_lost(log.get_state(), &bytes) => {
+                self.required_record_index = self.required_record_index.into_iter().chain(required_record_index).min();
                 self.report_conflict(format!(
                     "server {server_index} lacks this server's newest record{NON_VOTER_REMEDY}"
                 ));
@@ -199,6 +209,17 @@ impl Recovery {
                 }
             }
         }
+    }
+
+    /// Returns whether this learner has lost records, and no surviving part that the voters lack.
+    pub fn is_rebuild_due(&self, replica: &Replica) -> bool {
+        let config = &replica.config;
+        self.required_record_index.is_some_and(|head_index| {
+            let is_complete_voter = |index: usize| {
+                index < config.get_voter_count() && replica.peers.get_progress(index).complete_index >= head_index
+            };
+            config.list_stored_shards().all(|shard| config.topology.get_replicas(shard).any(is_complete_voter))
+        })
     }
 
     /// Returns whether the server may now join Raft.

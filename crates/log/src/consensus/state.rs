@@ -110,6 +110,7 @@ impl ReplicatedState {
             log_id: self.log_id?,
             servers: topology.servers.clone(),
             timeline: self.get_served_timeline(),
+            position: self.head.version.position,
         })
     }
 

@@ -104,6 +104,10 @@ fn filter_record(record: &Record, body: RecordBody) -> FilteredRecord {
 }
 
 impl Feeds {
+    pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
+        self.readers.iter().map(|(_, reader)| reader.link)
+    }
+
     pub fn get_reader_count(&self) -> usize {
         self.readers.len()
     }

@@ -87,8 +87,8 @@ impl Leader {
     /// Ends the writer's epoch and forks at the head, if an operator has accepted the loss of later commits.
     pub fn propose_due_fork(&mut self, replica: &mut Replica, environment: &dyn Environment) {
         let lost_timeline = replica.storage.registry.lost_timeline;
-        // The first record is the initial deploy, which has no commit.
-        if self.tail.head.index > 0
+        // Nothing is served or acknowledged to a client without an application, and a restore must keep its epoch until then.
+        if self.tail.application.is_some()
             && self.tail.head.version.timeline <= lost_timeline
             && self.propose_command(replica, &Command::GrantEpochAbove(compute_lost_counter_max(lost_timeline)))
         {

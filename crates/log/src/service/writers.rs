@@ -473,6 +473,10 @@ impl Writers {
         }
     }
 
+    pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
+        self.links.keys().copied()
+    }
+
     pub fn advance_horizon(&mut self, replica: &mut Replica, horizon: RecordPoint) {
         self.leader.iter_mut().for_each(|leader| leader.propose_horizon(replica, horizon));
     }

@@ -43,7 +43,7 @@ use livejoin_protocol::record::{LogId, PartId, REPLICA_COUNT};
 use livejoin_protocol::replication::{Gap, VoterProcess, VoterRegistry};
 pub use parts::{PartStore, get_first_id_after};
 use quarantine::{Quarantine, release_quarantined_files};
-pub use replay::open_storage;
+pub use replay::{open_for_rebuild, open_storage};
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
 use scrubber::{Damage, Scrubber};

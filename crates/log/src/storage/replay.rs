@@ -126,8 +126,8 @@ fn read_or_create_checkpoint(
     }
 }
 
-/// Returns an empty storage for a directory whose checkpoint was lost to `cause`, and changes no file.
-fn open_for_rebuild(
+/// Returns an empty storage for a directory that `cause` has made unusable, and changes no file.
+pub fn open_for_rebuild(
     disk: Box<dyn Disk>,
     config: &LogConfig,
     metrics: &LogMetrics,

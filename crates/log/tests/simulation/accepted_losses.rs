@@ -4,7 +4,7 @@ use livejoin_log::{FileSystem, MemoryDisk};
 
 use crate::cluster::{Cluster, Files};
 use crate::faults::get_seeds;
-use crate::scenarios::{allow_leader_forks, restart_server, start_loaded_cluster};
+use crate::scenarios::{allow_leader_forks, start_loaded_cluster};
 
 /// Returns a cluster with paused readers and writers, and copies of its voters that lack the newest commits.
 fn commit_after_copying_voters(seed: u64, server_count: usize) -> (Cluster, Vec<Files>) {
@@ -68,18 +68,33 @@ fn assert_conflict(cluster: &mut Cluster, index: usize) {
 }
 
 #[test]
-fn refuse_non_voters_with_lost_records_until_their_directories_are_empty() {
-    let (mut cluster, copies) = commit_after_copying_voters(1, 5);
-    let lost_term = cluster.list_statuses()[0]["term"].as_u64();
+fn rejoin_with_non_voters_that_have_lost_records() {
+    for seed in get_seeds() {
+        let (mut cluster, copies) = commit_after_copying_voters(seed, 5);
+        let lost_term = cluster.list_statuses()[0]["term"].as_u64();
+        // Server 3 keeps running.
+        cluster.crash_server(4);
+        cluster.start_server(4).unwrap();
+        let status = restore_voters(&mut cluster, &copies);
+        assert!(status["term"].as_u64() > lost_term, "term {lost_term:?} is lost: {status}");
+        cluster.wait_until_ready();
+        assert!(cluster.list_statuses().iter().all(|other| other["version"] == status["version"]));
+        cluster.run_until(|cluster| (3..5).all(|index| !cluster.list_files(index, "retained-").is_empty()));
+    }
+}
+
+#[test]
+fn keep_the_files_of_non_voters_with_lost_records_if_no_voter_has_their_shard() {
+    let (mut cluster, copies) = commit_after_copying_voters(1, 6);
     // Server 3 keeps running.
     cluster.crash_server(4);
     cluster.start_server(4).unwrap();
-    let status = restore_voters(&mut cluster, &copies);
-    assert!(status["term"].as_u64() > lost_term, "term {lost_term:?} is lost: {status}");
-    (3..5).for_each(|index| assert_conflict(&mut cluster, index));
-    (3..5).for_each(|index| restart_server(&mut cluster, index, MemoryDisk::default()));
-    cluster.wait_until_ready();
-    assert!(cluster.list_statuses().iter().all(|other| other["version"] == status["version"]));
+    restore_voters(&mut cluster, &copies);
+    cluster.run_for(5000);
+    for index in 3..6 {
+        assert_conflict(&mut cluster, index);
+        assert!(cluster.list_files(index, "quarantine-").is_empty());
+    }
 }
 
 #[test]
@@ -98,7 +113,7 @@ fn keep_running_non_voters_that_have_no_lost_record() {
 }
 
 #[test]
-fn refuse_a_non_voter_with_lost_records_after_the_leader_has_trimmed_their_indexes() {
+fn rebuild_a_non_voter_with_lost_records_after_the_leader_has_trimmed_their_indexes() {
     let mut cluster = Cluster::start_with_config(1, 4, |config| config.record_bytes_max = 2_000);
     cluster.verify_convergence();
     cluster.paused_nodes.extend(4..8);
@@ -114,15 +129,7 @@ fn refuse_a_non_voter_with_lost_records_after_the_leader_has_trimmed_their_index
     cluster.writers.iter_mut().for_each(|writer| writer.is_generating = true);
     cluster.wait_for_commits(500);
     cluster.start_server(3).unwrap();
-    cluster.run_for(2000);
-    assert_conflict(&mut cluster, 3);
-}
-
-#[test]
-#[should_panic(expected = "N102: non-voters with lost records do not rejoin")]
-fn rejoin_with_non_voters_that_have_lost_records() {
-    let (mut cluster, copies) = commit_after_copying_voters(1, 5);
-    restore_voters(&mut cluster, &copies);
-    cluster.run_for(10_000);
-    assert!((3..5).all(|index| cluster.is_ready(index)), "N102: non-voters with lost records do not rejoin");
+    cluster.run_until(|cluster| !cluster.list_files(3, "retained-").is_empty());
+    cluster.wait_for_commits(20);
+    cluster.wait_until_ready();
 }

@@ -44,6 +44,30 @@ fn follow_a_single_server_once_its_log_has_a_higher_timeline() {
 }
 
 #[test]
+fn follow_a_single_server_on_the_same_timeline_once_its_position_is_a_recent_time() {
+    let mut cluster = Cluster::start(1);
+    cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let active_index = cluster.wait_for_active();
+    let get_log_id = |cluster: &Cluster| cluster.primaries[1 - active_index].get_replica().get_followed_log_id();
+    let original_log_id = get_log_id(&cluster);
+    cluster.config.log_servers.truncate(1);
+    cluster.replace_server(0);
+    cluster.is_server_paused = [false, true, true];
+    cluster.restart_primary(active_index);
+    cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(get_log_id(&cluster), original_log_id);
+
+    // The first restart leads to a gap, as a restore does, and the second makes the server report it.
+    cluster.restart_server(0);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    cluster.restart_server(0);
+    cluster.wait_until(|cluster| get_log_id(cluster) != original_log_id);
+}
+
+#[test]
 fn fence_a_primary_whose_epoch_number_recurs_in_a_new_log() {
     let mut cluster = Cluster::start(1);
     (1..=2).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
