@@ -213,6 +213,23 @@ impl SessionSettings {
         }
     }
 
+    /// Converts the bounds in the text form of ranges, or of an array of them, from UTC to `TimeZone`.
+    pub(crate) fn format_ranges<'a>(&self, ranges: Datum<'a>, arena: &'a Bump) -> Result<Datum<'a>> {
+        // A finite bound has a space, so it is quoted. An array escapes those quotes.
+        const DELIMITERS: [char; 2] = ['"', '\\'];
+        let mut text = Vec::new();
+        for segment in ranges.as_str().unwrap_or_default().split_inclusive(DELIMITERS) {
+            let (field, delimiter) = segment.split_at(segment.trim_end_matches(DELIMITERS).len());
+            let field = if field.starts_with(|character: char| character.is_ascii_digit()) {
+                self.format_instant(parse_instant(field, &self.time_zone)?, false, arena)?
+            } else {
+                Datum::from(field)
+            };
+            text.extend([field.as_str().unwrap_or_default(), delimiter].into_iter().flat_map(str::bytes));
+        }
+        allocate_bytes(text, arena).map(Datum::Text)
+    }
+
     fn format_instant<'a>(&self, instant: i64, is_json: bool, arena: &'a Bump) -> Result<Datum<'a>> {
         let offset_seconds = if is_infinite(instant) { 0 } else { self.time_zone.get_offset(instant) };
         let separator = if is_json { b'T' } else { b' ' };

@@ -124,3 +124,21 @@ fn decode_an_application_whose_collation_differs_without_its_collated_queries() 
     assert!(application.get_query("sorted").unwrap_err().to_string().contains("differently from the database"));
     assert!(application.get_query("plain").is_ok());
 }
+
+#[test]
+fn refuse_to_convert_a_foreign_text_form_that_a_setting_changes() {
+    use livejoin_data::Setting::{DateStyle, ExtraFloatDigits};
+    for (type_name, setting, value) in [("daterange", DateStyle, "German, DMY"), ("point", ExtraFloatDigits, "0")] {
+        let mut schema = build_schema("en_US");
+        schema.tables[0].columns[5].foreign_type.as_mut().unwrap().name = type_name.into();
+        let default_schema = schema.clone();
+        std::sync::Arc::make_mut(&mut schema.settings).unsupported_values.insert(setting, value.into());
+        compile_statement(&schema, "SELECT email, email IS NULL AS is_null FROM users").unwrap();
+        for expression in ["email::text", "to_json(email)", "json_agg(email)", "array_agg(email)", "to_json(users)"] {
+            let sql = format!("SELECT {expression} FROM users");
+            compile_statement(&default_schema, &sql).unwrap();
+            let error = compile_statement(&schema, &sql).map(drop).expect_err(expression).to_string();
+            assert!(error.contains(setting.get_name()), "{error}");
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Collation, GlibcFallback};
+use crate::Setting;
 
 /// The collations of one database that its columns and queries name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,29 @@ pub struct ForeignType {
     pub text_cast: TextCast,
     /// Whether `to_json` gives the text form as a string.
     pub is_json_string: bool,
+}
+
+impl ForeignType {
+    fn get_element_name(&self) -> &str {
+        self.name.trim_end_matches("[]").trim_start_matches("pg_catalog.")
+    }
+
+    /// Returns whether the text form has values of `timestamp with time zone`. They are stored in UTC.
+    pub fn has_time_zone(&self) -> bool {
+        matches!(self.get_element_name(), "tstzrange" | "tstzmultirange")
+    }
+
+    /// Returns the setting that selects the text form. The stored form is that of the setting's supported values.
+    pub fn find_output_setting(&self) -> Option<Setting> {
+        match self.get_element_name() {
+            _ if self.has_time_zone() => Some(Setting::DateStyle),
+            "daterange" | "datemultirange" | "tsrange" | "tsmultirange" => Some(Setting::DateStyle),
+            "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "cube" => {
+                Some(Setting::ExtraFloatDigits)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The result of a cast to `text`, relative to the text form.

@@ -14,7 +14,7 @@ use super::{Expr, ExprKind, Function};
 use crate::error::Result;
 use crate::functions::{Builtin, Call};
 use crate::settings::{get_text_type, is_jsonb_scalar_type};
-use crate::{AggregateFunction, DataType, Datum, Interval, SessionSettings, Setting, TypeError};
+use crate::{AggregateFunction, DataType, Datum, ForeignType, Interval, SessionSettings, Setting, TypeError};
 
 /// A strict function together with the settings that it reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ enum Operation {
     Cast,
     /// Converts a `timestamp with time zone`, or an array of them, to the text that represents it in JSON.
     FormatJson,
+    /// Converts the stored text form of ranges of `timestamp with time zone` to that of the session.
+    FormatRanges,
     Builtin(&'static Builtin),
 }
 
@@ -56,8 +58,14 @@ impl ConfiguredFunction {
         match self.operation {
             Operation::Cast => "CAST",
             Operation::FormatJson => "format_json",
+            Operation::FormatRanges => "format_ranges",
             Operation::Builtin(builtin) => builtin.get_name(),
         }
+    }
+
+    /// Returns whether the result is another text form of the argument, which has a [`ForeignType`].
+    pub fn keeps_foreign_type(&self) -> bool {
+        self.operation == Operation::FormatRanges
     }
 
     pub(super) fn is_cast(&self) -> bool {
@@ -69,6 +77,7 @@ impl ConfiguredFunction {
             _ if call.arguments.iter().any(|argument| argument.is_null()) => Ok(Datum::Null),
             Operation::Cast => self.settings.cast_datum(call.arguments[0], call.result_type, call.arena),
             Operation::FormatJson => self.settings.format_json_instants(call.arguments[0], call.arena),
+            Operation::FormatRanges => self.settings.format_ranges(call.arguments[0], call.arena),
             Operation::Builtin(builtin) => (builtin.implementation)(&Call { settings: &self.settings, ..*call }),
         }
     }
@@ -183,6 +192,15 @@ impl SettingsBinder {
     /// Records that a parameter of `data_type` is parsed under the settings.
     pub fn bind_parameter(&mut self, data_type: &DataType) {
         self.reads_time_zone |= self.settings.affects_input(data_type);
+    }
+
+    /// Returns the session's text form of `column`, which is a stored column of `foreign_type`.
+    pub fn bind_foreign_column<C>(&mut self, column: Expr<C>, foreign_type: &ForeignType) -> Expr<C> {
+        if !foreign_type.has_time_zone() || self.settings.time_zone.is_utc() {
+            return column;
+        }
+        self.reads_time_zone = true;
+        Expr::new_call(self.configure_operation(Operation::FormatRanges), vec![column], DataType::Text)
     }
 
     /// Attaches the settings to every call that depends on them, and folds the constants that resolution left.

@@ -102,3 +102,29 @@ fn extract_the_quarter_of_a_negative_interval_as_the_database_does() {
     let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
     Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), query_sql));
 }
+
+#[test]
+fn show_ranges_that_are_declared_as_text_in_the_zone_of_the_database() {
+    let database = Database::start(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, during tstzrange, shifts tstzrange[], spans tstzmultirange);
+        INSERT INTO items SELECT id, 1, during, ARRAY[during, NULL], CASE WHEN during IS NOT NULL THEN tstzmultirange(during) END
+        FROM unnest(ARRAY['[2024-03-10 07:30Z,2024-03-10 10:30:00.25Z)', '(,1800-01-01Z]', '[0044-03-15 00:00Z BC,infinity)',
+            'empty', NULL]::tstzrange[]) WITH ORDINALITY ranges (during, id);
+        ALTER DATABASE postgres SET TimeZone = 'America/Los_Angeles'",
+    );
+    let query_sql = "SELECT items.*, during::text AS cast_text, to_json(during)::text AS json_text,
+        (SELECT json_agg(other.during)::text FROM items other WHERE other.id = items.id) AS aggregate FROM items ORDER BY id";
+    let schema_sql =
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, during text, shifts text, spans text);";
+    let application = create_application(query_sql);
+    std::fs::write(application.path().join("schema.sql"), schema_sql).unwrap();
+    let cluster = Cluster::spawn(application, &database.server.get_url(), SMALL_CLUSTER);
+    cluster.wait_for_manifest();
+    let recorder = Recorder::start(&cluster);
+    let reference_sql = query_sql.replace("items.*", "id, team_id, during, shifts::text, spans");
+    let expected = query_rows(&mut database.server.connect(), &reference_sql);
+    assert_eq!(expected[0][2], r#"["2024-03-09 23:30:00-08","2024-03-10 03:30:00.25-07")"#);
+    recorder.wait_for_rows(&cluster, &expected);
+    database.execute("ALTER DATABASE postgres SET TimeZone = 'Asia/Kathmandu'");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), &reference_sql));
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_data::{
     AggregateFunction, CaseConversion, CollatedFunction, Collation, CollationDefinition, CollationProvider, Collations,
-    Column, DataType, ExprKind, Function, TextCast, resolve_function,
+    Column, DataType, ExprKind, Function, SessionSettings, TextCast, resolve_function,
 };
 
 use super::derivation::{Derivation, ForeignColumn};
@@ -67,8 +67,8 @@ impl<'a> CollationResolver<'a> {
         }
     }
 
-    pub fn define_table_column(&mut self, variable: Variable, column: &Column) {
-        self.set_derivation(variable, Derivation::from_column(column));
+    pub fn define_table_column(&mut self, variable: Variable, column: &Column, settings: &SessionSettings) {
+        self.set_derivation(variable, Derivation::from_column(column, settings));
     }
 
     /// `COLLATE` in a subquery is implicit for the query that reads its column `variable`.
@@ -100,6 +100,7 @@ impl<'a> CollationResolver<'a> {
     /// Prepares `value` for an explicit cast to `target`. PostgreSQL casts a foreign type by that type's own rules.
     pub fn prepare_cast(&self, value: Scalar, target: &DataType) -> Result<Scalar> {
         let Derivation::Foreign(column) = self.derive_collation(&value) else { return Ok(value) };
+        column.check_text_form()?;
         match column.foreign_type.text_cast {
             _ if !value.data_type.is_string() || !target.is_string() => Err(column.describe_refusal("a cast")),
             TextCast::Unchanged => Ok(build_marker(value, None)),
@@ -159,7 +160,7 @@ impl<'a> CollationResolver<'a> {
             (Min | Max, _) => self.resolve_order(&derivation, &argument.data_type, function.get_name()),
             (Count, _) => Ok(Collation::C),
             (ArrayAgg | JsonAgg { .. } | JsonbAgg, Derivation::Foreign(it)) if it.foreign_type.is_json_string => {
-                Ok(Collation::C)
+                it.check_text_form().map(|()| Collation::C)
             }
             (_, Derivation::Foreign(column)) => Err(column.describe_refusal(function.get_name())),
             _ => Ok(Collation::C),
@@ -291,10 +292,12 @@ fn check_foreign_argument(
 ) -> Result<()> {
     let is_accepted = match function {
         Function::IsNull | Function::Collate(None) => true,
+        Function::Configured(function) => function.keeps_foreign_type(),
         // It was checked before it got its collation.
         Function::Collated(..) => true,
         Function::Case | Function::Coalesce => column.is_type_of_all(arguments, derivations),
         Function::Builtin(builtin) if contains_word(JSON_CONSTRUCTORS, builtin.get_name()) => {
+            column.check_text_form()?;
             column.foreign_type.is_json_string
         }
         Function::Builtin(builtin) => {

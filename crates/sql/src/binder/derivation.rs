@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use livejoin_data::{Collations, Column, DataType, Datum, ForeignType, Function, TextCast};
+use livejoin_data::{Collations, Column, DataType, Datum, ForeignType, Function, SessionSettings, TextCast};
 
 use crate::plan::Scalar;
 
@@ -26,16 +26,26 @@ pub(super) enum Derivation {
 pub(super) struct ForeignColumn {
     name: String,
     pub foreign_type: ForeignType,
+    /// Why the stored text form differs from PostgreSQL's.
+    setting_refusal: Option<String>,
     /// The derivation after a conversion to `text`.
     text_derivation: Derivation,
 }
 
 impl Derivation {
-    pub fn from_column(column: &Column) -> Self {
+    pub fn from_column(column: &Column, settings: &SessionSettings) -> Self {
         let derivation = column.collation.as_deref().map_or(Self::Default, |name| Self::Implicit(normalize_name(name)));
         match column.foreign_type.clone() {
             Some(foreign_type) => Self::Foreign(Rc::new(ForeignColumn {
                 name: column.name.clone(),
+                setting_refusal: foreign_type.find_output_setting().and_then(|setting| {
+                    let (name, value) = (setting.get_name(), settings.unsupported_values.get(&setting)?);
+                    Some(format!(
+                        "converting {} to text or JSON is not supported with the database's {name} \"{value}\"; \
+                         select the column itself, or reset {name}",
+                        foreign_type.name
+                    ))
+                }),
                 foreign_type,
                 text_derivation: derivation,
             })),
@@ -50,6 +60,7 @@ impl Derivation {
             Some(Self::Foreign(column)) => Self::Foreign(Rc::new(ForeignColumn {
                 name: column.name.clone(),
                 foreign_type: column.foreign_type.clone(),
+                setting_refusal: column.setting_refusal.clone(),
                 text_derivation: merged,
             })),
             _ => merged,
@@ -90,6 +101,7 @@ impl Derivation {
             _ if !result_type.is_collatable() => Self::Default,
             Function::Collate(Some(name)) => Self::Explicit(normalize_name(name)),
             Function::Case | Function::Coalesce => self,
+            Function::Configured(function) if function.keeps_foreign_type() => self,
             _ => self.convert_to_text(),
         }
     }
@@ -121,6 +133,11 @@ fn normalize_name(name: &str) -> Rc<str> {
 }
 
 impl ForeignColumn {
+    /// Fails unless the value's text form is the one that PostgreSQL puts into text or JSON.
+    pub fn check_text_form(&self) -> Result<(), String> {
+        self.setting_refusal.clone().map_or(Ok(()), Err)
+    }
+
     pub fn is_citext(&self) -> bool {
         self.foreign_type.name.rsplit('.').next() == Some("citext")
     }

@@ -148,7 +148,7 @@ impl<'b, 'a> ExpressionBinder<'b, 'a> {
         }
     }
 
-    fn bind_column(&self, identifiers: &[&Ident]) -> Result<Scalar> {
+    fn bind_column(&mut self, identifiers: &[&Ident]) -> Result<Scalar> {
         let location = self.binder.location;
         let variable = match *identifiers {
             [name]

@@ -201,7 +201,8 @@ impl Binder<'_> {
             let variable =
                 self.variables.create_variable(format!("{relation_name}.{}", column.name), column.data_type.clone());
             self.non_null_variables.extend((!column.is_nullable).then_some(variable));
-            self.collations.define_table_column(variable, column);
+            self.collations.define_table_column(variable, column, &self.schema.settings);
+            self.foreign_columns.extend(column.foreign_type.as_ref().map(|foreign_type| (variable, foreign_type)));
             reference.columns.push((index, variable));
             columns.push(NamedColumn { name: truncate_name(&column.name).to_owned(), variable });
         }

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use livejoin_data::{
-    Collation, DataType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
+    Collation, DataType, ForeignType, Schema, SettingsBinder, TypeError, UnsupportedObject, Value, coerce_implicitly,
     find_common_type, resolve_default,
 };
 use sqlparser::ast;
@@ -229,6 +229,8 @@ struct Binder<'a> {
     table_references: Vec<TableReference>,
     /// Columns that take part in name resolution, but that no item defines.
     unsupported_columns: BTreeMap<Variable, &'a UnsupportedObject>,
+    /// The columns of tables that are stored in their text form.
+    foreign_columns: BTreeMap<Variable, &'a ForeignType>,
     /// The `WITH` queries that were bound, by the location of their names.
     used_common_tables: BTreeSet<Location>,
     /// The queries of `WITH RECURSIVE` whose definitions enclose the current construct, outermost first.
@@ -256,6 +258,7 @@ impl<'a> Binder<'a> {
             non_null_variables: VariableSet::new(),
             table_references: Vec::new(),
             unsupported_columns: BTreeMap::new(),
+            foreign_columns: BTreeMap::new(),
             used_common_tables: BTreeSet::new(),
             open_common_tables: Vec::new(),
             location,
@@ -298,11 +301,15 @@ impl<'a> Binder<'a> {
     }
 
     /// Returns a reference to a column that a name or `*` at `location` resolved to.
-    fn read_column(&self, variable: Variable, location: Location) -> Result<Scalar> {
-        match self.unsupported_columns.get(&variable) {
-            Some(column) => Err(SqlError::new(location, column)),
-            None => Ok(self.variables.build_reference(variable)),
+    fn read_column(&mut self, variable: Variable, location: Location) -> Result<Scalar> {
+        if let Some(column) = self.unsupported_columns.get(&variable) {
+            return Err(SqlError::new(location, column));
         }
+        let reference = self.variables.build_reference(variable);
+        Ok(match self.foreign_columns.get(&variable) {
+            Some(foreign_type) => self.settings.bind_foreign_column(reference, foreign_type),
+            None => reference,
+        })
     }
 
     /// Assigns the types that resolution inferred in `expression` to the parameters that have none yet.

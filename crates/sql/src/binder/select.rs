@@ -248,7 +248,7 @@ impl ExpressionBinder<'_, '_> {
         Ok(targets)
     }
 
-    fn expand_wildcard(&self, columns: &[NamedColumn], options: &WildcardAdditionalOptions) -> Result<Vec<Target>> {
+    fn expand_wildcard(&mut self, columns: &[NamedColumn], options: &WildcardAdditionalOptions) -> Result<Vec<Target>> {
         let location = options.wildcard_token.0.span.start;
         if *options != WildcardAdditionalOptions::default() {
             bail!(location, "a modifier after * is not PostgreSQL syntax");

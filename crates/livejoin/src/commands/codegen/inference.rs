@@ -201,7 +201,9 @@ impl QueryFacts {
                 ValueFacts::from_nullability(common.is_not_null && TOTAL_FUNCTIONS.contains(&builtin.get_name()))
             }
             Function::Configured(configured) => {
-                let is_total = function.is_cast() || TOTAL_FUNCTIONS.contains(&configured.get_name());
+                let is_total = function.is_cast()
+                    || configured.keeps_foreign_type()
+                    || TOTAL_FUNCTIONS.contains(&configured.get_name());
                 ValueFacts::from_nullability(common.is_not_null && is_total)
             }
             Function::Collate(_) | Function::IsTrueOrError | Function::Any(_) | Function::All(_) | Function::NullIf => {
