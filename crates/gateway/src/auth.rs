@@ -142,7 +142,10 @@ impl Authenticator {
 
     /// Adds every key of the PEM file `contents`.
     pub fn add_public_key(&mut self, contents: &[u8]) -> Result<(), KeyError> {
-        let blocks = pem::parse_many(contents).ok().filter(|blocks| !blocks.is_empty()).ok_or(KeyError::InvalidPem)?;
+        let blocks = pem::parse_many(remove_commented_boundaries(contents))
+            .ok()
+            .filter(|blocks| !blocks.is_empty())
+            .ok_or(KeyError::InvalidPem)?;
         let certificate_count = blocks.iter().filter(|block| block.tag() == "CERTIFICATE").count();
         if certificate_count > 1 {
             return Err(KeyError::CertificateChain(certificate_count));
@@ -271,4 +274,14 @@ fn convert_error(error: jsonwebtoken::errors::Error) -> TokenError {
         ErrorKind::MissingRequiredClaim(name) => TokenError::MissingClaim(name.clone()),
         _ => TokenError::Malformed(error.to_string()),
     }
+}
+
+/// `pem` finds `-----BEGIN` anywhere, also in a comment. It counts only at the start of a line, or
+/// directly after the previous block.
+fn remove_commented_boundaries(contents: &[u8]) -> String {
+    let is_commented = |line: &str| {
+        let line = line.trim_start_matches(|character: char| character.is_whitespace() || character == '\u{feff}');
+        line.contains("-----BEGIN") && !line.starts_with("-----")
+    };
+    String::from_utf8_lossy(contents).split_inclusive(['\n', '\r']).filter(|line| !is_commented(line)).collect()
 }

@@ -167,6 +167,20 @@ fn verify_with_every_key_of_a_pem_file() {
 }
 
 #[test]
+fn ignore_a_key_that_is_commented_out() {
+    let [(old_key, old_pem), (new_key, new_pem)] = [Algorithm::ES256; 2].map(generate_key);
+    let comment_lines = |prefix: &str| String::from_iter(old_pem.lines().map(|line| format!("{prefix}{line}\n")));
+    for old_text in [comment_lines("# "), comment_lines("//"), comment_lines(" ;"), format!("#{old_pem}")] {
+        let mut authenticator = Authenticator::default();
+        authenticator.add_public_key(format!("{old_text}{new_pem}{old_text}").as_bytes()).unwrap();
+        let verdicts = [&old_key, &new_key].map(|key| {
+            authenticator.verify_token(&sign_token(Algorithm::ES256, key, None, json!({"exp": 2000})), NOW_S).is_ok()
+        });
+        assert_eq!(verdicts, [false, true], "{old_text}");
+    }
+}
+
+#[test]
 fn keep_every_digit_of_a_numeric_claim() {
     let claims = serde_json::value::RawValue::from_string(r#"{"exp":2000,"sub":108204268033311374519}"#.into());
     let key = EncodingKey::from_secret(SECRET).unwrap();
