@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
 use livejoin_data::unescape_reserved_keys;
-use livejoin_load::client::Outcome;
+use livejoin_load::client::{Outcome, Staleness};
 use serde_json::value::RawValue;
 
 /// Keeps values unparsed, so that the numbers in `json` values are shown with every digit.
@@ -26,6 +26,7 @@ pub struct LiveTable {
     subscription_id: u32,
     title: String,
     summary: String,
+    pub staleness: Option<Staleness>,
     column_names: Vec<String>,
     /// Each with the time at which it appeared, unless it is from the first result.
     rows: Vec<(Vec<String>, Option<Instant>)>,
@@ -33,7 +34,14 @@ pub struct LiveTable {
 
 impl LiveTable {
     pub fn new(subscription_id: u32, title: String) -> Self {
-        Self { subscription_id, title, summary: "loading".to_owned(), column_names: Vec::new(), rows: Vec::new() }
+        Self {
+            subscription_id,
+            title,
+            summary: "loading".to_owned(),
+            staleness: None,
+            column_names: Vec::new(),
+            rows: Vec::new(),
+        }
     }
 
     pub fn update_rows(&mut self, client: &LiveClient) {
@@ -65,8 +73,15 @@ impl LiveTable {
             };
             cells.iter().zip(&widths).map(pad_cell).collect::<Vec<_>>().join(COLUMN_GAP)
         };
+        let heading = format!("{}  {}", style(&self.title).bold(), style(&self.summary).dim());
         let mut lines = vec![
-            format!("{}  {}", style(&self.title).bold(), style(&self.summary).dim()),
+            match &self.staleness {
+                // The end of a long line is cut off.
+                Some(Staleness { message, .. }) => {
+                    format!("{} {heading}  {}", style("STALE").red().bold(), escape_control_characters(message))
+                }
+                None => heading,
+            },
             style(format_row(&self.column_names)).underlined().to_string(),
         ];
         lines.extend(rows.iter().map(|(cells, appearance_time)| match appearance_time {
@@ -161,5 +176,7 @@ mod tests {
             console::strip_ansi_codes(&lines),
             "board  loading\nid  title         \n7   Crash on save…\n12  a\u{fffd}[2J         \n"
         );
+        table.staleness = Some(Staleness { cause: "log".to_owned(), message: "no quorum".to_owned() });
+        assert_eq!(console::strip_ansi_codes(&table.format_lines(5, 18)[0]), "STALE board  loading  no quorum");
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use livejoin_data::unescape_reserved_keys;
-use livejoin_load::client::{ClientEvent, Column, Outcome};
+use livejoin_load::client::{ClientEvent, Column, Outcome, Staleness};
 use livejoin_progress::Version;
 use livejoin_runtime::wait_for_termination;
 use livejoin_sql::JsonObject;
@@ -74,10 +74,12 @@ pub async fn run_subscribe(options: SubscribeOptions) -> anyhow::Result<()> {
     }
 }
 
-async fn receive_update(client: &mut LiveClient) -> anyhow::Result<()> {
-    match client.receive_update().await? {
+/// Returns false if only the staleness has changed.
+async fn receive_update(client: &mut LiveClient) -> anyhow::Result<bool> {
+    match client.receive_change().await? {
         ClientEvent::Error { code, message, .. } => bail!("{message} ({code})"),
-        ClientEvent::Advanced(_) | ClientEvent::Ignored => Ok(()),
+        ClientEvent::Advanced(_) => Ok(true),
+        ClientEvent::Ignored => Ok(false),
     }
 }
 
@@ -86,19 +88,26 @@ struct PrintedResult<'a> {
     columns: &'a [Column],
     rows: Vec<&'a [Box<RawValue>]>,
     version: Option<Version>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stale: Option<Staleness>,
 }
 
-/// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`.
+/// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`. A result
+/// is printed again when its staleness changes.
 pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u64) -> anyhow::Result<()> {
     while result_count > 0 {
+        let previous_staleness = client.find_staleness();
         receive_update(&mut client).await?;
         let subscription = client.get_subscription(id).expect("only an error removes a subscription");
-        if matches!(subscription.outcome, Outcome::Skipped | Outcome::Unchanged) {
+        let stale = client.find_staleness();
+        let is_unchanged =
+            stale == previous_staleness && matches!(subscription.outcome, Outcome::Skipped | Outcome::Unchanged);
+        if is_unchanged || subscription.version.is_none() {
             continue;
         }
         let result = &subscription.result;
         let rows = result.iterate_rows().collect();
-        let printed = PrintedResult { columns: result.get_columns(), rows, version: subscription.version };
+        let printed = PrintedResult { columns: result.get_columns(), rows, version: subscription.version, stale };
         // A `json` value keeps its line breaks, which JSON allows only between tokens.
         match writeln!(
             stdout(),
@@ -125,10 +134,12 @@ pub async fn show_results(
     loop {
         tokio::select! {
             result = receive_update(&mut client) => {
-                result?;
-                tables.iter_mut().for_each(|table| table.update_rows(&client));
-                // The screen opens after the first result, so that an immediate error leaves the terminal untouched.
-                screen.get_or_insert_with(Screen::open);
+                if result? {
+                    tables.iter_mut().for_each(|table| table.update_rows(&client));
+                    // The screen opens after the first result, so that an immediate error leaves the terminal untouched.
+                    screen.get_or_insert_with(Screen::open);
+                }
+                tables.iter_mut().for_each(|table| table.staleness = client.find_staleness());
             }
             _ = redraws.tick() => {
                 if let Some(screen) = &mut screen {

@@ -19,6 +19,7 @@ pub struct ServerMessage<'a> {
     pub results: Vec<ResultChange<'a>>,
     pub id: Option<u32>,
     pub code: Option<String>,
+    pub cause: Option<String>,
     pub message: Option<String>,
 }
 

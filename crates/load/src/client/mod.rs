@@ -25,7 +25,7 @@ pub(crate) use gateway_socket::{GatewaySocket, TabOptions};
 pub use message::ResetReason;
 pub use result::{Cell, Column, ResultSet};
 pub use socket::Socket;
-pub use state::{ClientEvent, ClientState, Outcome, Subscription};
+pub use state::{ClientEvent, ClientState, Outcome, Staleness, Subscription};
 
 const BACKOFF_INITIAL: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
@@ -95,13 +95,28 @@ impl<C: Cell> LiveClient<C> {
         self.state.list_subscriptions().iter().find(|subscription| subscription.id == id)
     }
 
+    pub fn find_staleness(&self) -> Option<Staleness> {
+        self.state.find_staleness()
+    }
+
     /// Waits for the next `subscribed`, `update` or `error`, and applies it. Cancellation-safe.
     ///
     /// Fails on a protocol violation, or if no gateway accepts the first connection. Later disconnects are retried
     /// without limit.
     pub async fn receive_update(&mut self) -> anyhow::Result<ClientEvent> {
         loop {
-            while let Some(text) = self.received_messages.pop_front() {
+            match self.receive_change().await? {
+                ClientEvent::Ignored => {}
+                event => return Ok(event),
+            }
+        }
+    }
+
+    /// As `receive_update`, but also returns `ClientEvent::Ignored` once the result of `find_staleness` has changed.
+    pub async fn receive_change(&mut self) -> anyhow::Result<ClientEvent> {
+        let staleness = self.find_staleness();
+        while self.find_staleness() == staleness {
+            if let Some(text) = self.received_messages.pop_front() {
                 self.consecutive_failure_count = 0;
                 let event = self.state.handle_message(&text).context("the gateway violated the protocol")?;
                 if let ClientEvent::Error { id: Some(id), .. } = event {
@@ -110,14 +125,15 @@ impl<C: Cell> LiveClient<C> {
                 if event != ClientEvent::Ignored {
                     return Ok(event);
                 }
-            }
-            if self.socket.is_none() {
+            } else if self.socket.is_none() {
                 self.attempt_connection().await?;
             } else if let Err(error) = self.exchange_messages().await {
                 tracing::debug!(%error, "gateway connection closed");
                 self.socket = None;
+                self.state.handle_disconnect();
             }
         }
+        Ok(ClientEvent::Ignored)
     }
 
     async fn attempt_connection(&mut self) -> anyhow::Result<()> {
@@ -133,7 +149,6 @@ impl<C: Cell> LiveClient<C> {
         let options = TabOptions { reset_differences: true, is_hidden: false };
         match GatewaySocket::connect(url, &self.token, options, round_count).await {
             Ok(socket) => {
-                self.state.handle_disconnect();
                 self.socket = Some(socket);
                 self.has_connected = true;
             }

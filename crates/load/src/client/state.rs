@@ -36,6 +36,13 @@ pub enum ClientEvent {
     Ignored,
 }
 
+/// Why results may lack commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Staleness {
+    pub cause: String,
+    pub message: String,
+}
+
 /// One subscription, with a `tag` for the caller's own use.
 pub struct Subscription<C, T> {
     pub id: u32,
@@ -85,11 +92,19 @@ pub struct ClientState<C, T = ()> {
     next_id: u32,
     connection_version: Option<Version>,
     unsent_unsubscribe_ids: Vec<u32>,
+    /// What the gateway has reported on this connection.
+    staleness: Option<Staleness>,
 }
 
 impl<C, T> Default for ClientState<C, T> {
     fn default() -> Self {
-        Self { subscriptions: Vec::new(), next_id: 1, connection_version: None, unsent_unsubscribe_ids: Vec::new() }
+        Self {
+            subscriptions: Vec::new(),
+            next_id: 1,
+            connection_version: None,
+            unsent_unsubscribe_ids: Vec::new(),
+            staleness: None,
+        }
     }
 }
 
@@ -123,9 +138,21 @@ impl<C: Cell, T> ClientState<C, T> {
         self.connection_version.filter(|_| self.subscriptions.iter().all(|entry| entry.phase == Phase::Active))
     }
 
+    /// Returns why the results may lack commits. A result from an earlier connection is stale until it has resumed.
+    pub fn find_staleness(&self) -> Option<Staleness> {
+        let is_resuming =
+            self.subscriptions.iter().any(|entry| entry.version.is_some() && entry.phase != Phase::Active);
+        let describe_disconnect = || Staleness {
+            cause: "disconnected".to_owned(),
+            message: "the connection to the gateway was lost".to_owned(),
+        };
+        self.staleness.clone().or_else(|| is_resuming.then(describe_disconnect))
+    }
+
     /// Forgets the connection, so that `take_requests` resumes every subscription on the next one.
     pub fn handle_disconnect(&mut self) {
         self.connection_version = None;
+        self.staleness = None;
         self.unsent_unsubscribe_ids.clear();
         self.subscriptions.iter_mut().for_each(|subscription| subscription.phase = Phase::Unsent);
     }
@@ -159,6 +186,11 @@ impl<C: Cell, T> ClientState<C, T> {
             "error" => {
                 let code = message.code.ok_or(ProtocolError::MissingMember("code"))?;
                 return Ok(ClientEvent::Error { id: message.id, code, message: message.message.unwrap_or_default() });
+            }
+            "stale" | "current" => {
+                let description = message.message.unwrap_or_default();
+                self.staleness = message.cause.map(|cause| Staleness { cause, message: description });
+                return Ok(ClientEvent::Ignored);
             }
             _ => return Ok(ClientEvent::Ignored),
         };
