@@ -1,6 +1,7 @@
 //! The `livejoin` binary: the four roles, the local supervisor and the developer tools.
 
 mod commands;
+mod invocation;
 mod local;
 mod logging;
 mod terminal;
@@ -24,7 +25,19 @@ struct Arguments {
 static ALLOCATOR: livejoin_allocator::Allocator = livejoin_allocator::Allocator;
 
 fn main() -> ExitCode {
-    let matches = Arguments::command().get_matches();
+    // SAFETY: no other thread has been started.
+    unsafe { invocation::trim_environment_variables() };
+    // This reads the variables.
+    let parser = Arguments::command();
+    // SAFETY: no other thread has been started.
+    let command_line = unsafe { invocation::hide_secret_arguments(&parser) };
+    let matches = match command_line {
+        Ok(command_line) => parser.get_matches_from(command_line),
+        Err(error) => {
+            eprintln!("error: cannot remove secret arguments from the process list: {error}");
+            return ExitCode::FAILURE;
+        }
+    };
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     if matches!(arguments.command, commands::Command::Log(_) | commands::Command::Primary(_)) {
         livejoin_allocator::retain_freed_memory();

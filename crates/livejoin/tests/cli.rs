@@ -154,7 +154,9 @@ fn keep_subscription_current_while_each_role_restarts() {
         project.insert_note(id, role);
         expected_rows.push(json!([id, role]));
         let expected = Value::from(expected_rows.clone());
-        assert!(results.by_ref().take(2).any(|rows| rows == expected), "after the restart of a {role} node");
+        // The previous rows are printed again at each change of their staleness.
+        let previous = Value::from(&expected_rows[..expected_rows.len() - 1]);
+        assert_eq!(results.find(|rows| *rows != previous), Some(expected), "after the restart of a {role} node");
     }
 }
 
@@ -175,6 +177,93 @@ fn move_subscription_away_from_a_frozen_gateway() {
         assert!(row_counts.any(|row_count| row_count == id));
         send_signal(node["pid"].as_u64().unwrap(), Signal::CONT);
     }
+}
+
+#[test]
+fn mark_printed_rows_as_stale_while_the_primary_or_the_gateway_is_frozen() {
+    let project = Project::create();
+    let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");
+    let output_path = project.get_path().join("results");
+    let mut command = project.build_command("subscribe my_notes --claim sub=7");
+    let _subscriber = Process(command.stdout(File::create(&output_path).unwrap()).spawn().unwrap());
+    let wait_for_staleness = |description: &str, is_expected: fn(&Value) -> bool| {
+        project.wait_until(description, || {
+            let output = fs::read_to_string(&output_path).unwrap();
+            let result = serde_json::from_str::<Value>(output.lines().last().unwrap_or_default());
+            result.is_ok_and(|result| result["rows"] == json!([]) && is_expected(&result["stale"]["cause"]))
+        });
+    };
+    wait_for_staleness("the first result is printed", Value::is_null);
+    for role in ["primary", "gateway"] {
+        let pid = project.list_nodes().iter().find(|node| node["role"] == role).unwrap()["pid"].as_u64().unwrap();
+        send_signal(pid, Signal::STOP);
+        wait_for_staleness("the result is stale", Value::is_string);
+        send_signal(pid, Signal::CONT);
+        wait_for_staleness("the result is current", Value::is_null);
+    }
+}
+
+#[test]
+fn hide_secret_arguments_from_the_process_list() {
+    let secret = "a-test-secret-of-at-least-32-bytes";
+    let project = Project::create();
+    let cluster = project.start_cluster(&format!(
+        "up --app . --port 0 --log-servers 1 --primaries 1 --engines 1 --primary-arg=--admin-token={secret} \
+         --gateway-arg --jwt-secret --gateway-arg {secret} --engine-arg=--admin-token --engine-arg={secret}"
+    ));
+    for pid in project.list_nodes().iter().map(|node| node["pid"].to_string()).chain([cluster.0.id().to_string()]) {
+        let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        assert!(arguments.contains("livejoin") && !arguments.contains(secret), "{arguments}");
+    }
+    let url = format!("{}/v1/status", project.read_manifest()["primary_urls"][0].as_str().unwrap());
+    project
+        .wait_until("the primary accepts the token", || is_successful(|client| client.get(&url).bearer_auth(secret)));
+}
+
+#[test]
+#[should_panic(expected = "K11: a non-loopback address without a certificate accepts an unencrypted token")]
+fn require_tls_for_the_admin_token_on_a_non_loopback_address() {
+    let project = Project::create();
+    let secret = format!("{:032x}", rand::random::<u128>());
+    let log_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let mut command = project.build_command(&format!(
+        "log --name=log-0 --server-index=0 --data-dir=log --listen={0} --log-servers={0} --http-listen=0.0.0.0:0",
+        log_port.get_address()
+    ));
+    command.envs(["LIVEJOIN_CLUSTER_SECRET", "LIVEJOIN_ADMIN_TOKEN"].map(|name| (name, &secret)));
+    let mut server = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(server.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let port =
+        lines.find_map(|line| line.split_once("http_address=0.0.0.0:")?.1.split(' ').next()?.parse::<u16>().ok());
+    let is_accepted = port.is_some_and(|port| {
+        is_successful(|client| {
+            client.get(format!("http://127.0.0.1:{port}/v1/node")).bearer_auth(&secret).timeout(Duration::from_secs(60))
+        })
+    });
+    assert!(!is_accepted, "K11: a non-loopback address without a certificate accepts an unencrypted token");
+}
+
+#[test]
+fn start_a_log_server_from_an_environment_file_with_spaces_and_crlf() {
+    let project = Project::create();
+    let [link_port, http_port] = [0, 0].map(|port| livejoin_runtime::ReservedPort::reserve(port).unwrap());
+    let mut command = project.build_command("log --name=log-0");
+    command.stderr(File::create(project.get_path().join("up.log")).unwrap()).envs([
+        ("LIVEJOIN_LOG_SERVERS", format!(" {} \r", link_port.get_address()).as_str()),
+        ("LIVEJOIN_LISTEN", &format!("{}\r", link_port.get_address())),
+        ("LIVEJOIN_HTTP_LISTEN", &format!("{}\r", http_port.get_address())),
+        ("LIVEJOIN_SERVER_INDEX", "0\r"),
+        ("LIVEJOIN_DATA_DIR", "log\r"),
+        ("LIVEJOIN_CLUSTER_SECRET", "a-test-cluster-secret\r"),
+        ("LIVEJOIN_ADMIN_TOKEN", "a-test-admin-token\r"),
+    ]);
+    let mut server = Process(command.spawn().unwrap());
+    let url = format!("http://{}/v1/node", http_port.get_address());
+    project.wait_until("the server accepts the admin token", || {
+        assert_eq!(server.0.try_wait().unwrap(), None);
+        is_successful(|client| client.get(&url).bearer_auth("a-test-admin-token"))
+    });
+    assert!(project.get_path().join("log").is_dir());
 }
 
 #[test]

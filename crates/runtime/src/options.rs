@@ -1,6 +1,6 @@
 //! The command-line options that all roles share.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use livejoin_protocol::Address;
@@ -97,10 +97,35 @@ fn parse_name(text: &str) -> Result<String, String> {
 }
 
 fn parse_address(text: &str) -> Result<Address, String> {
+    let text = text.trim();
     match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => {
+        Some((host, port)) if is_valid_host(host) && port.parse::<u16>().is_ok_and(|port| port != 0) => {
             Ok(text.to_owned())
         }
-        _ => Err("expected HOST:PORT with a port from 1 to 65535".to_owned()),
+        // An unset shell variable has the same effect, so ignoring the entry could start a log with too few servers.
+        _ if text.is_empty() => Err("the address is empty; add it, or remove the extra comma".to_owned()),
+        _ => Err("expected HOST:PORT with a port from 1 to 65535, and an ASCII comma between addresses".to_owned()),
+    }
+}
+
+fn is_valid_host(host: &str) -> bool {
+    let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-._".contains(character);
+    let unscoped_host = host.split_once('%').map_or(host, |(address, _)| address);
+    unscoped_host.trim_matches(['[', ']']).parse::<Ipv6Addr>().is_ok()
+        || (!host.is_empty() && host.chars().all(is_name_character))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trim_an_address_and_refuse_one_that_cannot_resolve() {
+        for address in ["10.0.0.1:7", "log_0.example-1.:7", "[::1]:7", "::1:7", "[fe80::1%2]:7"] {
+            assert_eq!(parse_address(&format!(" {address}\r\n")).as_deref(), Ok(address));
+        }
+        for text in ["", "a:7 b:7", "a:7;b:7", "a:7，b:7", "a:7\nb:7", "http://a:7", "\"a:7", "a:0", ":7"] {
+            assert!(parse_address(text).is_err(), "{text}");
+        }
     }
 }

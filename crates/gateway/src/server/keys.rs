@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -38,6 +39,7 @@ pub struct AuthenticationOptions {
 
     /// PEM file with RSA, ECDSA or Ed25519 public keys that verify tokens; repeatable
     #[arg(long, env = "LIVEJOIN_JWT_PUBLIC_KEY", value_name = "FILE", value_delimiter = ',')]
+    #[arg(value_parser = parse_list_entry::<PathBuf>)]
     pub jwt_public_key: Vec<PathBuf>,
 
     /// URL of a JSON Web Key Set, fetched every 5 minutes and when a token names an unknown key
@@ -46,10 +48,12 @@ pub struct AuthenticationOptions {
 
     /// Accepted value of the `iss` claim; repeatable, or one per line [default: any]
     #[arg(long, env = "LIVEJOIN_JWT_ISSUER", value_name = "ISSUER", value_delimiter = '\n')]
+    #[arg(value_parser = parse_list_entry::<String>)]
     pub jwt_issuer: Vec<String>,
 
     /// Accepted value of the `aud` claim; repeatable, or one per line [default: only tokens without `aud`]
     #[arg(long, env = "LIVEJOIN_JWT_AUDIENCE", value_name = "AUDIENCE", value_delimiter = '\n')]
+    #[arg(value_parser = parse_list_entry::<String>)]
     pub jwt_audience: Vec<String>,
 }
 
@@ -59,7 +63,7 @@ impl AuthenticationOptions {
         if let Some(secret) = &self.jwt_secret {
             authenticator.add_secret(secret.expose_text().as_bytes())?;
         }
-        for path in &self.jwt_public_key {
+        for path in self.jwt_public_key.iter().filter(|path| !path.as_os_str().is_empty()) {
             let describe_file = || format!("cannot use --jwt-public-key {}", path.display());
             let pem = std::fs::read(path).with_context(describe_file)?;
             authenticator.add_public_key(&pem).with_context(describe_file)?;
@@ -73,6 +77,10 @@ impl AuthenticationOptions {
         );
         Ok(authenticator)
     }
+}
+
+fn parse_list_entry<T: FromStr>(text: &str) -> Result<T, T::Err> {
+    text.trim().parse()
 }
 
 fn parse_key_set_url(text: &str) -> anyhow::Result<Uri> {

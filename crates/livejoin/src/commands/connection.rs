@@ -47,7 +47,9 @@ impl ConnectionOptions {
             Some(urls) if !urls.is_empty() => urls.split(',').map(str::to_owned).collect(),
             _ => list_local_urls(Manifest::read(&data_directory)?),
         };
-        let urls: Vec<_> = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
+        let mut urls: Vec<_> = urls.iter().map(|url| url.trim().trim_end_matches('/').to_owned()).collect();
+        urls.retain(|url| !url.is_empty());
+        ensure!(!urls.is_empty(), "--url or {ADMIN_URL_VARIABLE} has no URL");
         let mut builder = Client::builder();
         if let Some(path) = self.ca_certificate {
             let describe_file = || format!("cannot read --ca-certificate {}", path.display());

@@ -66,7 +66,7 @@ pub struct ClusterOptions {
 #[derive(Clone, Debug, clap::Args)]
 pub struct UpstreamOptions {
     /// Use this PostgreSQL database, which makes schema.sql optional; the password may be in PGPASSWORD
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", hide_env_values = true)]
     pub postgres: Option<PostgresUrl>,
 
     /// Name of the replication slot and of the publication; each cluster needs its own

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::cluster::{create_application, create_command};
+use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command};
 use crate::database::Database;
 
 const SETUP_SQL: &str = r"
@@ -120,4 +120,15 @@ fn send_no_cleartext_password_to_an_unverified_server_by_default() {
     fs::remove_file(application.path().join("livejoin.toml")).unwrap();
     let (is_successful, output) = crate::setup::run_check(application.path(), &format!("{url}?require_auth=password"));
     assert!(is_successful, "{output}");
+}
+
+#[test]
+fn hide_the_password_in_the_arguments_of_the_supervisor() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint)");
+    let url = format!("postgresql://postgres:test-password@{}/postgres", database.port.get_address());
+    let cluster = Cluster::start(&url, "SELECT id FROM items", SMALL_CLUSTER);
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.list_nodes()[0]["pid"])).unwrap();
+    let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
+    let arguments = fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
+    assert!(!arguments.contains("test-password"), "the process list shows the password of up --postgres");
 }

@@ -46,15 +46,3 @@ fn follow_a_wider_primary_key_of_a_partitioned_table() {
     let copy_count = count_migration_copies(schema_sql, "ALTER TABLE items ALTER id TYPE varchar(80)");
     assert_eq!(copy_count, 0, "N30: a wider primary key copies a partitioned table");
 }
-
-#[test]
-#[should_panic(expected = "K11: the process list shows the password of up --postgres")]
-fn hide_the_password_in_the_arguments_of_the_supervisor() {
-    let database = Database::start(SCHEMA);
-    let url = format!("postgresql://postgres:test-password@{}/postgres", database.port.get_address());
-    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
-    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.list_nodes()[0]["pid"])).unwrap();
-    let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim();
-    let arguments = std::fs::read_to_string(format!("/proc/{supervisor_pid}/cmdline")).unwrap();
-    assert!(!arguments.contains("test-password"), "K11: the process list shows the password of up --postgres");
-}
