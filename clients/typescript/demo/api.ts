@@ -25,7 +25,8 @@ export interface ClusterStatus {
 }
 
 export async function callApi<Answer>(method: string, path: string, body?: object): Promise<Answer> {
-  const headers = { "content-type": "application/json" };
+  // The address that `livejoin demo` prints has the access token as its fragment.
+  const headers = { "content-type": "application/json", authorization: `Bearer ${location.hash.slice(1)}` };
   const response = await fetch(`/api/${path}`, { method, headers, body: body && JSON.stringify(body) });
   if (response.ok) return (await response.json()) as Answer;
   const answer = (await response.json().catch(() => undefined)) as { error: { message: string } } | undefined;

@@ -6,7 +6,11 @@ import { type Session, callApi } from "./api.js";
 import { App } from "./app.js";
 
 const createSession = () => callApi<Session>("POST", "session");
-const session = await createSession();
+addEventListener("hashchange", () => location.reload());
+const session = await createSession().catch((error: unknown) => {
+  document.body.textContent = String(error);
+  throw error;
+});
 // The counts stand above the cards that they count, so they wait with them.
 const client = new LiveClient({
   url: session.gateway_urls,

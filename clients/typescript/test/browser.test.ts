@@ -23,6 +23,7 @@ const READY_PATTERN = /Open (\S+) in a browser.\nThe dashboard is at (\S+) with 
 let dashboard: { url: string; token: string };
 let browser: Browser;
 let pageUrl: string;
+let accessToken: string;
 let temporaryDirectory: string;
 let tabs: [Page, Page];
 const pageErrors: Error[] = [];
@@ -30,7 +31,7 @@ const pageErrors: Error[] = [];
 beforeAll(async () => {
   temporaryDirectory = mkdtempSync(join(tmpdir(), "livejoin-browser-"));
   const { match, stopProcess } = await startLivejoin(["demo"], READY_PATTERN, { TMPDIR: temporaryDirectory });
-  pageUrl = match[1] as string;
+  [pageUrl, accessToken] = (match[1] as string).split("/#") as [string, string];
   dashboard = { url: match[2] as string, token: match[3] as string };
   return () => stopProcess().then(() => rmSync(temporaryDirectory, { recursive: true }));
 });
@@ -57,7 +58,7 @@ async function openTab(script?: string): Promise<Page> {
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => pageErrors.push(error));
   if (script) await page.route("**/app.js", (route) => route.fulfill({ body: script, contentType: "text/javascript" }));
-  await page.goto(pageUrl);
+  await page.goto(`${pageUrl}/#${accessToken}`);
   await page.locator(".count").first().waitFor();
   await page.evaluate(recordFrames);
   return page;
@@ -92,12 +93,13 @@ const saveScreenshot = (name: string) =>
   tabs[0].screenshot({ path: join(PACKAGE_DIRECTORY, "test-output", `${name}.png`) });
 
 function callApi(method: string, path: string, body: object, origin = pageUrl): Promise<Response> {
-  const headers = { origin, "content-type": "application/json" };
+  const headers = { origin, "content-type": "application/json", authorization: `Bearer ${accessToken}` };
   return fetch(`${pageUrl}/api/${path}`, { method, headers, body: JSON.stringify(body) });
 }
 
 async function fetchStatus(): Promise<ClusterStatus> {
-  return (await (await fetch(`${pageUrl}/api/status`)).json()) as ClusterStatus;
+  const headers = { authorization: `Bearer ${accessToken}` };
+  return (await (await fetch(`${pageUrl}/api/status`, { headers })).json()) as ClusterStatus;
 }
 
 /** Returns the new timeline. */
@@ -382,6 +384,17 @@ describe("the demo's API", () => {
     }, pageUrl);
     expect([(await simpleResponse).status(), ...outcomes]).toEqual([403, "rejected", "rejected"]);
     expect((await fetchStatus()).is_traffic_paused).toBe(false);
+  });
+
+  test("refuses a request without the access token, and the page says so", async () => {
+    for (const path of ["session", "kill-gateway", "kill-engine", "rewind", "issues"]) {
+      const response = await fetch(`${pageUrl}/api/${path}`, { method: "POST", headers: { origin: pageUrl } });
+      expect(response.status).toBe(401);
+    }
+    const page = await browser.newPage();
+    onTestFinished(() => page.close());
+    await page.goto(`${pageUrl}/#wrong`);
+    await page.getByText("open the whole address").waitFor();
   });
 
   test("refuses a foreign Host and an opaque Origin", async () => {

@@ -18,7 +18,7 @@ use anyhow::Context;
 use clap::Parser;
 use livejoin_load::write_boards_application;
 use livejoin_progress::Version;
-use livejoin_runtime::wait_for_termination;
+use livejoin_runtime::{Secret, wait_for_termination};
 use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -52,6 +52,8 @@ pub struct DemoOptions {
 
 /// What the web server and the traffic share.
 struct Demo {
+    /// Authenticates requests to the page's API.
+    access_token: Secret,
     data_directory: PathBuf,
     gateway_urls: Vec<String>,
     primaries: Connection,
@@ -151,6 +153,7 @@ async fn serve_boards(
         admin_token: read_secret(data_directory, ADMIN_TOKEN_VARIABLE)?,
     };
     let demo = Arc::new(Demo {
+        access_token: format!("{:032x}", rand::random::<u128>()).parse().map_err(anyhow::Error::msg)?,
         data_directory: data_directory.to_owned(),
         gateway_urls: manifest.gateway_urls,
         primaries,
@@ -161,7 +164,7 @@ async fn serve_boards(
     demo.lock_state().initial_position = initial_version.position;
     wait_for_board(&demo, initial_version).await.context("the gateway does not serve the initial data")?;
 
-    let page_url = format!("http://{}", listener.local_addr()?);
+    let page_url = format!("http://{}/#{}", listener.local_addr()?, demo.access_token.expose_text());
     // Only a token that was generated for this temporary cluster is shown.
     let is_generated = std::env::var_os(ADMIN_TOKEN_VARIABLE).is_none();
     let token = if is_generated { demo.primaries.admin_token.clone() } else { format!("in {ADMIN_TOKEN_VARIABLE}") };
@@ -203,7 +206,7 @@ fn format_header(data_directory: &Path, addresses: &str) -> String {
     let nodes = Manifest::read(data_directory).map(|manifest| manifest.nodes).unwrap_or_default();
     let processes: Vec<_> = nodes.iter().map(|node| format!("{} {}", node.name, node.pid)).collect();
     format!(
-        "Wuxi Boards, under simulated traffic. Ctrl-C exits. {addresses}\n\
+        "Wuxi Boards, under simulated traffic. Ctrl-C exits.\n{addresses}\n\
          In another terminal, `kill -9` a node or run another query:\n  \
          {}\n  \
          export LIVEJOIN_DATA_DIR={}\n  \

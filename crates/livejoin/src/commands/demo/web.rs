@@ -1,6 +1,7 @@
 //! The demo's web server: the embedded page and its API.
 //!
-//! It listens on loopback and has no login, so it must keep other pages in the same browser out:
+//! It listens on loopback. Its API requires the access token, which keeps the machine's other users out. Against other
+//! pages in the same browser:
 //! - `Host` must be a loopback name, which defeats DNS rebinding.
 //! - A request other than GET must carry this server's own `Origin`, and no GET has an effect.
 //! - No response has CORS headers, and the page cannot be framed.
@@ -11,7 +12,7 @@ use std::time::Duration;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{Next, from_fn};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, patch, post, put};
 use axum::{Json, Router};
@@ -70,11 +71,20 @@ pub fn build_router(demo: Arc<Demo>) -> Router {
         .route("/api/withheld-streams", put(controls::withhold_streams))
         .route("/api/kill-engine", post(controls::kill_engine))
         .route("/api/kill-gateway", post(controls::kill_gateway))
-        .route("/api/rewind", post(controls::rewind_log));
+        .route("/api/rewind", post(controls::rewind_log))
+        .route_layer(from_fn_with_state(demo.clone(), require_access_token));
     for (path, media_type, content) in ASSETS {
         router = router.route(path, get(([(CONTENT_TYPE, format!("{media_type}; charset=utf-8"))], content)));
     }
     router.layer(DefaultBodyLimit::max(BODY_BYTES_MAX)).layer(from_fn(require_same_origin)).with_state(demo)
+}
+
+async fn require_access_token(State(demo): State<Arc<Demo>>, request: Request, next: Next) -> Response {
+    if !demo.access_token.is_bearer_token_in(request.headers()) {
+        let message = "the access token is missing or wrong; open the whole address that `livejoin demo` printed";
+        return build_error_response(StatusCode::UNAUTHORIZED, "unauthorized", message);
+    }
+    next.run(request).await
 }
 
 async fn require_same_origin(request: Request, next: Next) -> Response {
