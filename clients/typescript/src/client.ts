@@ -22,6 +22,7 @@ import type {
 import { VersionWaiters } from "./waiters.js";
 
 const CLOSED_RESULT: QueryResult = { status: "error", error: createClosedError(), retry: () => undefined };
+const SILENT_GATEWAY: Staleness = { cause: "disconnected", message: "the gateway has not answered since the tab woke" };
 
 export interface ClientOptions {
   /** A gateway, such as `https://live.example.com`. Several are tried in turn, starting at a random one. */
@@ -119,7 +120,7 @@ export class LiveClient {
       minimum_version: minimumVersion,
       previous: this.#store.highestVersion,
     });
-    const headers = { authorization: `Bearer ${await this.#tokens.getUsableToken()}` };
+    const headers = { authorization: `Bearer ${await runAbortable(() => this.#tokens.getUsableToken(), signal)}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
     const answer = await fetch(url, { method: "POST", headers, body, signal })
       .then(async (response) => parseJson(await response.text()) as QueryResponse)
@@ -149,7 +150,7 @@ export class LiveClient {
 
   /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
   async refreshToken(): Promise<void> {
-    this.#tokens.invalidateToken();
+    this.#tokens.requestRefresh();
     await this.#connection?.refreshToken();
   }
 
@@ -202,6 +203,11 @@ export class LiveClient {
         this.#finishChange();
       },
       handleMessage: (message) => this.#handleMessage(message),
+      handleSilence: (isSilent) => {
+        if (this.#state.staleness) return;
+        this.#store.setConnectionStaleness(isSilent ? SILENT_GATEWAY : undefined);
+        this.#finishChange();
+      },
       handleClose: (error, isRefusal) => this.#handleDisconnect({ status: "reconnecting", error }, error, isRefusal),
     });
     this.#state = { status: "connecting" };
@@ -294,6 +300,18 @@ function parseGatewayUrl(text: string): URL {
   const url = new URL(text.replace(/^ws/, "http"));
   url.pathname = url.pathname.replace(/\/?(v1\/live)?$/, "/");
   return url;
+}
+
+/** Rejects once `signal` aborts. The task continues, since other callers may share it. */
+function runAbortable<Value>(startTask: () => Promise<Value>, signal: AbortSignal | undefined): Promise<Value> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const handleAbort = () => reject(signal?.reason as Error);
+    signal?.addEventListener("abort", handleAbort);
+    startTask()
+      .finally(() => signal?.removeEventListener("abort", handleAbort))
+      .then(resolve, reject);
+  });
 }
 
 function isVersion(value: unknown): boolean {

@@ -39,6 +39,8 @@ export interface ConnectionHandlers {
   handleOpen(): void;
   /** An exception ends the connection with `protocol_violation`. */
   handleMessage(message: ServerMessage): void;
+  /** Called with `true` if a heartbeat is overdue when the tab wakes, and with `false` after the next message. */
+  handleSilence(isSilent: boolean): void;
   /** `isRefusal` is true if the same attempt would fail again, as with a new token that is invalid. */
   handleClose(error: LiveError, isRefusal: boolean): void;
 }
@@ -53,6 +55,9 @@ interface Attempt {
   /** The token of a refresh before the socket was open. */
   refreshedToken?: string;
   hasCachedToken: boolean;
+  /** Whether the gateway may still apply the predecessor of `token`. */
+  isRefreshPending?: boolean;
+  isSilent?: boolean;
   firstMessageTime?: number;
   nextRefreshTime: number;
   /** The `interval_ms` of the newest `heartbeat` request. */
@@ -109,6 +114,7 @@ export class Connection {
     if (attempt) attempt.refreshedToken = token;
     if (attempt?.token === undefined || attempt.token === token) return;
     attempt.token = token;
+    attempt.isRefreshPending = true;
     this.sendMessage({ type: "refresh", token });
     this.#updateHeartbeats(attempt);
   }
@@ -184,7 +190,9 @@ export class Connection {
       }
       attempt.firstMessageTime ??= Date.now();
       attempt.liveness?.handleResponse(text, message.type === "heartbeat" ? message.next_bytes : undefined);
+      if (message.type === "refreshed") attempt.isRefreshPending = false;
       if (message.type !== "heartbeat") this.#handlers.handleMessage(message);
+      this.#reportSilence(attempt, false);
       this.#refreshDueToken(attempt);
     });
   }
@@ -202,7 +210,8 @@ export class Connection {
     // A gateway that has answered has also stated its limits, and the next attempt keeps to them.
     let isRefusal = error.code === "invalid_message" || (error.code === "message_too_large" && !wasAccepted);
     if (error.code === "unauthorized") {
-      if (attempt.token && wasAccepted && error.message.includes("expired")) this.#tokens.handleExpiry(attempt.token);
+      const hasExpired = wasAccepted && !attempt.isRefreshPending && error.message.includes("expired");
+      if (attempt.token && hasExpired) this.#tokens.handleExpiry(attempt.token);
       this.#tokens.invalidateToken();
       // A token that was accepted before, or that is not new, has probably just expired.
       isRefusal = !wasAccepted && !attempt.hasCachedToken;
@@ -238,6 +247,12 @@ export class Connection {
     this.refreshToken().catch(() => (attempt.nextRefreshTime = Date.now() + TOKEN_RETRY_INTERVAL_MS));
   }
 
+  #reportSilence(attempt: Attempt, isSilent: boolean): void {
+    if (attempt !== this.#attempt || isSilent === (attempt.isSilent ?? false)) return;
+    attempt.isSilent = isSilent;
+    this.#handlers.handleSilence(isSilent);
+  }
+
   #dropAttempt(): void {
     const socket = this.#attempt?.socket;
     this.#attempt = undefined;
@@ -268,5 +283,6 @@ export class Connection {
     if (document.visibilityState === "hidden") return;
     if (this.#attempt) this.#checkAttempt(true);
     else this.#startAttempt();
+    if (this.isOpen && this.#attempt?.liveness?.isHeartbeatOverdue()) this.#reportSilence(this.#attempt, true);
   };
 }

@@ -45,11 +45,16 @@ export class Liveness {
     this.#announcedBytes = Math.max(nextBytes ?? this.#announcedBytes, 0);
   }
 
+  isHeartbeatOverdue(): boolean {
+    const intervalMs = this.heartbeatIntervalMs;
+    const silenceMaxMs = intervalMs > 0 ? intervalMs + HEARTBEAT_TOLERANCE_MS : HIDDEN_SILENCE_MAX_MS;
+    return Date.now() - this.#lastMessageTime >= silenceMaxMs;
+  }
+
   /** Returns whether to send a probe now, and starts its timeout if so. `isForced` ignores how short the silence is. */
   startProbe(isForced: boolean): boolean {
     const intervalMs = this.heartbeatIntervalMs;
-    const silenceMaxMs = intervalMs > 0 ? intervalMs + HEARTBEAT_TOLERANCE_MS : HIDDEN_SILENCE_MAX_MS;
-    if (this.#request || (!isForced && Date.now() - this.#lastMessageTime < silenceMaxMs)) return false;
+    if (this.#request || (!isForced && !this.isHeartbeatOverdue())) return false;
     this.#request = { time: Date.now(), initialTimeoutMs: Math.min(PROBE_TIMEOUT_MS, intervalMs || Infinity) };
     return true;
   }

@@ -7,8 +7,6 @@ export type TokenSource = string | (() => string | Promise<string>);
 const REFRESH_MARGIN_MS = 120_000;
 /** For a token that is expired by the local clock, which may be wrong, or whose expiry is unreadable. */
 const DEFAULT_VALIDITY_MS = 60_000;
-/** A token that expires sooner after its arrival was already old, and is no evidence about later ones. */
-const OBSERVED_VALIDITY_MIN_MS = 10_000;
 /** The longest interval that a gateway accepts, and the shortest. */
 const WAKE_INTERVAL_MAX_MS = 30_000;
 const WAKE_INTERVAL_MIN_MS = 1_000;
@@ -18,9 +16,9 @@ const TOKEN_TIMEOUT_MS = 15_000;
 /** Times are from `Date.now()`. */
 interface CachedToken {
   readonly token: string;
-  readonly arrivalTime: number;
   readonly refreshTime: number;
   readonly expiryTime: number;
+  isRefreshRequested?: boolean;
 }
 
 /** Keeps a token until its refresh is due, so that a wave of reconnects does not reach the application's backend. */
@@ -28,8 +26,8 @@ export class TokenCache {
   readonly #source: TokenSource;
   #cached: CachedToken | undefined;
   #request: Promise<string> | undefined;
-  /** How long a token lasted that expired earlier than estimated, because the local clock is behind. */
-  #observedValidityMs = Infinity;
+  /** The gateway's Unix time minus `performance.now()`, once a token has expired early because the local clock is behind. */
+  #gatewayClockOffsetMs = NaN;
 
   constructor(source: TokenSource) {
     this.#source = source;
@@ -37,7 +35,8 @@ export class TokenCache {
 
   /** Returns the cached token unless its refresh is due by the wall clock, which also advances during sleep. */
   getCachedToken(): string | undefined {
-    return this.#cached && Date.now() < this.#cached.refreshTime ? this.#cached.token : undefined;
+    const cached = this.#cached;
+    return cached && !cached.isRefreshRequested && Date.now() < cached.refreshTime ? cached.token : undefined;
   }
 
   async getToken(): Promise<string> {
@@ -65,8 +64,13 @@ export class TokenCache {
   /** Records that a gateway, which had accepted `token`, has just ended the connection for its expiry. */
   handleExpiry(token: string): void {
     if (this.#cached?.token !== token || Date.now() >= this.#cached.expiryTime) return;
-    const validityMs = Date.now() - this.#cached.arrivalTime;
-    if (validityMs >= OBSERVED_VALIDITY_MIN_MS) this.#observedValidityMs = validityMs;
+    this.#gatewayClockOffsetMs = (readClaims(token).exp ?? NaN) * 1000 - performance.now();
+  }
+
+  /** As `invalidateToken`, but `getUsableToken` can still return the previous token. */
+  requestRefresh(): void {
+    this.#request = undefined;
+    if (this.#cached) this.#cached.isRefreshRequested = true;
   }
 
   /** Also disregards a request in progress, whose token may predate the reason for this call. */
@@ -79,13 +83,12 @@ export class TokenCache {
       (token) => {
         if (this.#request !== request) return this.getToken();
         this.#request = undefined;
-        const arrivalTime = Date.now();
-        const estimateMs = Math.round(Math.min(estimateValidityMs(token), this.#observedValidityMs));
+        const estimateMs = Math.round(estimateValidityMs(token, performance.now() + this.#gatewayClockOffsetMs));
         // A fixed token has no replacement.
         const validityMs = typeof this.#source === "string" ? Infinity : estimateMs;
-        const expiryTime = arrivalTime + validityMs;
+        const expiryTime = Date.now() + validityMs;
         const refreshTime = expiryTime - Math.min(REFRESH_MARGIN_MS, validityMs / 2);
-        this.#cached = { token, arrivalTime, refreshTime, expiryTime };
+        this.#cached = { token, refreshTime, expiryTime };
         return token;
       },
       (cause: unknown) => {
@@ -117,11 +120,12 @@ async function fetchToken(source: TokenSource): Promise<string> {
 
 /**
  * Returns for how much longer `token` is valid. The local clock may be wrong, so the token's whole lifetime, which is
- * independent of it, is an upper bound.
+ * independent of it, is an upper bound. `gatewayTime` is NaN if it is unknown.
  */
-function estimateValidityMs(token: string): number {
+function estimateValidityMs(token: string, gatewayTime: number): number {
   const { exp = NaN, iat = NaN } = readClaims(token);
-  const estimatesMs = [exp * 1000 - Date.now(), (exp - iat) * 1000].filter((estimateMs) => estimateMs > 0);
+  const boundsMs = [exp * 1000 - Date.now(), exp * 1000 - gatewayTime, (exp - iat) * 1000];
+  const estimatesMs = boundsMs.filter((boundMs) => boundMs > 0);
   return estimatesMs.length > 0 ? Math.min(...estimatesMs) : DEFAULT_VALIDITY_MS;
 }
 

@@ -52,3 +52,43 @@ test("a component that Activity shows again is current when the task of the comm
   await commitPage("visible");
   expect(container.textContent).toBe("[2,2][2,2]");
 });
+
+const VersionLabel = memo(function VersionLabel() {
+  return <p>{useVersion()?.[1]}</p>;
+});
+
+test("useVersion sees a change between the commit that shows it and its subscription", async () => {
+  const sockets: FakeSocket[] = [];
+  class RecordedSocket extends FakeSocket {
+    readonly index = sockets.push(this);
+  }
+  const client = new LiveClient({ url: "http://gateway.test", token: "token", WebSocket: RecordedSocket });
+  onTestFinished(() => client.close());
+  client.subscribe("first", {}, () => undefined);
+  await expect.poll(() => sockets.length).toBe(1);
+  sockets[0]?.emitEvent("open");
+  sockets[0]?.emitSubscribed([1, 1], buildResult(1, 1));
+  const container = document.createElement("div");
+  const root = createRoot(container);
+  onTestFinished(() => root.unmount());
+  const commitPage = (mode: "visible" | "hidden") =>
+    new Promise<void>((resolve) => {
+      const page = (
+        <LiveProvider client={client}>
+          <Activity mode={mode}>
+            <VersionLabel />
+          </Activity>
+          <hr ref={() => resolve()} />
+        </LiveProvider>
+      );
+      startTransition(() => root.render(page));
+    });
+  await commitPage("visible");
+  for (const position of [2, 3, 4]) {
+    await commitPage("hidden");
+    await commitPage("hidden");
+    await commitPage("visible");
+    sockets[0]?.emitUpdate([1, position]);
+    await expect.poll(() => container.textContent).toBe(String(position));
+  }
+});

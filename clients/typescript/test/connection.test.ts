@@ -2,7 +2,7 @@
 
 import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 
-import { buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
+import { type FakeSocket, buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
 
 const MINUTE_MS = 60_000;
 
@@ -21,6 +21,13 @@ async function createLiveClient(lifetimeMs = 60 * MINUTE_MS) {
   socket.emitSubscribed([1, 10], buildResult(1, 0));
   await socket.takeMessages();
   return { ...fixture, getToken, results, socket };
+}
+
+async function emitHeartbeats(socket: FakeSocket, durationMs: number) {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5_000) {
+    await vi.advanceTimersByTimeAsync(5_000);
+    socket.emitMessage({ type: "heartbeat" });
+  }
 }
 
 describe("reconnecting", () => {
@@ -239,6 +246,51 @@ describe("tokens", () => {
     { clockErrorMs: 90_000, hasIssueTime: false, isThrottled: true, expiryCount: 0 },
   ])("short tokens are refreshed in time: %j", async ({ expiryCount, ...options }) => {
     expect(await countExpiries(options)).toBe(expiryCount);
+  });
+
+  test("the early expiry of a token that arrived old does not shorten the use of later ones", async () => {
+    const { socket, getToken, acceptSocket } = await createLiveClient(4 * MINUTE_MS);
+    getToken.mockImplementation(() => Promise.resolve(createToken(60 * MINUTE_MS)));
+    await emitHeartbeats(socket, 20_000);
+    socket.emitMessage({ type: "error", code: "unauthorized", message: "the token expired" });
+    await emitHeartbeats(await acceptSocket(), 50 * MINUTE_MS);
+    expect(getToken).toHaveBeenCalledTimes(2);
+  });
+
+  test("the expiry of the previous token is not attributed to one whose refresh is unanswered", async () => {
+    const { client, socket, getToken, acceptSocket } = await createLiveClient(MINUTE_MS);
+    getToken.mockImplementation(() => Promise.resolve(createToken(60 * MINUTE_MS)));
+    await client.refreshToken();
+    await emitHeartbeats(socket, MINUTE_MS);
+    socket.emitMessage({ type: "error", code: "unauthorized", message: "the token expired" });
+    await emitHeartbeats(await acceptSocket(), 50 * MINUTE_MS);
+    expect(getToken).toHaveBeenCalledTimes(3);
+  });
+
+  test("a failed refreshToken keeps the valid token for a reconnect, and is repeated", async () => {
+    const { client, socket, sockets, getToken, acceptSocket } = await createLiveClient();
+    const firstToken = createToken(60 * MINUTE_MS);
+    getToken.mockRejectedValue(new Error("offline"));
+    await expect(client.refreshToken()).rejects.toMatchObject({ code: "token_failed" });
+    socket.emitEvent("close");
+    await vi.advanceTimersByTimeAsync(1_000);
+    expect(sockets).toHaveLength(2);
+    const nextSocket = await acceptSocket();
+    const nextToken = createToken(60 * MINUTE_MS, { role: "admin" });
+    getToken.mockResolvedValue(nextToken);
+    await emitHeartbeats(nextSocket, 10_000);
+    const messages = await nextSocket.takeMessages();
+    expect(messages.flatMap((message) => ("token" in message ? message.token : []))).toEqual([firstToken, nextToken]);
+  });
+
+  test("fetchRows is aborted while the token function hangs", async () => {
+    const { client } = createFakeClient(() => new Promise(() => undefined));
+    const [controller, handleRejection] = [new AbortController(), vi.fn()];
+    client.fetchRows("first", {}, { signal: controller.signal }).catch(handleRejection);
+    controller.abort("cancelled");
+    client.fetchRows("first", {}, { signal: controller.signal }).catch(handleRejection);
+    await vi.advanceTimersByTimeAsync(0);
+    expect(handleRejection.mock.calls).toEqual([["cancelled"], ["cancelled"]]);
   });
 
   test("a local clock that is ahead does not cause a refresh loop", async () => {

@@ -137,6 +137,40 @@ describe("a silent gateway", () => {
     expect(socket.isClosed).toBe(true);
   });
 
+  test("has no live rows in a tab that is shown again, until it answers", async () => {
+    const { socket, first } = await createLiveClient();
+    const visibility = vi.spyOn(document, "visibilityState", "get");
+    onTestFinished(() => visibility.mockRestore());
+    const hideTab = async (durationMs: number) => {
+      visibility.mockReturnValue("hidden");
+      document.dispatchEvent(new Event("visibilitychange"));
+      await vi.advanceTimersByTimeAsync(durationMs);
+      visibility.mockReturnValue("visible");
+      document.dispatchEvent(new Event("visibilitychange"));
+    };
+    await hideTab(3_000);
+    expect(first.at(-1)?.status).toBe("live");
+    socket.emitMessage({ type: "refreshed", expires_at: 0 });
+    await hideTab(20_000);
+    expect(first.at(-1)).toMatchObject({ status: "stale", staleness: { cause: "disconnected" } });
+    socket.emitMessage({ type: "heartbeat" });
+    expect([first.at(-1)?.status, socket.isClosed]).toEqual(["live", false]);
+
+    await hideTab(20_000);
+    const resultCount = first.length;
+    socket.emitMessage({ type: "stale", ...TABLE_WAIT });
+    expect(first.slice(resultCount)).toMatchObject([{ status: "stale", staleness: TABLE_WAIT }]);
+  });
+
+  test.fails("K1: has no live rows after 9 s in a tab that stays hidden", async () => {
+    const { first } = await createLiveClient();
+    const visibility = vi.spyOn(document, "visibilityState", "get").mockReturnValue("hidden");
+    onTestFinished(() => visibility.mockRestore());
+    document.dispatchEvent(new Event("visibilitychange"));
+    await vi.advanceTimersByTimeAsync(9_000);
+    expect(first.at(-1)?.status).toBe("stale");
+  });
+
   test("causes no storm when all gateways refuse, and the rows stay", async () => {
     const { socket, sockets, first, waitForSocket } = await createLiveClient(["ws://a", "ws://b"]);
     const endTime = Date.now() + 600_000;
