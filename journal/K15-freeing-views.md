@@ -17,6 +17,7 @@ That alone left 2 s for one view with 1.2M window partitions, so those are freed
 
 **Not reproduced.** On `5d05f6e`, another tenant's longest delivery was 0.08 s during the first result of 99,000 rows with equal sort keys of
 100 bytes, and 0.06 s during a rewind of 900,000 inserts outside that view.
+After the fix, it was 0.8 s while a commit reordered 8 views of 99,000 rows, and 0.18 s during the rewind of three such commits.
 
 **Tests.** `free_dropped_views_in_steps`, `free_the_views_that_one_record_fails_in_steps` and
 `free_the_window_partitions_of_one_view_in_steps` in `dataflow`.

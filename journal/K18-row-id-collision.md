@@ -16,5 +16,6 @@ input takes SipHash-1-3. The row keys of the protocol have 96 bits. Comparing ke
 
 **Tests.** `keep_two_rows_whose_ids_collide` and `distinguish_keys_that_are_chosen_without_the_secret` in `dataflow`.
 
-**Cost.** 8 to 16 more bytes per row in each operator, 8 per index entry on disk, and 5 per key in a message. Speed was not measured. The store's format
+**Cost.** 8 to 16 more bytes per row in each operator, 8 per index entry on disk, and 5 per key in a message. The `board` benchmark (2,000 projects, 100 commits per record) had
+287,000 commits/s at `8807baf` and 296,000 at `5d05f6e`, as medians of three runs whose ranges overlap. The store's format
 version is 2. Handles and the order of ties change, so an upgrade resets each subscription once.
