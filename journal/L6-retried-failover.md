@@ -11,10 +11,21 @@ discarded.
 remains the commit point. A retry returns it if the log has it, and otherwise performs it; after further commits it computes the
 position again. `livejoin failover` always sends a key, and prints it on failure.
 
-**Rejected.** A row of the system table would be discarded by the fork, or follow it without atomicity. A field in the fork record
+**Without a key,** which is all that `76a3214` documented, a retry at first still discarded twice. Such a request now stores an intent too.
+A retry and an intended second failover have the same bytes, and differ in whether the first caller got its result. So the primary that
+delivers the result reports that, and the log servers relay it to all writers. A primary that finds the fork at the log's head without that
+report first stores a deadline, until which the same lag is a retry. A lost report thus discards less, never more.
+
+**What remains.** A response that the primary has handed to an open connection, and that is lost afterwards. The cluster then sees exactly
+what it sees of two intended failovers, so no fix without a key is possible.
+
+**Rejected.** Requiring a key would break every program that follows the first manual. Taking each repeated lag for a retry would ignore
+intended failovers. A record for the delivered result would take the position after the fork. A row of the system table would be discarded by the fork, or follow it without atomicity. A field in the fork record
 would change the log's format.
 
-**Test.** `discard_commits_once_for_a_repeated_failover` in `crates/primary`, and
+**Tests.** `discard_commits_once_for_a_repeated_failover`, `discard_commits_once_for_a_failover_that_is_retried_without_a_key` (a fault at
+every step) and `discard_further_commits_for_a_failover_that_follows_an_answered_one` in `crates/primary`, and
 `commands::discard_nothing_more_when_a_command_is_repeated` among the operations tests.
 
-**Cost.** One more record per failover with a key.
+**Cost.** One more record per failover with a lag, and one report per heartbeat. If all primaries and log servers restart between an
+answered failover and the next commit, a keyless one with the same lag in the next 5 minutes returns the earlier fork.

@@ -14,11 +14,19 @@ and no fork discards it. A directory with a superseded checksum is an edit only 
 in use, since that proves that the directory changed afterwards. So reverting an edit under `livejoin up` still works. A deploy through
 the API also supersedes the active writer's directory, which matters if that was refused until then.
 
-**Rejected.** File times cannot order releases: copies, image builds and clock offsets change them in both directions. So files that
-no active writer has ever seen count as an edit when a writer starts with them.
+**Files that no active writer has seen** still counted as an edit. A tester suspected, and a test confirmed, that a standby's never-deployed
+directory undid a later deploy once that standby restarted. Each writer now reports its directory's checksum, the log servers relay it, and
+every deploy supersedes all reported ones. Files that no writer has ever loaded cannot be told from an edit. So no directory may remove the
+guard of a deployed query, as none may drop a table. That takes `livejoin deploy`.
 
-**Tests.** `deploys::keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory` and
+**What remains.** Starting a writer with such files still deploys their other differences, such as a weaker guard or a further query.
+Refusing those would also refuse the documented edits, including one that makes a guard stricter.
+
+**Rejected.** File times cannot order releases: copies, image builds and clock offsets change them in both directions.
+
+**Tests.** `deploys::keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory`,
+`keep_a_deploy_when_a_standby_restarts_with_its_never_deployed_directory`, `remove_a_guard_only_through_the_api` and
 `keep_a_deploy_that_makes_a_refused_directory_valid` in `crates/primary`; `deploy_history` among the PostgreSQL tests.
 
-**Cost.** Other rollbacks need `livejoin deploy`. The stored application grows by up to 21 kB, and for a source by its files. The checksum
+**Cost.** Other rollbacks, and the removal of a guard, need `livejoin deploy`. The stored application grows by up to 21 kB, and for a source by its files. The checksum
 that `76a3214` stored is read as before.

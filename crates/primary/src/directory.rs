@@ -2,6 +2,8 @@
 //!
 //! [`ApplicationDirectory`] decides whether the directory is deployed.
 
+use std::collections::BTreeSet;
+
 use livejoin_data::Schema;
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource};
 
@@ -16,6 +18,10 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn new(source: ApplicationSource, writer_name: String) -> Self {
         Self { files: ApplicationDirectory::new(source, writer_name), error: None }
+    }
+
+    pub fn get_checksum(&self) -> u64 {
+        self.files.get_checksum()
     }
 
     pub fn get_error(&self) -> Option<&ApiError> {
@@ -45,11 +51,17 @@ impl Directory {
     }
 
     /// Returns the successor of `current`, or logs why the directory is not a valid one.
-    pub fn compile_application(&mut self, current: Option<&Application>) -> Option<Application> {
-        match compile_source(self.files.get_source(), &[], current) {
+    pub fn compile_application(
+        &mut self,
+        current: Option<&Application>,
+        reported_checksums: &BTreeSet<u64>,
+    ) -> Option<Application> {
+        let guard_check = current.map_or(Ok(()), |current| self.files.check_guards(current));
+        let compile_files = |()| compile_source(self.files.get_source(), &[], current);
+        match guard_check.map_err(ApiError::InvalidApplication).and_then(compile_files) {
             Ok(mut application) => {
                 let history = &mut application.writer_state.deploy_history;
-                *history = self.files.record_directory_deploy(history);
+                *history = self.files.record_directory_deploy(history, reported_checksums);
                 Some(application)
             }
             Err(error) => {
@@ -66,10 +78,11 @@ impl Directory {
         source: &ApplicationSource,
         allowed_drops: &[String],
         current: Option<&Application>,
+        reported_checksums: &BTreeSet<u64>,
     ) -> Result<Application, ApiError> {
         let mut application = compile_source(source, allowed_drops, current)?;
         let history = &mut application.writer_state.deploy_history;
-        *history = self.files.record_deploy(history, source);
+        *history = self.files.record_deploy(history, source, reported_checksums);
         Ok(application)
     }
 }

@@ -18,7 +18,8 @@ pub enum Request {
     Deploy { source: ApplicationSource, allowed_drops: Vec<String> },
     /// Discards the commits above `position`.
     Rewind { timeline: u32, position: u64 },
-    /// Discards the newest `lag` positions, and then steps down so that a standby takes over.
+    /// Discards the newest `lag` positions, and then steps down so that a standby takes over. It only returns the
+    /// result of the last failover if that had the same `lag`, no key, and no caller has got its result.
     Failover { lag: u64 },
     /// As `Failover`, but discards nothing if a request with `idempotency_key` has already done so.
     IdempotentFailover { lag: NonZeroU64, idempotency_key: Vec<u8> },

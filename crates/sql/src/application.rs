@@ -54,7 +54,7 @@ pub struct WriterState {
     /// The files that a PostgreSQL source compiles again whenever the catalog changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<ApplicationSource>,
-    /// The simulated primary's newest failovers that had an idempotency key, the oldest first.
+    /// The simulated primary's newest failovers with a lag, the oldest first. Only the last may lack a key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failovers: Vec<FailoverIntent>,
     /// The positions that the simulated primary or a restore has skipped.
@@ -68,12 +68,16 @@ pub struct WriterState {
 /// Stored before a failover's fork. The failover has happened if the log has that fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailoverIntent {
-    pub key_hash: u64,
+    pub key_hash: Option<u64>,
     pub lag: u64,
     pub fork_timeline: u32,
     pub fork_position: u64,
     /// The position of the record that stored this.
     pub record_position: u64,
+    /// Set once a failover without a key has happened and its caller has not got the result: the Unix time until which a
+    /// request with the same `lag` is its retry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_deadline_us: Option<u64>,
 }
 
 /// A deployed query that no longer compiles, because this build refuses it or the upstream schema has changed.

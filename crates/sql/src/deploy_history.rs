@@ -3,9 +3,12 @@
 //! The log decides which application runs. A directory replaces it only if the log's history shows that the directory
 //! is an edit, so that no start or takeover of a writer undoes a later deploy.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::query_file::split_queries;
 use crate::{Application, ApplicationSource};
 
 const SUPERSEDED_CHECKSUM_COUNT_MAX: usize = 1000;
@@ -44,6 +47,10 @@ impl ApplicationDirectory {
         &self.source
     }
 
+    pub fn get_checksum(&self) -> u64 {
+        self.checksum
+    }
+
     /// Takes the log's application, from the writer's first contact with the log on. Only the first call has an effect.
     pub fn observe_application(&mut self, current: Option<&Application>) {
         let copy_history = || current.map(|it| it.writer_state.deploy_history.clone()).unwrap_or_default();
@@ -67,22 +74,50 @@ impl ApplicationDirectory {
             .then_some("a later deploy has superseded --app; to return to its files, run `livejoin deploy`")
     }
 
-    /// Returns `history` after a deploy of this directory.
-    pub fn record_directory_deploy(&self, history: &DeployHistory) -> DeployHistory {
+    /// Fails if the directory has a query without a guard that has one in `current`. Older files that no writer has
+    /// reported look like an edit, so only a deploy through the API may remove a guard.
+    pub fn check_guards(&self, current: &Application) -> Result<(), String> {
+        // The compiler reports a file or query that is malformed.
+        let [current_queries, queries] =
+            [current.get_queries_sql(), &self.source.queries_sql].map(|sql| split_queries(sql).unwrap_or_default());
+        let is_guarded = |name: &&str| current_queries.iter().any(|query| query.name == *name && query.guard.is_some());
+        let unguarded_queries = queries.iter().filter(|query| query.guard.is_none() && query.error.is_none());
+        let names: Vec<_> = unguarded_queries.map(|query| query.name.as_str()).filter(is_guarded).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        Err(format!(
+            "queries.sql lacks the deployed guard of \"{}\"; restore the line \"-- allow:\", or remove the guard with \
+             `livejoin deploy`",
+            names.join("\", \"")
+        ))
+    }
+
+    /// Returns `history` after a deploy of this directory. See `record_deploy` for `reported_checksums`.
+    pub fn record_directory_deploy(
+        &self,
+        history: &DeployHistory,
+        reported_checksums: &BTreeSet<u64>,
+    ) -> DeployHistory {
         DeployHistory {
             directory_checksum: Some(self.checksum),
             directory_writer_name: Some(self.writer_name.clone()),
-            ..self.record_deploy(history, &self.source)
+            ..self.record_deploy(history, &self.source, reported_checksums)
         }
     }
 
-    /// Returns `history` after a deploy of `source`, which also supersedes this directory if it was never deployed.
-    pub fn record_deploy(&self, history: &DeployHistory, source: &ApplicationSource) -> DeployHistory {
+    /// Returns `history` after a deploy of `source`. It also supersedes this directory, and those of the other writers in
+    /// `reported_checksums`, even if they were never deployed.
+    pub fn record_deploy(
+        &self,
+        history: &DeployHistory,
+        source: &ApplicationSource,
+        reported_checksums: &BTreeSet<u64>,
+    ) -> DeployHistory {
         let checksum = compute_checksum(source);
         let mut superseded_checksums = history.superseded_checksums.clone();
-        for replaced in
-            [history.directory_checksum, history.current_checksum, Some(self.checksum)].into_iter().flatten()
-        {
+        let own_checksums = [history.directory_checksum, history.current_checksum, Some(self.checksum)];
+        for replaced in reported_checksums.iter().copied().chain(own_checksums.into_iter().flatten()) {
             superseded_checksums.retain(|other| *other != replaced);
             superseded_checksums.push(replaced);
         }

@@ -120,7 +120,9 @@ impl Recorder {
                 self.log_event(Event::FailoverSent { lag });
                 ("/v1/admin/failover", json!({"lag": lag}))
             };
-            let response = self.send_primary_request(Method::POST, path, |request| request.json(&body)).await;
+            let key = format!("fork-{}", self.start.elapsed().as_nanos());
+            let configure = |request: RequestBuilder| request.header("Idempotency-Key", &key).json(&body);
+            let response = self.send_primary_request(Method::POST, path, configure).await;
             self.log_event(Event::ForkAnswered { response });
         }
     }

@@ -38,6 +38,23 @@ fn keep_a_deploy_when_a_source_restarts_with_a_superseded_directory() {
 }
 
 #[test]
+fn keep_a_guard_when_a_source_restarts_with_a_directory_that_lacks_it() {
+    let create_queries = |release, annotation: &str| {
+        format!(
+            "{};\n-- name: item\n{annotation}SELECT id FROM items WHERE id = :id;\n\
+             -- name: has_item\nSELECT 1 FROM items WHERE id = :id",
+            create_query(release)
+        )
+    };
+    let database = Database::start(SCHEMA);
+    let mut cluster =
+        Cluster::start(&database.server.get_url(), &create_queries(2, "-- allow: has_item\n"), SMALL_CLUSTER);
+    cluster.restart(&create_queries(1, ""), || {});
+    check_release(&cluster, &database, 2);
+    cluster.wait_for_log_message("lacks the deployed guard");
+}
+
+#[test]
 fn keep_a_deploy_whose_position_a_failover_of_postgres_discards() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), &create_query(1), SMALL_CLUSTER);

@@ -13,6 +13,7 @@ mod reads;
 mod repair;
 mod retention;
 mod subscriptions;
+mod writer_reports;
 mod writers;
 
 pub use admission::Admission;

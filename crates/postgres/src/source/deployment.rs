@@ -3,7 +3,7 @@
 //! The log's application holds the files, so a deploy survives restarts, failovers and forks. [`ApplicationDirectory`]
 //! decides whether a source deploys its directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livejoin_progress::Version;
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
@@ -45,30 +45,38 @@ pub(super) struct Deployment {
     last_id: DeployId,
     /// Whether the session has to compile the files again.
     pub has_new_sources: bool,
-    /// Why the directory cannot be deployed. The session keeps trying.
+    /// Why the directory cannot be deployed. The session keeps trying, unless the directory lacks a deployed guard.
     pub directory_error: Option<String>,
 }
 
 impl Deployment {
     /// `current` is the log's application, which lacks the files if the first release stored it.
-    pub fn restore(current: Option<&Application>, directory: &ApplicationDirectory) -> Self {
+    pub fn restore(
+        current: Option<&Application>,
+        directory: &ApplicationDirectory,
+        reported_checksums: &BTreeSet<u64>,
+    ) -> Self {
         let state = current.map(|current| current.writer_state.clone()).unwrap_or_default();
-        let history = directory.record_directory_deploy(&state.deploy_history);
+        let history = directory.record_directory_deploy(&state.deploy_history, reported_checksums);
         let stored = state.source.map(|source| DeployedFiles { history: state.deploy_history, source });
         let directory_files = DeployedFiles { history, source: directory.get_source().clone() };
         let is_edited = stored.as_ref().is_some_and(|stored| directory.is_edit(&stored.history));
         if let Some(message) = stored.as_ref().and_then(|stored| directory.explain_mismatch(&stored.history)) {
             tracing::warn!(message);
         }
+        let directory_error = current.filter(|_| is_edited).and_then(|current| directory.check_guards(current).err());
+        if let Some(error) = &directory_error {
+            tracing::error!(error, "cannot deploy the application directory; the log's application stays in use");
+        }
         Self {
             directory: directory.clone(),
             deployed: stored.unwrap_or_else(|| directory_files.clone()),
-            pending: is_edited.then_some((DIRECTORY_DEPLOY_ID, directory_files)),
+            pending: (is_edited && directory_error.is_none()).then_some((DIRECTORY_DEPLOY_ID, directory_files)),
             promoted_id: None,
             outcomes: BTreeMap::new(),
             last_id: DIRECTORY_DEPLOY_ID,
             has_new_sources: false,
-            directory_error: None,
+            directory_error,
         }
     }
 
@@ -93,9 +101,9 @@ impl Deployment {
     }
 
     /// Replaces the pending deploy.
-    pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
+    pub fn request_deploy(&mut self, source: ApplicationSource, reported_checksums: &BTreeSet<u64>) -> DeployId {
         let replaced = self.pending.take();
-        let history = self.directory.record_deploy(&self.deployed.history, &source);
+        let history = self.directory.record_deploy(&self.deployed.history, &source, reported_checksums);
         if let Some((id, _)) = replaced.filter(|(id, _)| *id != DIRECTORY_DEPLOY_ID) {
             self.outcomes.insert(id, Err("a later deploy has replaced this one".to_owned()));
         }

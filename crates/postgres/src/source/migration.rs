@@ -95,7 +95,7 @@ impl Ingest<'_> {
 
     pub fn request_deploy(&mut self, source: ApplicationSource) -> DeployId {
         self.clear_target();
-        self.active.deployment.request_deploy(source)
+        self.active.deployment.request_deploy(source, self.writer.get_reported_checksums())
     }
 
     pub fn take_deploy_outcome(&mut self, id: DeployId) -> Option<Result<Version, String>> {

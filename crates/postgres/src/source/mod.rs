@@ -84,7 +84,7 @@ pub(crate) struct Source {
 
 impl Source {
     pub fn new(config: SourceConfig, metrics: SourceMetrics) -> Self {
-        let writer = LogWriter::new(WriterConfig {
+        let mut writer = LogWriter::new(WriterConfig {
             name: config.name.clone(),
             log_servers: config.log_servers.clone(),
             // The session groups commits.
@@ -94,9 +94,11 @@ impl Source {
         let mut replica = Replica::new(create_reader_config(&config), metrics.reader.clone());
         replica.enable_undo(UNDO_BYTES_MAX);
         config.row_file.iter().for_each(|file| replica.set_row_file(file.clone()));
+        let directory = ApplicationDirectory::new(config.directory.clone(), config.name.clone());
+        writer.enable_reports(directory.get_checksum());
         let node = WriterNode::new(writer, replica, config.standby_delay);
         Self {
-            directory: ApplicationDirectory::new(config.directory.clone(), config.name.clone()),
+            directory,
             config,
             node,
             active: None,
@@ -185,7 +187,8 @@ impl Source {
                 NodeEvent::Activated => {
                     self.generation += 1;
                     let application = self.node.replica.get_application().map(AsRef::as_ref);
-                    let deployment = Deployment::restore(application, &self.directory);
+                    let deployment =
+                        Deployment::restore(application, &self.directory, self.node.writer.get_reported_checksums());
                     self.active = Some(Active::restore(&self.node.replica, self.node.writer.get_version(), deployment));
                 }
                 NodeEvent::Deactivated { .. } => {

@@ -19,8 +19,16 @@ const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Barrier {
     Deploy(Arc<Application>),
-    Fork { position: u64, previous_state: LogState, is_failover: bool },
+    Fork {
+        position: u64,
+        previous_state: LogState,
+        is_failover: bool,
+    },
     StepDown,
+    /// The answer to the retry of the failover that has started `timeline`.
+    RepeatedFailover {
+        timeline: u32,
+    },
 }
 
 impl<Caller> Primary<Caller> {
@@ -30,6 +38,7 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn has_internal_control_work(&self) -> bool {
         self.is_position_gap_due()
+            || self.needs_retry_deadline()
             || self.is_directory_due()
             || self.node.get_requested_fork().is_some()
             || self.needs_routing_update()
@@ -47,6 +56,8 @@ impl<Caller> Primary<Caller> {
             self.start_fork(environment, fork, false);
         } else if self.is_position_gap_due() {
             self.start_position_gap(environment);
+        } else if self.needs_retry_deadline() {
+            self.start_deploy(environment, self.copy_application_with_retry_deadline(environment));
         } else if self.is_directory_due() {
             self.deploy_directory(environment);
         } else {
@@ -59,7 +70,9 @@ impl<Caller> Primary<Caller> {
         let current = self.node.replica.get_application().map(Arc::as_ref);
         if current.is_none() && self.node.writer.get_version().position > 0 {
             self.directory.refuse_incomplete_restore();
-        } else if let Some(target) = self.directory.compile_application(current) {
+        } else if let Some(target) =
+            self.directory.compile_application(current, self.node.writer.get_reported_checksums())
+        {
             match self.prepare_deploy(environment, &target) {
                 Some(application) => _ = self.start_deploy(environment, application),
                 None => self.get_active_mut().is_directory_postponed = true,
@@ -85,6 +98,7 @@ impl<Caller> Primary<Caller> {
                     source,
                     allowed_drops,
                     self.node.replica.get_application().map(Arc::as_ref),
+                    self.node.writer.get_reported_checksums(),
                 );
                 let Some(application) = target.map(|target| self.prepare_deploy(environment, &target)).transpose()
                 else {
@@ -106,20 +120,12 @@ impl<Caller> Primary<Caller> {
                 self.get_active_mut().barrier = Some(Barrier::StepDown);
                 Ok(version)
             }
-            Request::Failover { lag } => {
-                let position = self.subtract_lag(*lag);
-                if self.is_expired(position) {
-                    Err(ApiError::PositionNotRetained { position, version })
-                } else if self.start_withdrawal(environment, position) {
-                    // The fork keeps its position, although the deploy has taken one more.
-                    *lag = lag.saturating_add(1);
-                    return self.queue.requests.push_front(queued);
-                } else {
-                    Ok(self.start_fork(environment, Version::new(version.timeline + 1, position), true))
-                }
-            }
+            Request::Failover { lag } => match self.continue_failover(environment, *lag, None) {
+                Some(outcome) => outcome,
+                None => return self.queue.requests.push_front(queued),
+            },
             Request::IdempotentFailover { lag, idempotency_key } => {
-                match self.continue_failover(environment, lag.get(), idempotency_key) {
+                match self.continue_failover(environment, lag.get(), Some(idempotency_key)) {
                     Some(outcome) => outcome,
                     None => return self.queue.requests.push_front(queued),
                 }
@@ -208,6 +214,8 @@ impl<Caller> Primary<Caller> {
     /// Releases responses, trims the undo log, and completes a barrier whose record is committed.
     pub(super) fn apply_log_progress(&mut self, environment: &mut dyn Environment) {
         let Some(active) = &self.active else { return };
+        // A barrier's response is the only held one, unless it has been replaced by `ApiError::Unavailable`.
+        let is_awaited = active.barrier.is_some() && self.queue.get_held_caller().is_some_and(self.is_caller_waiting);
         self.queue.release_responses(&self.node.writer);
         if active.barrier.is_none() {
             self.node.replica.trim_undo_log(self.node.writer.get_committed_state().head.version.position);
@@ -215,7 +223,14 @@ impl<Caller> Primary<Caller> {
             match self.get_active_mut().barrier.take().expect("a barrier is pending") {
                 Barrier::Deploy(application) => self.node.replica.set_application(Some(application)),
                 Barrier::StepDown => self.step_down(environment),
+                Barrier::RepeatedFailover { timeline } if is_awaited => {
+                    self.node.writer.report_answered_failover(environment, timeline);
+                }
+                Barrier::RepeatedFailover { .. } => {}
                 Barrier::Fork { position, previous_state, is_failover } => {
+                    if is_failover && is_awaited {
+                        self.node.writer.report_answered_failover(environment, self.node.writer.get_version().timeline);
+                    }
                     self.discard_commits(environment, position, previous_state);
                     if is_failover {
                         self.step_down(environment);

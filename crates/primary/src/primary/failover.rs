@@ -2,6 +2,12 @@
 //!
 //! Its fork would discard a stored row, but keeps the application. So a deploy first stores the key and the intended fork
 //! there. The fork is the commit point: a retry finds the intent, and the log has that fork or not.
+//!
+//! Without a key, a request is a retry if the last failover had its lag and no caller has got that result. The primary that
+//! delivers a result reports it to the other writers. One that finds the fork at the log's head without such a report stores
+//! a retry deadline, before any other record. A fork that is followed by records and has no deadline was thus answered.
+
+use std::time::Duration;
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
@@ -10,23 +16,39 @@ use livejoin_writer::withdraw_routings;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Primary;
+use super::control::Barrier;
 use crate::{ApiError, Outcome};
 
 const INTENT_COUNT_MAX: usize = 100;
+const RETRY_WINDOW: Duration = Duration::from_secs(300);
+
+fn get_fork(intent: &FailoverIntent) -> Version {
+    Version::new(intent.fork_timeline, intent.fork_position)
+}
 
 impl<Caller> Primary<Caller> {
     /// Returns `None` if it has started to store the intent, after which the request must be executed again.
-    pub(super) fn continue_failover(&mut self, environment: &dyn Environment, lag: u64, key: &[u8]) -> Option<Outcome> {
+    pub(super) fn continue_failover(
+        &mut self,
+        environment: &dyn Environment,
+        lag: u64,
+        key: Option<&[u8]>,
+    ) -> Option<Outcome> {
         let current = self.node.replica.get_application().expect("an application is deployed").clone();
-        let (head, key_hash) = (self.node.writer.get_version(), xxh3_64(key));
+        let (head, key_hash) = (self.node.writer.get_version(), key.map(xxh3_64));
         if let Some(intent) = current.writer_state.failovers.iter().find(|intent| intent.key_hash == key_hash) {
-            let fork = Version::new(intent.fork_timeline, intent.fork_position);
-            if self.node.writer.get_committed_state().timelines.get_forks().contains(&fork) {
+            let fork = get_fork(intent);
+            if key.is_some() && self.node.writer.get_committed_state().timelines.get_forks().contains(&fork) {
                 return Some(if intent.lag == lag {
                     Ok(fork)
                 } else {
                     Err(ApiError::IdempotencyKeyReused { version: fork })
                 });
+            }
+            let is_retry_expected = intent.retry_deadline_us.is_some_and(|time| environment.get_unix_time_us() < time);
+            if intent.lag == lag && is_retry_expected && !self.is_failover_answered(intent) {
+                self.get_active_mut().barrier = Some(Barrier::RepeatedFailover { timeline: fork.timeline });
+                return Some(Ok(fork));
             }
             // After further commits, the stored fork would discard more than `lag` of them.
             if intent.lag == lag && head == Version::new(fork.timeline - 1, intent.record_position) {
@@ -42,7 +64,7 @@ impl<Caller> Primary<Caller> {
             None => Application::clone(&current),
         };
         let intents = &mut application.writer_state.failovers;
-        intents.retain(|intent| intent.key_hash != key_hash);
+        intents.retain(|intent| intent.key_hash.is_some() && intent.key_hash != key_hash);
         let record_position = self.get_deploy_position();
         intents.push(FailoverIntent {
             key_hash,
@@ -50,9 +72,34 @@ impl<Caller> Primary<Caller> {
             fork_timeline: head.timeline + 1,
             fork_position,
             record_position,
+            retry_deadline_us: None,
         });
-        intents.drain(..intents.len().saturating_sub(INTENT_COUNT_MAX));
+        intents.drain(..intents.len().saturating_sub(INTENT_COUNT_MAX + usize::from(key.is_none())));
         self.start_deploy(environment, application);
         None
+    }
+
+    fn is_failover_answered(&self, intent: &FailoverIntent) -> bool {
+        intent.fork_timeline <= self.node.writer.get_answered_timeline()
+    }
+
+    /// Returns whether the newest record is the fork of a failover without a key, whose caller may not have got the result.
+    pub(super) fn needs_retry_deadline(&self) -> bool {
+        let intent = self.node.replica.get_application().and_then(|current| current.writer_state.failovers.last());
+        intent.is_some_and(|intent| {
+            get_fork(intent) == self.node.writer.get_version()
+                && intent.key_hash.is_none()
+                && !self.is_failover_answered(intent)
+        })
+    }
+
+    /// Returns the current application, with the deadline if `needs_retry_deadline` holds.
+    pub(super) fn copy_application_with_retry_deadline(&self, environment: &dyn Environment) -> Application {
+        let mut application =
+            Application::clone(self.node.replica.get_application().expect("an application is deployed"));
+        if let Some(intent) = application.writer_state.failovers.last_mut().filter(|_| self.needs_retry_deadline()) {
+            intent.retry_deadline_us = Some(environment.get_unix_time_us() + RETRY_WINDOW.as_micros() as u64);
+        }
+        application
     }
 }

@@ -98,6 +98,7 @@ pub struct Primary<Caller = u64> {
     node: WriterNode,
     directory: Directory,
     queue: RequestQueue<Caller>,
+    is_caller_waiting: fn(&Caller) -> bool,
     active: Option<Active>,
     is_ready: bool,
     metrics: PrimaryMetrics,
@@ -114,11 +115,14 @@ impl<Caller> Primary<Caller> {
         replica.enable_undo(config.undo_bytes_max);
         let mut writer = LogWriter::new(writer_config);
         writer.set_metrics(metrics.writer.clone());
+        let directory = Directory::new(application, config.name.clone());
+        writer.enable_reports(directory.get_checksum());
         Self {
             node: WriterNode::new(writer, replica, config.standby_delay),
-            directory: Directory::new(application, config.name.clone()),
+            directory,
             config,
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
+            is_caller_waiting: |_| true,
             active: None,
             is_ready: false,
             metrics,
@@ -146,6 +150,11 @@ impl<Caller> Primary<Caller> {
     /// As `poll_response`, but leaves it to the caller to free the request's transactions.
     pub fn poll_completion(&mut self) -> Option<Completion<Caller>> {
         self.queue.responses.pop_front()
+    }
+
+    /// Sets the test for whether a caller can still receive its response. By default every caller can.
+    pub fn set_caller_check(&mut self, is_caller_waiting: fn(&Caller) -> bool) {
+        self.is_caller_waiting = is_caller_waiting;
     }
 
     /// See [`Replica::set_workers`].

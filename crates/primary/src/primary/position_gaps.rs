@@ -6,7 +6,6 @@
 use livejoin_cluster::Environment;
 use livejoin_progress::PositionGap;
 use livejoin_protocol::writer::get_restart_number;
-use livejoin_sql::Application;
 
 use super::Primary;
 use crate::Request;
@@ -27,6 +26,7 @@ impl<Caller> Primary<Caller> {
         self.needs_position_gap()
             && (self.queue.requests.front().is_some_and(|queued| !matches!(queued.request, Request::GetStatus))
                 || self.is_directory_due()
+                || self.needs_retry_deadline()
                 || self.get_active().is_advance_requested
                 || self.node.writer.is_later_version_awaited()
                 || self.node.replica.has_clock_readers()
@@ -36,8 +36,7 @@ impl<Caller> Primary<Caller> {
     pub(super) fn start_position_gap(&mut self, environment: &dyn Environment) {
         let gap = PositionGap::create_after(self.node.writer.get_version(), environment.get_unix_time_us());
         tracing::info!(?gap, "skipping positions, because a quorum of the log servers has restarted");
-        let current = self.node.replica.get_application().expect("an application is deployed");
-        let mut application = Application::clone(current);
+        let mut application = self.copy_application_with_retry_deadline(environment);
         application.writer_state.position_gaps.add_gap(gap);
         application.writer_state.restart_number = self.get_restart_number();
         self.start_deploy_at(environment, gap.end_position, application);

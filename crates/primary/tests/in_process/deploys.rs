@@ -147,6 +147,47 @@ fn keep_a_deploy_when_a_primary_restarts_with_a_superseded_directory() {
 }
 
 #[test]
+fn keep_a_deploy_when_a_standby_restarts_with_its_never_deployed_directory() {
+    for is_api_deploy in [true, false] {
+        let mut cluster = Cluster::start(10);
+        restart_standby(&mut cluster, "never_deployed");
+        cluster.run_for(Duration::from_millis(200));
+        if is_api_deploy {
+            deploy_query(&mut cluster, "newest");
+        } else {
+            let primary_index = cluster.wait_for_active();
+            cluster.config.application = create_application(SCHEMA_SQL, "newest");
+            cluster.restart_primary(primary_index);
+        }
+        assert_eq!(get_query_name(&mut cluster), "newest");
+        restart_standby(&mut cluster, "never_deployed");
+        assert_eq!(promote_standby(&mut cluster), "newest");
+    }
+}
+
+#[test]
+fn remove_a_guard_only_through_the_api() {
+    let create_source = |annotation: &str| ApplicationSource {
+        queries_sql: format!(
+            "-- name: issues\n{annotation}SELECT id FROM issues WHERE id = :id;\n\
+             -- name: label\nSELECT 1 FROM labels WHERE issue_id = :id;"
+        ),
+        ..create_application(SCHEMA_SQL, "")
+    };
+    let has_guard = |cluster: &mut Cluster| {
+        cluster.execute_request(Request::GetStatus).unwrap();
+        let primary_index = cluster.wait_for_active();
+        cluster.primaries[primary_index].get_replica().get_application().unwrap().get_queries_sql().contains("allow")
+    };
+    let mut cluster = Cluster::start_with(11, |config| config.application = create_source("-- allow: label\n"));
+    cluster.config.application = create_source("");
+    cluster.restart_primaries();
+    assert!(has_guard(&mut cluster));
+    cluster.execute_request(Request::Deploy { source: create_source(""), allowed_drops: Vec::new() }).unwrap();
+    assert!(!has_guard(&mut cluster));
+}
+
+#[test]
 fn keep_a_deploy_that_makes_a_refused_directory_valid() {
     let mut cluster = Cluster::start(8);
     let issues_sql = SCHEMA_SQL.split_inclusive(';').next().unwrap();

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use livejoin_primary::Request;
+use livejoin_progress::Version;
 use livejoin_protocol::writer::WRITER_LEASE;
 use rand::Rng;
 use serde_json::json;
 
-use crate::cluster::{Cluster, create_insert, create_update};
+use crate::cluster::{Cluster, SERVER_COUNT, create_insert, create_update};
 
 /// One interval between a standby's epoch requests, and the round trips of its activation.
 const TAKEOVER_TIME_MAX: Duration = Duration::from_millis(150);
@@ -110,4 +111,54 @@ fn release_the_epoch_while_reloading_after_a_rewind() {
     cluster.are_loads_withheld = false;
     cluster.close_primary_links(restarted_index);
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 4, null, 2]]));
+}
+
+#[test]
+fn discard_commits_once_for_a_failover_that_is_retried_without_a_key() {
+    for fault in ["log_pause", "crash", "disconnect"] {
+        let mut unanswered_fork_count = 0;
+        for step_count in 0..16 {
+            let mut cluster = Cluster::start(5);
+            (1..=9).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+            let primary_index = cluster.wait_for_active();
+            let request_id = cluster.submit_request(primary_index, Request::Failover { lag: 2 });
+            cluster.run_for(Duration::from_millis(step_count));
+            if cluster.responses.contains_key(&request_id) {
+                break;
+            }
+            match fault {
+                "log_pause" => cluster.is_server_paused.fill(true),
+                "crash" => cluster.restart_primary(primary_index),
+                _ => cluster.primaries[primary_index].set_caller_check(|_| false),
+            }
+            cluster.run_for(Duration::from_secs(6));
+            cluster.is_server_paused.fill(false);
+            cluster.primaries[primary_index].set_caller_check(|_| true);
+            cluster.run_for(Duration::from_secs(4));
+            if fault != "disconnect" && cluster.responses.remove(&request_id).is_some_and(|it| it.is_ok()) {
+                continue;
+            }
+            if cluster.execute_request(Request::GetStatus).unwrap().timeline == 2 {
+                unanswered_fork_count += 1;
+                cluster.commit_operations(&[create_insert(10, 10)]).unwrap();
+                cluster.restart_primaries();
+            }
+            let retry = cluster.execute_request(Request::Failover { lag: 2 });
+            assert_eq!(retry, Ok(Version::new(2, 7)), "{fault} after {step_count} steps");
+            assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }).unwrap().timeline, 3);
+        }
+        assert!(unanswered_fork_count > 0, "{fault}");
+    }
+}
+
+#[test]
+fn discard_further_commits_for_a_failover_that_follows_an_answered_one() {
+    let mut cluster = Cluster::start(6);
+    (1..=9).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+    assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(2, 7)));
+    assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(3, 5)));
+    assert_eq!(cluster.commit_operations(&[]), Ok(Version::new(3, 6)));
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.restart_primaries();
+    assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(4, 4)));
 }
