@@ -21,6 +21,9 @@ use crate::{LogWriter, Replica, WriterEvent};
 /// requests the epoch five times within it.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A node that has not reached the log's head after this time with the epoch steps down, since another one may be there.
+const EPOCH_OFFER_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeEvent {
     /// The replica is detached at the log's head.
@@ -47,6 +50,10 @@ pub struct WriterNode {
     candidacy_at: Option<Instant>,
     /// Set while this node leaves the epoch to a standby.
     handover_deadline: Option<Instant>,
+    /// Set while this node holds the epoch and catches up.
+    epoch_offer_at: Option<Instant>,
+    /// The log's head when this node last stepped down for being behind. If that is still the head, no other node has written.
+    offered_head: Option<RecordPoint>,
     is_draining: bool,
     events: VecDeque<NodeEvent>,
 }
@@ -63,6 +70,8 @@ impl WriterNode {
             standby_delay,
             candidacy_at: None,
             handover_deadline: None,
+            epoch_offer_at: None,
+            offered_head: None,
             is_draining: false,
             events: VecDeque::new(),
         }
@@ -122,7 +131,10 @@ impl WriterNode {
     fn handle_writer_events(&mut self) {
         while let Some(event) = self.writer.poll_event() {
             match event {
-                WriterEvent::EpochGranted(_) => self.lost_timeline = 0,
+                WriterEvent::EpochGranted(_) => {
+                    self.lost_timeline = 0;
+                    self.epoch_offer_at = None;
+                }
                 WriterEvent::Fenced(state) => self.deactivate(state, "this writer lost the epoch"),
                 WriterEvent::ForkRequested { timeline } => self.lost_timeline = self.lost_timeline.max(timeline),
                 WriterEvent::ForkRefused => self.events.push_back(NodeEvent::ForkRefused),
@@ -191,12 +203,16 @@ impl WriterNode {
         if !self.writer.is_flushed() {
             return;
         }
-        let head = self.writer.get_committed_state().head;
+        let (head, now) = (self.writer.get_committed_state().head, environment.get_time());
+        let is_offer_due = now >= *self.epoch_offer_at.get_or_insert(now + EPOCH_OFFER_DELAY);
         if self.replica.detach_at(environment, head) {
             tracing::info!(version = %head.version, "active");
             self.is_active = true;
+            self.epoch_offer_at = None;
             self.writer.set_candidate(false);
             self.events.push_back(NodeEvent::Activated);
+        } else if is_offer_due && self.offered_head.replace(head) != Some(head) {
+            self.step_down(environment, "the replica is behind the log");
         } else if self.replica.is_eligible_for_epoch() {
             self.writer.enforce_catch_up_timeout(environment);
         } else {

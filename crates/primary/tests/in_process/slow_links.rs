@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use livejoin_cluster::Node;
-use livejoin_primary::Precondition;
+use livejoin_primary::{Precondition, Request};
 use livejoin_test_network::LinkLimits;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
@@ -37,4 +37,19 @@ fn report_a_standby_as_unready_while_it_fetches_a_backlog_of_parts() {
     cluster.run_for(Duration::from_millis(4500));
     assert!(!cluster.primaries[standby_index].is_ready());
     cluster.wait_until_ready();
+}
+
+#[test]
+fn return_the_epoch_from_a_standby_that_is_behind() {
+    for has_other_primary in [true, false] {
+        let mut cluster = Cluster::start(1);
+        let primary_index = cluster.wait_for_active();
+        limit_primary_links(&mut cluster, 1 - primary_index, 1_500_000);
+        cluster.commit_operations(&create_large_operations()).unwrap();
+        cluster.execute_request(Request::Failover { lag: 0 }).unwrap();
+        cluster.is_primary_paused[primary_index] = !has_other_primary;
+        let elapsed = cluster.wait_until(|cluster| cluster.find_active().is_some());
+        assert!(!has_other_primary || elapsed < Duration::from_millis(1500), "{elapsed:?}");
+        cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    }
 }
