@@ -1,7 +1,5 @@
 # N103: full disks never compact once the live rows exceed the reserve
 
-**Open. No fix was attempted, for lack of time.**
-
 **Found by** an independent model that tested the fix of H19.
 
 **Symptom.** Overwrites of 120 MB of rows filled three disks of 400 MiB. No commit succeeded afterwards, although the overwritten rows
@@ -10,6 +8,22 @@ had expired. Nothing is lost. In the scaled-down simulation, a server also exits
 **Cause,** from the code and the logged free space. The reserve is a constant 48 MiB, and every flushed file has blocks of all streams. The
 first merge uses most of the reserve and frees no whole file. Then neither the next merge nor a relocation fits.
 
-**A fix needs** jobs that are sized to the free space, and a reserve that grows with the largest stream.
+**Fix.**
 
-**Test.** `full_disks::continue_when_the_live_rows_on_full_disks_exceed_the_reserve` is the expected failure.
+- The reserve holds a merge of the largest stream that can become due, and after it the relocation of any file. A stream counts only until it
+  is examined or its merge has not fitted, so rows that are all live can still fill the disk.
+- At low space a server merges at an eighth of new bytes instead of a half, but only while a relocation would still fit. Otherwise it relocates
+  any file with dead blocks. It measures the space again between two jobs.
+- With only that, a server still exited in the simulation. Slow loads kept the replaced files, so each relocation used space and freed none.
+  Compaction now waits for their removal, and a full server aborts such loads after 1 s.
+- The two servers that finished first let commits fill the third one's reserve. For one retention period after a refusal, commits
+  also wait for a full server that is still compacting.
+
+**Why it is safe.** Each change withholds a commit, fails a read that its sender repeats, or chooses another of the existing rewrites.
+None changes what a rewrite keeps, or when a commit is acknowledged.
+
+**What remains.** A stream that is larger than the free space cannot be merged, so its disk must be enlarged.
+
+**Test.** `full_disks::continue_when_the_live_rows_on_full_disks_exceed_the_reserve`, and the fault `NearlyFillDisks` of the simulation.
+
+**Cost.** Commits stop earlier on a nearly full disk. A bulk load of one stream that reaches half of the disk waits for one retention period.

@@ -67,6 +67,7 @@ impl Replica {
             progress: self.get_repair_progress(),
             incarnation: self.peers.own_incarnation,
             available_bytes: self.storage.get_available_bytes(),
+            is_reclaiming_space: self.storage.is_reclaiming_space(),
         };
         environment.send_message(link, pong.into());
     }

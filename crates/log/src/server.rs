@@ -273,8 +273,8 @@ impl LogServer {
     fn handle_peer_response(&mut self, link: LinkId, sender: usize, response: ReplicationMessage) {
         let Self { replica, recovery, repair, .. } = self;
         match response {
-            ReplicationMessage::Pong { progress, incarnation, available_bytes } => {
-                replica.admission.handle_report(sender, available_bytes);
+            ReplicationMessage::Pong { progress, incarnation, available_bytes, is_reclaiming_space } => {
+                replica.admission.handle_report(sender, available_bytes, is_reclaiming_space);
                 replica.peers.set_progress(sender, progress);
                 replica.peers.set_answering_incarnation(sender, incarnation);
             }
@@ -319,7 +319,7 @@ impl LogServer {
             replica.storage.start_final_write(now);
             return Ok(false);
         }
-        replica.admission.update_estimates(replica.storage.get_available_bytes(), &replica.peers, &replica.config);
+        replica.admission.update_estimates(&replica.storage, &replica.peers, &replica.config, now);
         if replica.consensus.needs_confirmation() {
             self.recovery.get_or_insert_default();
         }
@@ -358,7 +358,7 @@ impl LogServer {
             }
             replica.storage.scrub_files(replica.consensus.get_log_mut(), is_complete, now)?;
             if is_tick || has_compacted {
-                replica.storage.start_maintenance(replica.consensus.get_log(), repair.is_copying());
+                replica.storage.start_maintenance(replica.consensus.get_log(), repair.is_copying(), now);
             }
         }
         replica.storage.start_writes(replica.consensus.get_log(), now);
@@ -586,7 +586,7 @@ impl Node for LogServer {
             "reader_count": self.feeds.get_reader_count(),
             "missing_part_count": storage.parts.get_missing_count(),
             "shard_gap_count": storage.parts.get_gaps().len(),
-            "is_out_of_disk_space": self.replica.admission.is_refusing_commits(),
+            "is_out_of_disk_space": self.replica.admission.is_refusing_commits() || self.writers.is_dropping_parts(),
             "data_file_bytes": metrics.data_file_bytes.get(),
         })
     }

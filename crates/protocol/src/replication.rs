@@ -26,6 +26,8 @@ pub enum ReplicationMessage {
         incarnation: u64,
         /// The disk space that further commits may use.
         available_bytes: u64,
+        /// Whether a compaction is about to increase that.
+        is_reclaiming_space: bool,
     },
     /// An encoded message of the Raft library. It is dropped unless the recipient still is `recipient_incarnation`,
     /// because it may rely on what an earlier incarnation had acknowledged.

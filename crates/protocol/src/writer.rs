@@ -150,6 +150,9 @@ pub enum WriterResponse {
     Identity(LogIdentity),
     /// The newest report of each writer. Any change also precedes `EpochGranted`.
     Reports(Vec<WriterReport>),
+    /// The disk lacks the space for some `StoreParts`. The server drops those and all later ones of this link, and closes the
+    /// link once they would fit.
+    PartsDropped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -156,6 +156,11 @@ impl WriterNode {
     /// Releases the epoch, and lets a standby acquire it first. Requires an epoch.
     pub fn step_down(&mut self, environment: &mut dyn Environment, cause: &str) {
         self.handover_deadline = Some(environment.get_time() + HANDOVER_TIMEOUT);
+        self.release_epoch(environment, cause);
+    }
+
+    /// Discards what is not committed, and competes for the next epoch. Requires an epoch.
+    pub fn release_epoch(&mut self, environment: &mut dyn Environment, cause: &str) {
         self.writer.release_epoch(environment, cause);
         self.handle_writer_events();
     }
@@ -167,8 +172,7 @@ impl WriterNode {
     /// the routing first.
     pub fn poll_standby(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         if self.is_active && self.replica.get_router().has_overflowed() {
-            self.writer.release_epoch(environment, "a commit exceeds the budget of a routing");
-            self.handle_writer_events();
+            self.release_epoch(environment, "a commit exceeds the budget of a routing");
         }
         self.replica.poll_route_suspension(environment.get_time());
         if self.writer.poll_blockage(environment.get_time()) {

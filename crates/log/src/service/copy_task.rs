@@ -15,7 +15,8 @@ use super::read_tasks::{JobOutput, MESSAGE_BYTES_TARGET, ReadJob, Step};
 use crate::replica::Replica;
 use crate::storage::{Block, DataFileBuilder, StoredPart, split_parts};
 
-/// A peer that does not continue within this time has given up the copy. The captured files can then be deleted.
+/// A peer that does not continue within this time after an image has left the link's queue has given up the copy.
+/// The captured files can then be deleted.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct CopyTask {
@@ -56,17 +57,28 @@ impl CopyTask {
         self.paused_at = None;
     }
 
+    pub fn restart_timeout(&mut self, now: Instant) {
+        self.paused_at = self.paused_at.map(|_| now);
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.remainder.is_some()
+    }
+
+    pub fn build_end(&self, outcome: CopyOutcome) -> Message {
+        ReplicationMessage::CopyEnded { request_id: self.request_id, outcome }.into()
+    }
+
     pub fn plan_step(&mut self, replica: &Replica, now: Instant) -> (Step, bool) {
         let request_id = self.request_id;
-        let build_end = move |outcome| Message::from(ReplicationMessage::CopyEnded { request_id, outcome });
         match self.paused_at {
             Some(time) if now < time + CONTINUATION_TIMEOUT => return (Step::Wait, false),
-            Some(_) => return (Step::Send(build_end(CopyOutcome::Unavailable)), true),
+            Some(_) => return (Step::Send(self.build_end(CopyOutcome::Unavailable)), true),
             None => {}
         }
         let (mut items, mut outcome) = self.remainder.take().unwrap_or_else(|| self.capture_streams(replica));
         if items.is_empty() {
-            return (Step::Send(build_end(outcome)), true);
+            return (Step::Send(self.build_end(outcome)), true);
         }
         let (mut image_items, mut stored_bytes) = (Vec::new(), 0);
         while let Some(item) = items.pop_front_if(|_| stored_bytes < get_image_bytes(replica)) {
@@ -77,6 +89,7 @@ impl CopyTask {
             self.remainder = Some((items, std::mem::replace(&mut outcome, CopyOutcome::Paused)));
             self.paused_at = Some(now);
         }
+        let end = self.build_end(outcome);
         let job: ReadJob = Box::new(move |file_system| {
             let mut builder = DataFileBuilder::default();
             for item in image_items {
@@ -88,9 +101,9 @@ impl CopyTask {
             let image = Bytes::from(builder.build_image());
             let fragments = image.chunks(MESSAGE_BYTES_TARGET).map(|fragment| image.slice_ref(fragment));
             let messages = fragments.map(|bytes| ReplicationMessage::CopyFragment { request_id, bytes }.into());
-            Ok(JobOutput { messages: messages.chain([build_end(outcome)]).collect(), continuation: None })
+            Ok(JobOutput { messages: messages.chain([end]).collect(), continuation: None })
         });
-        (Step::Run { job, failure: build_end(CopyOutcome::Unavailable) }, self.remainder.is_none())
+        (Step::Run { job, failure: self.build_end(CopyOutcome::Unavailable) }, self.remainder.is_none())
     }
 
     /// Captures whole streams, until they fill one image.

@@ -10,6 +10,7 @@ use std::time::Instant;
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Message;
 use livejoin_protocol::reader::ReaderResponse;
+use livejoin_protocol::replication::CopyOutcome;
 
 use super::pacing::Pacer;
 use super::read_tasks::{JobOutput, ReadJob, ReadTask, Step};
@@ -136,6 +137,9 @@ impl Reads {
         let (mut has_work, mut is_paced) = (false, false);
         for (&(link, lane), queue) in queues {
             queue.finish_job(replica)?;
+            if replica.storage.must_abort_reads(now) {
+                queue.abort_started_reads();
+            }
             if lane == Lane::Load && self.paused_links.contains(&link) {
                 continue;
             }
@@ -180,6 +184,20 @@ impl ReadQueue {
         Ok(())
     }
 
+    /// Fails the reads that hold data files between their jobs. Their senders repeat them.
+    fn abort_started_reads(&mut self) {
+        self.item_count = 0;
+        for read in std::mem::take(&mut self.tasks) {
+            match read {
+                QueuedRead { continuation: Some((_, failure)), .. } => self.results.push_back(failure),
+                QueuedRead { task: Some(ReadTask::Copy(copy)), .. } if copy.is_started() => {
+                    self.results.push_back(copy.build_end(CopyOutcome::Unavailable));
+                }
+                read => self.push_read(read),
+            }
+        }
+    }
+
     fn send_results(&mut self, environment: &mut dyn Environment, link: LinkId) {
         while self.sent_bytes < self.turn_bytes
             && environment.get_queued_bytes(link) < LINK_QUEUE_BYTES_TARGET
@@ -209,7 +227,12 @@ impl ReadQueue {
                 return waiting_count < step_count;
             }
             step_count += 1;
-            let read = self.tasks.pop_front().expect("a task has not been examined");
+            let mut read = self.tasks.pop_front().expect("a task has not been examined");
+            if let Some(ReadTask::Copy(copy)) = &mut read.task
+                && environment.get_queued_bytes(link) > 0
+            {
+                copy.restart_timeout(environment.get_time());
+            }
             self.item_count -= read.get_item_count();
             let (step, mut task) = read.plan_step(replica, environment.get_time());
             match step {

@@ -205,7 +205,7 @@ impl Writers {
                 Some(WriterResponse::Fenced { epoch: current_epoch })
             }
             WriterRequest::StoreParts { epoch, batch_id, batches } => {
-                return self.store_parts(replica, link, epoch, batch_id, batches);
+                return self.store_parts(environment, replica, link, epoch, batch_id, batches);
             }
             WriterRequest::AppendWhenStored(record) => return self.add_early_record(replica, link, record),
             WriterRequest::RenewLease { .. }
@@ -275,7 +275,15 @@ impl Writers {
         }
     }
 
-    fn store_parts(&mut self, replica: &mut Replica, link: LinkId, epoch: u64, batch_id: u64, batches: Vec<PartBatch>) {
+    fn store_parts(
+        &mut self,
+        environment: &mut dyn Environment,
+        replica: &mut Replica,
+        link: LinkId,
+        epoch: u64,
+        batch_id: u64,
+        batches: Vec<PartBatch>,
+    ) {
         let mut digest = 0;
         for part in batches.iter().flat_map(PartBatch::iterate_parts) {
             if !replica.config.stores_stream(part.stream) || !is_well_formed(&part) {
@@ -288,9 +296,14 @@ impl Writers {
         }
         let byte_count = batches.iter().map(PartBatch::get_byte_count).sum();
         let dropped_bytes = &mut self.links.entry(link).or_default().dropped_bytes;
-        if dropped_bytes.is_some() || !replica.storage.has_space_for_parts(byte_count) {
-            dropped_bytes.get_or_insert(byte_count);
+        if dropped_bytes.is_some() {
             return;
+        }
+        if !replica.storage.has_space_for_parts(byte_count) {
+            let pending_bytes = replica.storage.parts.get_pending_bytes();
+            tracing::warn!(byte_count, pending_bytes, "dropping parts that do not fit on the disk");
+            *dropped_bytes = Some(byte_count);
+            return environment.send_message(link, WriterResponse::PartsDropped.into());
         }
         let record_index = batches.first().map(PartBatch::get_record_index);
         let record_index = record_index.filter(|index| batches.iter().all(|batch| batch.get_record_index() == *index));
@@ -319,6 +332,11 @@ impl Writers {
         {
             replica.record_event(Event::PendingPartsAbandoned);
         }
+    }
+
+    /// Returns whether parts of the active writer do not fit on the disk.
+    pub fn is_dropping_parts(&self) -> bool {
+        self.links.values().any(|writer| writer.epoch.is_some() && writer.dropped_bytes.is_some())
     }
 
     /// Closes the links whose dropped parts would now fit, since a writer sends parts again only on a new link.

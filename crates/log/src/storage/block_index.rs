@@ -18,6 +18,8 @@ pub struct StreamBlocks {
     /// All segments in order, or none.
     pub snapshot: Vec<Block>,
     pub part_blocks: Vec<Block>,
+    /// The stored size of `part_blocks`.
+    pub part_bytes: u64,
     pub examination: Examination,
 }
 
@@ -28,12 +30,18 @@ pub struct Examination {
     pub dense_bytes: u64,
     /// More changes than this in expired `part_blocks` may have replaced a third of the rows' bytes.
     pub change_count_max: u64,
+    /// Whether a later merge did not fit on the disk.
+    pub is_out_of_space: bool,
 }
 
 impl StreamBlocks {
     /// Returns whether the stream has a row in its snapshot, or a part.
     pub fn has_changes(&self) -> bool {
         !self.part_blocks.is_empty() || self.snapshot.iter().any(|block| block.header.counts.put_count > 0)
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.part_bytes + count_stored_bytes(&self.snapshot)
     }
 
     /// Returns the last record that the snapshot covers, or 0.
@@ -102,6 +110,7 @@ impl BlockIndex {
         if through_index <= blocks.get_snapshot_index() {
             release_block(&mut self.files, &block);
         } else if matches!(block.header.content, BlockContent::Parts { .. }) {
+            blocks.part_bytes += block.header.stored_bytes;
             blocks.part_blocks.push(block);
         } else if let Some(segments) = self.stage_segment(block) {
             self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
@@ -130,10 +139,13 @@ impl BlockIndex {
     /// Removes the blocks of `stream` that match `predicate`, and returns whether there were any. If some segments of
     /// the snapshot remain, they are staged.
     pub fn remove_blocks(&mut self, stream: StreamId, predicate: impl Fn(&Block) -> bool) -> bool {
-        let Some(StreamBlocks { snapshot, part_blocks, .. }) = self.streams.get_mut(&stream) else { return false };
+        let Some(StreamBlocks { snapshot, part_blocks, part_bytes, .. }) = self.streams.get_mut(&stream) else {
+            return false;
+        };
         let mut removed: Vec<Block> = snapshot.extract_if(.., |block| predicate(block)).collect();
         let remaining_segments = if removed.is_empty() { Vec::new() } else { std::mem::take(snapshot) };
         removed.extend(part_blocks.extract_if(.., |block| predicate(block)));
+        *part_bytes = count_stored_bytes(&*part_blocks);
         for (_, segments) in self.staged_snapshots.range_mut(list_snapshot_keys(stream)) {
             removed.extend(segments.extract_if(.., |_, block| predicate(block)).map(|(_, block)| block));
         }
@@ -171,9 +183,17 @@ impl BlockIndex {
         self.files.values().map(|usage| usage.size_bytes).sum()
     }
 
+    pub fn get_staged_bytes(&self) -> u64 {
+        count_stored_bytes(self.staged_snapshots.values().flat_map(BTreeMap::values))
+    }
+
     pub fn get_dead_bytes(&self) -> u64 {
         self.files.values().map(|usage| usage.block_bytes - usage.live_bytes).sum()
     }
+}
+
+fn count_stored_bytes<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> u64 {
+    blocks.into_iter().map(|block| block.header.stored_bytes).sum()
 }
 
 fn release_block(files: &mut BTreeMap<u64, FileUsage>, block: &Block) {

@@ -6,6 +6,7 @@
 //! never touches an idle one. A merge that finds little garbage in few blocks, as after a bulk load, writes nothing.
 //! The streams of a dropped table get empty snapshots once the horizon has passed the drop.
 //! A relocation copies the live blocks of the emptiest files once a fifth of all bytes is dead.
+//! At low space both start earlier, and merges leave the space that a relocation needs: see `CompactionReserve`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use super::Storage;
 use super::block_index::{Examination, FileUsage, StreamBlocks};
 use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
 use super::merge::{Merge, MergeOutput, MergeTarget, build_empty_snapshots};
+use super::reserve::is_merge_due_at_low_space;
 use super::space::measure_free_bytes;
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
@@ -42,6 +44,8 @@ pub struct CompactionOutput {
     pub continuation: Option<Compaction>,
     /// Whether the compaction was abandoned because its next file did not fit.
     pub is_out_of_space: bool,
+    /// The streams that an abandoned merge was writing.
+    pub abandoned_streams: Vec<StreamId>,
 }
 
 impl Compaction {
@@ -66,7 +70,11 @@ impl Compaction {
             }
         };
         if !builder.is_empty() && measure_free_bytes(file_system)? < builder.get_block_bytes() + reserved_bytes {
-            return Ok(CompactionOutput { is_out_of_space: true, ..CompactionOutput::default() });
+            let mut abandoned_streams: Vec<_> = output.examinations.iter().map(|(stream, _)| *stream).collect();
+            if let Some(Self::Merge(merge)) = &output.continuation {
+                abandoned_streams.extend(merge.get_current_stream());
+            }
+            return Ok(CompactionOutput { is_out_of_space: true, abandoned_streams, ..CompactionOutput::default() });
         }
         let file = (!builder.is_empty()).then(|| builder.write_file(file_system, file_number)).transpose()?;
         Ok(CompactionOutput { file, ..output })
@@ -114,10 +122,36 @@ impl Storage {
         if let Some(clearing) = self.plan_clearing(state) {
             return Some(clearing);
         }
+        if self.is_space_low() {
+            return self.plan_at_low_space(state);
+        }
         if !is_urgent && let Some(merge) = self.plan_merge(state) {
             return Some(merge);
         }
-        self.plan_relocation(is_urgent || ((is_due || self.is_space_low()) && !self.can_merge(state)))
+        let should_reclaim_space = is_urgent || (is_due && !self.can_merge(state));
+        self.plan_relocation(|usage| should_reclaim_space && is_sparse(usage, 5))
+    }
+
+    /// Merges while a relocation would still fit afterwards, and otherwise relocates any file with dead blocks.
+    fn plan_at_low_space(&mut self, state: &ReplicatedState) -> Option<Compaction> {
+        if !self.space.is_measured() {
+            return None;
+        }
+        let merge_bytes = self.config.get_job_bytes() + self.reserve.stream_bytes;
+        let needed_bytes = merge_bytes + self.reserve.file_bytes + self.get_flush_reserve_bytes();
+        let lacks_merge_space = self.space.free_bytes < needed_bytes;
+        // A load may still read the dead files, and then also those that a relocation would replace.
+        if lacks_merge_space && !self.dead_files.is_empty() {
+            return None;
+        }
+        if lacks_merge_space
+            && let Some(relocation) = self.plan_relocation(|usage| usage.live_bytes < usage.block_bytes)
+        {
+            return Some(relocation);
+        }
+        let merge = self.plan_merge(state);
+        let should_reclaim_space = !self.can_merge(state);
+        merge.or_else(|| self.plan_relocation(|usage| should_reclaim_space && is_sparse(usage, 32)))
     }
 
     /// Returns whether a stream remains to be examined.
@@ -166,7 +200,7 @@ impl Storage {
                 } else if blocks.has_changes() {
                     self.dropped_tables.due_streams.insert(stream);
                 }
-            } else if is_intact && is_merge_due(blocks, horizon.index) {
+            } else if is_intact && is_merge_due(blocks, horizon.index, self.is_space_low()) {
                 let history = self.get_history(stream, 0, horizon.index);
                 input_bytes += history.get_stored_bytes();
                 histories.push(history);
@@ -182,26 +216,30 @@ impl Storage {
         Some(Compaction::Merge(Merge::new(histories, self.create_scan_context(state), target).into()))
     }
 
-    /// Plans the relocation of damaged files, and also of the emptiest ones if `should_reclaim_space` holds.
-    fn plan_relocation(&self, should_reclaim_space: bool) -> Option<Compaction> {
-        let is_sparse = |usage: &FileUsage| usage.live_bytes * 5 < usage.block_bytes * 4;
-        let is_eligible = |usage: &FileUsage| usage.is_damaged || (should_reclaim_space && is_sparse(usage));
+    /// Plans the relocation of damaged files, and also of the emptiest ones for which `is_wasteful` holds.
+    fn plan_relocation(&self, is_wasteful: impl Fn(&FileUsage) -> bool) -> Option<Compaction> {
+        let is_eligible = |usage: &FileUsage| usage.is_damaged || is_wasteful(usage);
         let mut files: Vec<_> = self.blocks.files.iter().filter(|(_, usage)| is_eligible(usage)).collect();
         files.sort_by_key(|(_, usage)| (!usage.is_damaged, usage.live_bytes * 1024 / usage.block_bytes));
         let (mut blocks, mut file_numbers, mut input_bytes) = (Vec::new(), Vec::new(), 0);
-        for (&number, usage) in files.into_iter().take(RELOCATED_FILE_COUNT_MAX) {
+        for (&number, usage) in files {
             if input_bytes + usage.live_bytes + self.get_flush_reserve_bytes() > self.space.free_bytes {
-                break;
+                continue;
             }
             blocks.extend(self.blocks.list_live_blocks(number).cloned());
             file_numbers.push(number);
             input_bytes += usage.live_bytes;
-            if input_bytes >= self.config.get_job_bytes() {
+            if input_bytes >= self.config.get_job_bytes() || file_numbers.len() == RELOCATED_FILE_COUNT_MAX {
                 break;
             }
         }
         (!file_numbers.is_empty()).then_some(Compaction::Relocate { blocks, file_numbers })
     }
+}
+
+/// Returns whether the file's dead bytes exceed its size divided by `divisor`.
+fn is_sparse(usage: &FileUsage, divisor: u64) -> bool {
+    (usage.block_bytes - usage.live_bytes) * divisor > usage.block_bytes
 }
 
 /// Sums over the blocks of one stream. A block of parts is expired if it ends at or below the horizon.
@@ -242,13 +280,16 @@ impl StreamUsage {
     }
 }
 
-fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64) -> bool {
+fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64, is_space_low: bool) -> bool {
     let usage = StreamUsage::measure(&blocks.snapshot, &blocks.part_blocks, horizon_index);
-    let Examination { dense_bytes, change_count_max } = blocks.examination;
+    let Examination { dense_bytes, change_count_max, .. } = blocks.examination;
     let unexamined_bytes = usage.expired_bytes.saturating_sub(dense_bytes);
     let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
     let examined_bytes = dense_bytes + blocks.snapshot.iter().map(|block| block.header.stored_bytes).sum::<u64>();
     // A small change can replace a large row. That matters only if the examined rows are most of the stream.
     let may_have_shrunk = usage.expired_change_count > change_count_max && examined_bytes > usage.total_bytes / 2;
-    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2 || usage.has_many_deletes() || may_have_shrunk
+    absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2
+        || usage.has_many_deletes()
+        || may_have_shrunk
+        || (is_space_low && is_merge_due_at_low_space(blocks, usage.expired_bytes))
 }

@@ -66,6 +66,11 @@ impl Merge {
         self.current.is_none() && self.histories.is_empty()
     }
 
+    /// Returns the stream that the last job has left unfinished.
+    pub fn get_current_stream(&self) -> Option<StreamId> {
+        self.current.as_ref().map(|merge| merge.stream)
+    }
+
     pub fn run_job(&mut self, file_system: &dyn FileSystem) -> Result<MergeOutput, JobError> {
         let mut output = MergeOutput::default();
         for _ in 0..JOB_STEP_COUNT {
@@ -118,7 +123,8 @@ impl StreamMerge {
             }
             if self.row_sizes.get_total_bytes() > self.scan.input_bytes as u64 / 8 * 7 {
                 let change_count_max = self.usage.expired_change_count + self.count_tolerated_changes();
-                let examination = Examination { dense_bytes: self.usage.expired_bytes, change_count_max };
+                let examination =
+                    Examination { dense_bytes: self.usage.expired_bytes, change_count_max, is_out_of_space: false };
                 output.examinations.push((self.stream, examination));
                 return Ok(true);
             }
@@ -130,7 +136,11 @@ impl StreamMerge {
             .visit_rows(step, |row| self.row_sizes.add_row(add_row(&mut self.segments, row, target.segment_bytes)))?;
         self.write_segments(target, &mut output.builder);
         if self.scan.is_complete() {
-            let examination = Examination { dense_bytes: 0, change_count_max: self.count_tolerated_changes() };
+            let examination = Examination {
+                dense_bytes: 0,
+                change_count_max: self.count_tolerated_changes(),
+                is_out_of_space: false,
+            };
             output.examinations.push((self.stream, examination));
         }
         Ok(self.scan.is_complete())

@@ -18,6 +18,7 @@ mod parts;
 mod quarantine;
 mod record_file;
 mod replay;
+mod reserve;
 mod row_sizes;
 mod scans;
 mod scratch;
@@ -44,6 +45,7 @@ use livejoin_protocol::replication::{Gap, VoterProcess, VoterRegistry};
 pub use parts::{PartStore, get_first_id_after};
 use quarantine::{Quarantine, release_quarantined_files};
 pub use replay::{open_for_rebuild, open_storage};
+use reserve::CompactionReserve;
 pub use scans::{ChangeScan, RowScan, ScanContext, ScanStep};
 use scratch::ScratchSpaces;
 use scrubber::{Damage, Scrubber};
@@ -55,6 +57,8 @@ use crate::{Disk, FileSystem, Lane, LogConfig, LogError, LogMetrics};
 
 /// With this many gaps, as after the loss of a whole file, a lost block opens one over its shard instead of its stream.
 const GAP_COUNT_MAX: usize = 1024;
+/// How long reads may keep the dead files of a full disk.
+const DEAD_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 const MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Storage {
@@ -89,13 +93,20 @@ pub struct Storage {
     compaction: Option<JobHandle<Result<CompactionOutput, JobError>>>,
     merge_candidates: MergeCandidates,
     pub dropped_tables: DroppedTables,
-    /// When to try the merges again that ran out of space.
+    /// When to examine all streams again, because space is low or a merge ran out of it.
     merge_retry_at: Option<Instant>,
     space: DiskSpace,
+    reserve: CompactionReserve,
+    /// Whether `blocks` has changed since `reserve` was measured.
+    is_reserve_outdated: bool,
+    /// The head when the memtable was first seen with parts after the last flush.
+    first_unflushed_index: Option<u64>,
     /// The size of the parts of a flush in progress.
     flushing_bytes: usize,
     /// Files to delete once their removal is durable and no job reads them.
     dead_files: Vec<(Sequence, Arc<u64>)>,
+    /// Since when reads have kept all dead files of a full disk.
+    dead_files_held_since: Option<Instant>,
     scrubber: Scrubber,
     /// The gaps that lost blocks have opened since repair last asked.
     pub new_damage: Vec<Gap>,
@@ -180,8 +191,12 @@ impl Storage {
             dropped_tables: Default::default(),
             merge_retry_at: None,
             space,
+            reserve: CompactionReserve::default(),
+            is_reserve_outdated: true,
+            first_unflushed_index: None,
             flushing_bytes: 0,
             dead_files: Vec::new(),
+            dead_files_held_since: None,
             scrubber: Scrubber::default(),
             new_damage: Vec::new(),
         })
@@ -238,13 +253,36 @@ impl Storage {
     /// Returns the disk space that further commits may use.
     pub fn get_available_bytes(&self) -> u64 {
         let unflushed_bytes = (self.get_buffered_bytes() + self.flushing_bytes) as u64;
-        self.space.free_bytes.saturating_sub(unflushed_bytes + self.config.get_reserved_disk_bytes())
+        let compaction_bytes = self.reserve.total_bytes + self.config.flush_bytes as u64;
+        self.space
+            .free_bytes
+            .saturating_sub(unflushed_bytes + compaction_bytes.max(self.config.get_reserved_disk_bytes()))
+    }
+
+    /// Skips the measurement while the free space exceeds any possible reserve.
+    fn update_reserve(&mut self) {
+        if self.space.free_bytes / 2 > self.blocks.get_size_bytes() + self.config.buffered_bytes_max as u64 {
+            self.reserve = CompactionReserve::default();
+            self.is_reserve_outdated = true;
+        } else if std::mem::take(&mut self.is_reserve_outdated) {
+            self.reserve = CompactionReserve::measure(&self.blocks);
+        }
     }
 
     /// Returns whether `byte_count` bytes of parts fit into the journal and a data file. Some space must remain available,
     /// since only a later record can release them.
     pub fn has_space_for_parts(&self, byte_count: usize) -> bool {
         self.get_available_bytes() >= 2 * byte_count as u64 + self.config.get_job_bytes()
+    }
+
+    /// Returns whether a compaction or the removal of a file is in progress, which may increase `get_available_bytes`.
+    pub fn is_reclaiming_space(&self) -> bool {
+        self.compaction.is_some() || !self.dead_files.is_empty() || !self.space.is_measured()
+    }
+
+    /// Returns whether the reads that hold data files must be aborted, since compaction frees no space until they end.
+    pub fn must_abort_reads(&self, now: Instant) -> bool {
+        self.dead_files_held_since.is_some_and(|time| now >= time + DEAD_FILE_TIMEOUT)
     }
 
     fn is_space_low(&self) -> bool {
@@ -322,6 +360,7 @@ impl Storage {
     }
 
     fn update_file_list(&mut self, added: Option<u64>) {
+        self.is_reserve_outdated = true;
         let dead_files = self.blocks.take_dead_files();
         if added.is_some() || !dead_files.is_empty() {
             let removed = dead_files.iter().map(|number| **number).collect();
@@ -421,6 +460,8 @@ impl Storage {
         }
         if self.merge_retry_at.take_if(|time| *time <= now).is_some() {
             self.merge_candidates.extend(self.blocks.streams.keys());
+        } else if self.is_space_low() {
+            self.merge_retry_at.get_or_insert(now + MERGE_RETRY_INTERVAL);
         }
         self.flush_behind_since = self.is_flush_behind().then(|| self.flush_behind_since.unwrap_or(now));
         match JobHandle::take_result(&mut self.compaction) {
@@ -432,14 +473,20 @@ impl Storage {
     }
 
     fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
-        let CompactionOutput { file, replaced_numbers, examinations, continuation, is_out_of_space } = output;
-        if is_out_of_space && self.merge_retry_at.is_none() {
+        let CompactionOutput { file, replaced_numbers, examinations, continuation, is_out_of_space, abandoned_streams } =
+            output;
+        if is_out_of_space {
             tracing::warn!(
                 free_bytes = self.space.free_bytes,
                 "postponing a compaction whose output does not fit on the disk"
             );
             self.merge_retry_at = Some(now + MERGE_RETRY_INTERVAL);
         }
+        for stream in abandoned_streams {
+            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination.is_out_of_space = true);
+        }
+        self.is_reserve_outdated = true;
+        self.space.mark_changed();
         self.metrics.compaction_jobs.inc();
         replaced_numbers.into_iter().for_each(|number| self.blocks.remove_blocks_of_file(number));
         if let Some(file) = file {
@@ -480,14 +527,21 @@ impl Storage {
         // Only flushed parts can be merged or leave memory, and no commit may come to cause the write that starts a flush.
         let is_flush_urgent = self.parts.get_memtable_bytes() >= 4 * self.config.flush_bytes
             || (is_space_low && journal_bytes >= self.config.flush_bytes / 8);
-        if is_flush_urgent && can_flush {
+        let state = log.get_state();
+        let has_expired_parts = self.parts.get_memtable_bytes() > 0
+            && *self.first_unflushed_index.get_or_insert(state.head.index) <= state.horizon.index;
+        let is_flush_due_by_size = is_flush_due || is_flush_urgent;
+        if (is_flush_urgent || has_expired_parts) && can_flush {
             is_flush_due = true;
             if self.journal.queued_sequence == durable_sequence {
                 self.journal.append_event(Event::FilesChanged { added: None, removed: Vec::new() });
             }
         }
         if self.journal.is_write_due() && is_flush_due && can_flush {
-            self.next_flush_bytes = self.config.flush_bytes;
+            // The horizon makes all replicas flush together, so they must take turns again.
+            self.next_flush_bytes =
+                if is_flush_due_by_size { self.config.flush_bytes } else { self.config.get_first_flush_bytes() };
+            self.first_unflushed_index = None;
             let journal_number = self.journal.start_last_write(&*self.disk, now);
             self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log, journal_number)));
         } else if self.journal.is_write_due() {
@@ -534,7 +588,7 @@ impl Storage {
 
     /// Starts the deletions and the compaction that are due. Its cost is proportional to the number of files.
     /// `is_copying` says whether a peer is sending blocks, which may complete a staged snapshot.
-    pub fn start_maintenance(&mut self, log: &RecordLog, is_copying: bool) {
+    pub fn start_maintenance(&mut self, log: &RecordLog, is_copying: bool, now: Instant) {
         self.scratch_spaces.remove_unused_spaces(&*self.disk);
         if self.compaction.is_none() && !is_copying && self.blocks.remove_staged_segments() {
             self.update_file_list(None);
@@ -544,6 +598,8 @@ impl Storage {
             *sequence <= durable_sequence && Arc::strong_count(number) == 1
         };
         for (_, number) in self.dead_files.extract_if(.., is_unused) {
+            self.space.mark_changed();
+            self.dead_files_held_since = None;
             let file_name = format_data_file_name(*number);
             JobHandle::submit(&*self.disk, Lane::Maintenance, move |file_system| {
                 if let Err(error) = file_system.remove_file(&file_name) {
@@ -551,6 +607,10 @@ impl Storage {
                 }
             });
         }
+        self.update_reserve();
+        let is_held =
+            self.get_available_bytes() == 0 && self.dead_files.iter().any(|(_, it)| Arc::strong_count(it) > 1);
+        self.dead_files_held_since = is_held.then(|| self.dead_files_held_since.unwrap_or(now));
         if self.compaction.is_none()
             && let Some(compaction) = self.plan_compaction(log.get_state())
         {

@@ -14,6 +14,8 @@ pub struct DiskSpace {
     pub free_bytes: u64,
     probe: Option<JobHandle<Result<u64, LogError>>>,
     next_probe_at: Option<Instant>,
+    /// Whether a data file has been written or removed since the last completed probe started.
+    has_changed: bool,
 }
 
 pub fn measure_free_bytes(file_system: &dyn FileSystem) -> Result<u64, LogError> {
@@ -25,8 +27,22 @@ impl DiskSpace {
         self.probe.is_some()
     }
 
+    /// Notes that a job has written a data file, or that the removal of one is submitted.
+    pub fn mark_changed(&mut self) {
+        self.has_changed = true;
+        self.next_probe_at = None;
+    }
+
+    /// Returns whether a probe has measured the effect of every `mark_changed`.
+    pub fn is_measured(&self) -> bool {
+        !self.has_changed
+    }
+
     pub fn finish_probe(&mut self) -> Result<(), LogError> {
-        self.free_bytes = JobHandle::take_result(&mut self.probe).transpose()?.unwrap_or(self.free_bytes);
+        if let Some(free_bytes) = JobHandle::take_result(&mut self.probe).transpose()? {
+            self.free_bytes = free_bytes;
+            self.has_changed = self.next_probe_at.is_none();
+        }
         Ok(())
     }
 

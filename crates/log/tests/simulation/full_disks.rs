@@ -45,8 +45,8 @@ fn keep_committing_while_only_the_disk_of_the_leader_is_nearly_full() {
     cluster.verify_convergence();
 }
 
-fn start_with_capacity(capacity_bytes: usize) -> Cluster {
-    let cluster = Cluster::start_with_config(1, 3, |config| {
+fn start_with_capacity(seed: u64, server_count: usize, capacity_bytes: usize) -> Cluster {
+    let cluster = Cluster::start_with_config(seed, server_count, |config| {
         config.flush_bytes = 40_000;
         config.record_bytes_max = 10_000;
         config.retention = Duration::from_secs(10);
@@ -55,27 +55,36 @@ fn start_with_capacity(capacity_bytes: usize) -> Cluster {
     cluster
 }
 
-/// Runs for three retention periods, and returns whether a record was committed and no server has exited.
+/// Runs for three retention periods, and returns whether a record was committed. Asserts that no server has exited.
 fn check_commit_progress(cluster: &mut Cluster) -> bool {
     let head = cluster.model.get_head();
     cluster.run_for(30_000);
-    cluster.model.get_head() != head && (0..3).all(|index| cluster.get_failure(index).is_none())
+    (0..cluster.list_statuses().len()).for_each(|index| assert_eq!(cluster.get_failure(index), None));
+    cluster.model.get_head() != head
 }
 
 #[test]
-#[should_panic(expected = "N103: full disks never compact, or a server exits")]
 fn continue_when_the_live_rows_on_full_disks_exceed_the_reserve() {
-    // The live rows take about 230 kB.
-    let mut cluster = start_with_capacity(800_000);
-    cluster.model.row_bytes_min = 600;
-    cluster.wait_for_commits(100);
-    assert!((0..3).all(|_| check_commit_progress(&mut cluster)), "N103: full disks never compact, or a server exits");
+    for seed in get_seeds().step_by(4) {
+        // The live rows take about 230 kB.
+        let mut cluster = start_with_capacity(seed, [1, 3, 5][seed as usize % 3], 800_000);
+        cluster.model.row_bytes_min = 600;
+        println!("seed {seed}");
+        cluster.wait_for_commits(100);
+        assert!((0..3).all(|_| check_commit_progress(&mut cluster)), "seed {seed}");
+        // The restart also drops the loads that the readers have requested faster than the servers answer them.
+        for index in 0..cluster.hosts.len() {
+            cluster.crash_server(index);
+            cluster.hosts[index].disk.set_capacity(None);
+            cluster.start_server(index).unwrap();
+        }
+        cluster.verify_convergence();
+    }
 }
 
 #[test]
-#[should_panic(expected = "N104: a record that does not fit blocks commits, and no server reports it")]
 fn continue_or_report_when_one_record_does_not_fit() {
-    let mut cluster = start_with_capacity(200_000);
+    let mut cluster = start_with_capacity(1, 3, 200_000);
     cluster.wait_for_commits(5);
     cluster.writers.iter_mut().for_each(|writer| writer.inline_probability = 0.0);
     cluster.model.row_bytes_min = 200_000;
@@ -84,5 +93,5 @@ fn continue_or_report_when_one_record_does_not_fit() {
     cluster.run_for(1000);
     let has_progress = check_commit_progress(&mut cluster);
     let is_reported = cluster.list_statuses().iter().any(|status| status["is_out_of_disk_space"] == true);
-    assert!(has_progress || is_reported, "N104: a record that does not fit blocks commits, and no server reports it");
+    assert!(has_progress || is_reported);
 }

@@ -38,6 +38,7 @@ const READER_PENDING_BYTES_MAX: usize = 512 << 20;
 const DIRECTORY_DEPLOY_TIMEOUT: Duration = Duration::from_secs(3);
 
 const NO_QUORUM: &str = "the log has no quorum; check that the log servers run, and that their disks are not full";
+const NO_SPACE: &str = "a large transaction does not fit on the disks of the log servers";
 const NOT_CURRENT: &str =
     "this primary is not current with the log; check that the log servers run, and that their disks are not full";
 
@@ -275,6 +276,10 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        if self.is_active() && self.node.writer.has_oversized_record(environment.get_time()) {
+            self.queue.fail_requests(NO_SPACE);
+            self.node.release_epoch(environment, NO_SPACE);
+        }
         let standby_deadline = self.node.poll_standby(environment);
         self.handle_node_events(environment);
         let has_more_work = self.is_active() && self.poll_active(environment);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use livejoin_cluster::Node;
 use livejoin_data::{Row, append_json_row};
-use livejoin_log::{LogConfig, LogMetrics, LogServer, MemoryDisk};
+use livejoin_log::{FileSystem, LogConfig, LogMetrics, LogServer, MemoryDisk};
 use livejoin_primary::{
     Format, Outcome, Precondition, Primary, PrimaryConfig, PrimaryMetrics, Reply, Request, Response, Transaction,
 };
@@ -163,6 +163,14 @@ impl Cluster {
         self.server_node_indexes[index] = SPARE_NODE_INDEX;
         self.config.log_servers[index] = get_address(SPARE_NODE_INDEX);
         self.replace_server(index);
+    }
+
+    pub fn count_disks_with_large_data_file(&self) -> usize {
+        let is_large = |disk: &&MemoryDisk| {
+            let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("data-"));
+            names.any(|name| disk.read_file(&name, 0, u64::MAX).unwrap().len() > 1_000_000)
+        };
+        self.disks.iter().filter(is_large).count()
     }
 
     pub fn find_leader(&self) -> Option<usize> {

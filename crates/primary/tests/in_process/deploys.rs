@@ -1,6 +1,5 @@
 use std::time::Duration;
 
-use livejoin_log::{FileSystem, MemoryDisk};
 use livejoin_primary::{Format, Precondition, Request, Transaction};
 use livejoin_progress::Version;
 use livejoin_sql::ApplicationSource;
@@ -238,18 +237,11 @@ fn free_the_rows_of_a_dropped_table_after_the_retention() {
             .unwrap();
     }
     cluster.execute_request(create_deploy(SCHEMA_SQL, &["imports"])).unwrap();
-    let count_large_disks = |cluster: &Cluster| {
-        let is_large = |disk: &&MemoryDisk| {
-            let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("data-"));
-            names.any(|name| disk.read_file(&name, 0, u64::MAX).unwrap().len() > 1_000_000)
-        };
-        cluster.disks.iter().filter(is_large).count()
-    };
     cluster.run_for(Duration::from_secs(60));
-    assert_eq!(count_large_disks(&cluster), 3);
+    assert_eq!(cluster.count_disks_with_large_data_file(), 3);
     cluster.restart_server(0);
     cluster.run_for(Duration::from_secs(400));
-    assert_eq!(count_large_disks(&cluster), 0);
+    assert_eq!(cluster.count_disks_with_large_data_file(), 0);
     cluster.restart_primaries();
     assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2]]));
 }

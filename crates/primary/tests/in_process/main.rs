@@ -2,6 +2,7 @@
 
 mod cluster;
 mod deploys;
+mod disk_space;
 mod failovers;
 mod faults;
 mod log_identity;

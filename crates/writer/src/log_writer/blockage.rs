@@ -6,8 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use livejoin_protocol::writer::WRITER_LEASE;
-
 use super::servers::Server;
 
 const BLOCKAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,13 +43,12 @@ impl BlockageDetector {
 
     /// Returns whether to give up the epoch. `has_records` says whether any record waits for its commit.
     pub fn poll_timeout(&mut self, has_records: bool, servers: &[Server], leader_index: usize, now: Instant) -> bool {
-        let is_reachable = |server: &Server| server.get_health(now).link_delay < WRITER_LEASE;
         let leader = &servers[leader_index];
-        if !has_records || !is_reachable(leader) || leader.reported_leader != Some(leader_index) {
+        if !has_records || !leader.is_reachable(now) || leader.reported_leader != Some(leader_index) {
             self.blocked_since = None;
             return false;
         }
-        let unreachable_count = servers.iter().filter(|server| !is_reachable(server)).count();
+        let unreachable_count = servers.iter().filter(|server| !server.is_reachable(now)).count();
         let backoff_count = if unreachable_count > 1 { 0 } else { self.release_count };
         let timeout = BLOCKAGE_TIMEOUT * BACKOFF_FACTOR.saturating_pow(backoff_count);
         let is_due = now >= *self.blocked_since.get_or_insert(now) + timeout && unreachable_count > 0;

@@ -245,6 +245,7 @@ impl LogWriter {
                 server.incarnation = Some(incarnation);
                 server.unacknowledged_batches.retain(|batch| batch.id != batch_id);
             }
+            WriterResponse::PartsDropped => server.is_dropping_parts = true,
             WriterResponse::Committed { head } => {
                 if !session.handle_commit(head, environment.get_time()) {
                     self.end_session(environment, "the log committed a record of another writer");
@@ -482,6 +483,12 @@ impl LogWriter {
     /// Returns whether the owner may add another commit. The buffer exceeds its limit by at most one commit.
     pub fn has_capacity(&self) -> bool {
         self.get_buffered_bytes() < self.config.buffer_bytes_max
+    }
+
+    /// Returns whether a large record that does not fit on the log's disks blocks all later ones. Only the end of the epoch
+    /// discards it.
+    pub fn has_oversized_record(&self, now: Instant) -> bool {
+        self.get_session().pipeline.has_oversized_record(&self.servers, now)
     }
 
     /// Returns since when a record or a confirmation has been waiting without progress.

@@ -139,6 +139,21 @@ impl Pipeline {
         self.records.front()?.first_appended_at
     }
 
+    /// Returns whether the oldest record is large, and lacks a write quorum because servers have dropped its parts. Smaller
+    /// records may then still fit on their disks.
+    pub fn has_oversized_record(&self, servers: &[Server], now: Instant) -> bool {
+        let Some(pending) = self.records.front().filter(|it| it.byte_count > INLINE_RECORD_BYTES_MAX) else {
+            return false;
+        };
+        let topology = &self.committed.topology;
+        let has_dropped = |server: &Server| server.is_dropping_parts && !pending.is_stored_on(server);
+        pending.shards.iter().any(|&shard| {
+            let replicas = topology.get_replicas(shard).map(|index| &servers[index]);
+            replicas.clone().any(has_dropped)
+                && replicas.filter(|it| !has_dropped(it) && it.is_reachable(now)).count() < topology.get_write_quorum()
+        })
+    }
+
     /// Adds `batches` to the record that the next call of `add_record` seals.
     pub fn add_batches(&mut self, mut batches: Vec<AddressedBatch>) {
         self.byte_count += count_bytes(&batches);

@@ -7,7 +7,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_protocol::Address;
 use livejoin_protocol::part_batch::PartBatch;
 use livejoin_protocol::record::{LogIdentity, REPLICA_COUNT};
-use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WriterRequest};
+use livejoin_protocol::writer::{HEARTBEAT_INTERVAL, WRITER_LEASE, WriterRequest};
 
 use super::leader_monitor::VoterHealth;
 
@@ -47,6 +47,8 @@ pub(super) struct Server {
     pub unacknowledged_batches: Vec<Batch>,
     /// Of the process that has acknowledged batches on this link.
     pub incarnation: Option<u64>,
+    /// Whether the server has sent `PartsDropped` on this link.
+    pub is_dropping_parts: bool,
 }
 
 /// A server's report that it leads.
@@ -85,6 +87,7 @@ impl Server {
             last_batch_id: 0,
             unacknowledged_batches: Vec::new(),
             incarnation: None,
+            is_dropping_parts: false,
         }
     }
 
@@ -156,6 +159,10 @@ impl Server {
         let link_delay = probe_age.max(self.round_trip_time);
         let has_stepped_down = self.has_led && self.reported_leader.is_none();
         VoterHealth { reported_leader: self.reported_leader, has_stepped_down, link_delay, disk_delay: self.disk_delay }
+    }
+
+    pub fn is_reachable(&self, now: Instant) -> bool {
+        self.get_health(now).link_delay < WRITER_LEASE
     }
 
     pub fn send_batch(

@@ -1,0 +1,38 @@
+//! The log's use of its disks, with a real writer.
+
+use std::time::Duration;
+
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::json;
+
+use crate::cluster::{Cluster, create_insert, create_update};
+use crate::stalls::create_large_operations;
+
+#[test]
+fn abandon_a_transaction_that_does_not_fit_on_the_disks() {
+    let mut cluster = Cluster::start(6);
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(80 << 20)));
+    cluster.commit_operations(&[]).unwrap();
+    for id in 1..=3 {
+        let error = cluster.commit_operations(&create_large_operations()).unwrap_err();
+        assert!(error.to_string().contains("does not fit"), "{error}");
+        cluster.commit_operations(&[create_insert(id, id)]).unwrap();
+    }
+    cluster.disks[1..].iter().for_each(|disk| disk.set_capacity(None));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.commit_operations(&create_large_operations()).unwrap();
+}
+
+#[test]
+fn free_cleared_values_although_no_commit_follows() {
+    let mut cluster = Cluster::start(1);
+    let title = Alphanumeric.sample_string(&mut cluster.random, 1_000_000);
+    for id in 0..40 {
+        cluster.commit_operations(&[create_insert(id, 1), create_update(id, json!({"title": title}))]).unwrap();
+    }
+    let updates: Vec<_> = (0..40).map(|id| create_update(id, json!({"title": null}))).collect();
+    cluster.commit_operations(&updates).unwrap();
+    assert_eq!(cluster.count_disks_with_large_data_file(), 3);
+    cluster.run_for(Duration::from_secs(400));
+    assert_eq!(cluster.count_disks_with_large_data_file(), 0);
+}
