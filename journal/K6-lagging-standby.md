@@ -11,6 +11,8 @@ the next epoch at once, because the lease was held under its own name.
 **Fix.** A writer that has not reached the head after 1 s steps down as for a requested failover. It does so once per head, so without another
 writer it takes the epoch again and keeps it. Ending an epoch is always safe, and this one has no record in flight.
 
+**Failed attempt.** On real processes, the first version took the epoch back within the same poll, since it was still a candidate.
+
 **Rejected.** Making candidacy depend on the replica's own view: on a slow link, the messages that would show the lag are late too.
 
 **Test.** `slow_links::return_the_epoch_from_a_standby_that_is_behind` in `crates/primary`.

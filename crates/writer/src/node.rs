@@ -156,6 +156,7 @@ impl WriterNode {
     /// Releases the epoch, and lets a standby acquire it first. Requires an epoch.
     pub fn step_down(&mut self, environment: &mut dyn Environment, cause: &str) {
         self.handover_deadline = Some(environment.get_time() + HANDOVER_TIMEOUT);
+        self.writer.set_candidate(false);
         self.release_epoch(environment, cause);
     }
 
