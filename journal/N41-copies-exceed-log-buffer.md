@@ -14,6 +14,10 @@ commits. That time doubles with each overflow, so a slow retry succeeds too. Bot
 The abandoned parts stay in the servers' memory until another record takes their index. So a server with over 16 MiB of them asks an
 idle writer for an empty record.
 
+A snapshot batch with that many copies still made a source reload for good: a suspension names table ids, and each snapshot has new ones.
+After any such overflow, a source now stages its snapshots without routings, and backfills them afterwards. `large_copies` in
+`crates/simulation` shows that.
+
 **Rejected.** Status 413 would refuse a transaction within the stated limits, and a PostgreSQL source cannot refuse one.
 
 **Test.** `routings::suspend_the_routings_whose_copies_would_make_a_record_too_large` and

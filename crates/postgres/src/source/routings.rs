@@ -104,6 +104,10 @@ impl Ingest<'_> {
         let is_replicable = |id| mapping.list_replicable_tables().any(|mapping| mapping.table.id == id);
         let mut required = mapping.application.list_required_routings();
         required.retain(|route, _| route.list_tables().all(is_replicable));
+        // A suspension names table ids, and every snapshot has new ones. Backfills build the routings in small commits instead.
+        if self.replica.get_router().has_seen_oversized_commit() {
+            required.clear();
+        }
         self.add_routings(&mut schema, &required, &Schema::default(), 0);
         self.replica.set_routings(&Arc::new(schema));
     }

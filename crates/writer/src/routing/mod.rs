@@ -122,6 +122,11 @@ impl Router {
         self.fan_out.references.budgets.has_visible_overflow || self.is_commit_too_large
     }
 
+    /// Returns whether any commit of this process has exceeded `FanOutLimits::commit_bytes_max`.
+    pub fn has_seen_oversized_commit(&self) -> bool {
+        self.selection.suspension.has_ever_started()
+    }
+
     #[cold]
     fn suspend_changed_routings(&mut self) {
         tracing::warn!(

@@ -22,7 +22,7 @@ pub(super) struct FanOutSelection {
     rejected_routings: BTreeSet<TableId>,
     /// See `ReplicatedRoute::retry_row_count`.
     retry_row_counts: BTreeMap<Route, usize>,
-    suspension: Suspension,
+    pub suspension: Suspension,
     /// Whether the current schema has a routing for which `is_routing_rejected` holds.
     has_rejected_routing: bool,
 }
