@@ -9,6 +9,10 @@
 **Fix.** A body of up to 16 MiB reserves buffer space in steps of 256 KiB as it arrives. Such reservations alone could deadlock, with all
 bodies incomplete. So a body that finds no space also waits for a reservation of its whole size, as before, and takes whichever comes first.
 
-**Tests.** `read_a_long_body_beside_stalled_uploads` and `reserve_the_whole_size_once_the_buffer_space_is_exhausted` in `crates/primary`.
+Uploads that stalled after sending 128 MiB in total still delayed others by 8 s. While both kinds of space are exhausted, a body that holds
+some is now abandoned after 1 s without a byte. Some wait must remain, since memory is bounded and only time shows that an upload has stalled.
 
-**Cost.** Up to 128 MiB more memory. Uploads that stall after sending that much in total still delay others until their timeouts.
+**Tests.** `read_a_long_body_beside_stalled_uploads`, `abandon_stalled_uploads_whose_space_others_wait_for` and
+`reserve_the_whole_size_once_the_buffer_space_is_exhausted` in `crates/primary`.
+
+**Cost.** Up to 128 MiB more memory. Uploads that stall after sending that much in total delay others by 1 s, and a sender that pauses then gets 503.

@@ -20,6 +20,10 @@ const UNRESERVED_BYTES_MAX: usize = 256 << 10;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const IDLE_ERROR: ApiError = ApiError::Unavailable("no byte of the request's body has arrived for 8 s");
+/// Replaces `IDLE_TIMEOUT` for a body that holds space while there is none for other uploads.
+const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const CONTENDED_IDLE_ERROR: ApiError =
+    ApiError::Unavailable("no byte of the request's body has arrived for 1 s, and other requests wait for its memory");
 
 /// A body without a declared length counts as the largest small request until it exceeds that, and then as the largest
 /// request.
@@ -31,7 +35,10 @@ pub(super) async fn read_body(capacity: &Capacity, body: Body) -> Result<(Bytes,
     let mut buffer_permits = Vec::new();
     let mut reservation = loop {
         let buffer_bytes = (buffer_permits.len() + 1) * UNRESERVED_BYTES_MAX;
-        if upload.read_up_to(buffer_bytes).await? {
+        if upload
+            .read_up_to(buffer_bytes, || !buffer_permits.is_empty() && capacity.is_upload_space_exhausted())
+            .await?
+        {
             let permit = capacity.reserve_bytes(upload.bytes.len()).await;
             return Ok((upload.bytes.into(), permit));
         }
@@ -44,7 +51,12 @@ pub(super) async fn read_body(capacity: &Capacity, body: Body) -> Result<(Bytes,
     };
     drop(buffer_permits);
     upload.bytes.reserve_exact(declared_bytes.unwrap_or(0).saturating_sub(upload.bytes.len()));
-    while !upload.read_up_to(reserved_bytes).await? {
+    while !upload
+        .read_up_to(reserved_bytes, || {
+            reserved_bytes <= SMALL_REQUEST_BYTES_MAX && capacity.is_upload_space_exhausted()
+        })
+        .await?
+    {
         upload.check_size(upload.bytes.len()).await?;
         reserved_bytes = REQUEST_BYTES_MAX;
         reservation = capacity.reserve_upload(reserved_bytes).await;
@@ -60,15 +72,30 @@ struct Upload {
 
 impl Upload {
     /// Returns true at the end of the body, and false once the body has exceeded `byte_count`.
-    async fn read_up_to(&mut self, byte_count: usize) -> Result<bool, ApiError> {
+    /// `is_contended` returns whether other uploads lack the space that this one holds.
+    async fn read_up_to(&mut self, byte_count: usize, is_contended: impl Fn() -> bool) -> Result<bool, ApiError> {
         while self.bytes.len() <= byte_count {
-            match tokio::time::timeout(IDLE_TIMEOUT, self.chunks.next()).await.map_err(|_| IDLE_ERROR)? {
+            match self.wait_for_chunk(&is_contended).await? {
                 Some(Ok(chunk)) => self.bytes.extend_from_slice(&chunk),
                 Some(Err(error)) => return Err(ApiError::MalformedRequest(format!("cannot read the body: {error}"))),
                 None => return Ok(true),
             }
         }
         Ok(false)
+    }
+
+    async fn wait_for_chunk(
+        &mut self,
+        is_contended: impl Fn() -> bool,
+    ) -> Result<Option<Result<Bytes, axum::Error>>, ApiError> {
+        for _ in 0..IDLE_TIMEOUT.as_secs() / CONTENDED_IDLE_TIMEOUT.as_secs() {
+            match tokio::time::timeout(CONTENDED_IDLE_TIMEOUT, self.chunks.next()).await {
+                Ok(chunk) => return Ok(chunk),
+                Err(_) if is_contended() => return Err(CONTENDED_IDLE_ERROR),
+                Err(_) => {}
+            }
+        }
+        Err(IDLE_ERROR)
     }
 
     /// Fails once the body has ended, or after a timeout. A client that is still writing when the connection closes gets a
@@ -110,6 +137,18 @@ mod tests {
     #[tokio::test]
     async fn read_a_long_body_beside_stalled_uploads() {
         assert!(is_complete_body_admitted(200, 300_000));
+    }
+
+    #[tokio::test]
+    async fn abandon_stalled_uploads_whose_space_others_wait_for() {
+        let (capacity, chunk) = (Capacity::new(), Bytes::from(vec![0; 300_000]));
+        let start_upload = |_| {
+            let chunks = stream::iter([Ok::<_, Infallible>(chunk.clone())]).chain(stream::pending());
+            read_body(&capacity, Body::from_stream(chunks))
+        };
+        let mut uploads: stream::FuturesUnordered<_> = (0..530).map(start_upload).collect();
+        let error = uploads.next().await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("other requests wait"), "{error}");
     }
 
     #[tokio::test]

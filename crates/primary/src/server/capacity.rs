@@ -57,6 +57,12 @@ impl Capacity {
         self.buffers.acquire_many(byte_count as u32).await.expect("the semaphore is never closed")
     }
 
+    /// Returns whether a small body that is still arriving can get neither buffer space nor a reservation.
+    pub fn is_upload_space_exhausted(&self) -> bool {
+        // A semaphore assigns its free permits to the first waiter, even if they do not suffice.
+        self.buffers.available_permits() == 0 && self.small_uploads.available_permits() == 0
+    }
+
     /// As `reserve_bytes`, for a body that has yet to arrive.
     pub async fn reserve_upload(&self, byte_count: usize) -> UploadReservation {
         let permit_count = if byte_count <= SMALL_REQUEST_BYTES_MAX { byte_count } else { 0 };
