@@ -9,6 +9,7 @@ mod load_task;
 mod pacing;
 mod progress_pacer;
 mod read_tasks;
+mod read_timeout;
 mod reads;
 mod repair;
 mod retention;

@@ -14,9 +14,9 @@ use livejoin_protocol::replication::CopyOutcome;
 
 use super::pacing::Pacer;
 use super::read_tasks::{JobOutput, ReadJob, ReadTask, Step};
+use super::read_timeout::{ReadJobHandle, ReadTimeout};
 use crate::disk::JobHandle;
 use crate::replica::Replica;
-use crate::storage::JobError;
 use crate::{Lane, LogError};
 
 /// Results wait while the link's queue exceeds this.
@@ -66,7 +66,10 @@ impl QueuedRead {
 struct ReadQueue {
     tasks: VecDeque<QueuedRead>,
     item_count: usize,
-    job: Option<JobHandle<Result<JobOutput, JobError>>>,
+    job: Option<ReadJobHandle>,
+    job_submitted_at: Option<Instant>,
+    /// While set, a step that needs the disk fails.
+    is_disk_unresponsive: bool,
     /// The running job's failure message, and its task unless this is the last step.
     running: Option<(Message, Option<ReadTask>)>,
     results: VecDeque<Message>,
@@ -81,6 +84,7 @@ pub struct Reads {
     queues: BTreeMap<(LinkId, Lane), ReadQueue>,
     /// The links whose readers cannot take more rows.
     paused_links: BTreeSet<LinkId>,
+    timeouts: BTreeMap<Lane, ReadTimeout>,
     pacer: Option<Pacer>,
     /// When the results that wait for the pacer can be sent.
     resume_at: Option<Instant>,
@@ -127,16 +131,38 @@ impl Reads {
         self.resume_at
     }
 
+    /// Fails the jobs of `lane` while its oldest one is overdue. Must follow `ReadQueue::finish_job`.
+    fn enforce_timeout(&mut self, lane: Lane, now: Instant) {
+        let timeout = self.timeouts.entry(lane).or_default();
+        let queues = self.queues.iter_mut().filter(|((_, other), _)| *other == lane);
+        let mut queues: Vec<_> = queues.map(|(_, queue)| queue).collect();
+        let oldest = queues.iter_mut().filter(|queue| queue.job.is_some()).min_by_key(|queue| queue.job_submitted_at);
+        if timeout.poll_expiry(oldest.as_ref().and_then(|queue| queue.job_submitted_at), now) {
+            tracing::warn!(?lane, "the disk does not answer a read; readers must use other replicas");
+            timeout.start_refusal(oldest.and_then(|queue| queue.job.take()), now);
+        }
+        for queue in queues {
+            queue.is_disk_unresponsive = timeout.is_refusing_reads(now);
+            if let Some((failure, _)) = queue.running.take_if(|_| queue.is_disk_unresponsive) {
+                queue.job = None;
+                queue.results.push_back(failure);
+            }
+        }
+    }
+
     /// Returns whether a task can make more progress at once.
     pub fn poll(&mut self, environment: &mut dyn Environment, replica: &mut Replica) -> Result<bool, LogError> {
         let now = environment.get_time();
+        self.queues.values_mut().try_for_each(|queue| queue.finish_job(replica))?;
+        if replica.config.has_peers() {
+            [Lane::Fetch, Lane::Load].into_iter().for_each(|lane| self.enforce_timeout(lane, now));
+        }
         let pacer = self.pacer.get_or_insert_with(|| Pacer::new(now));
         pacer.update_budget(now, replica.storage.parts.get_newest_pending_index(), replica.get_state().head.index);
         let mut queues: Vec<_> = self.queues.iter_mut().collect();
         queues.sort_by_key(|(_, queue)| queue.sent_at);
         let (mut has_work, mut is_paced) = (false, false);
         for (&(link, lane), queue) in queues {
-            queue.finish_job(replica)?;
             if replica.storage.must_abort_reads(now) {
                 queue.abort_started_reads();
             }
@@ -238,7 +264,12 @@ impl ReadQueue {
             match step {
                 Step::Wait => waiting_count += 1,
                 Step::Send(message) => self.results.push_back(message),
+                Step::Run { failure, .. } if self.is_disk_unresponsive => {
+                    task = None;
+                    self.results.push_back(failure);
+                }
                 Step::Run { job, failure } => {
+                    self.job_submitted_at = Some(environment.get_time());
                     self.job = Some(replica.storage.submit_job(lane, job));
                     self.running = Some((failure, task.take()));
                 }

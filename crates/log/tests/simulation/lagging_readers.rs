@@ -6,6 +6,9 @@ use livejoin_log::FileSystem;
 use livejoin_protocol::reader::FeedStart;
 use rand::Rng;
 
+use livejoin_log::DiskLimits;
+use livejoin_protocol::reader::LoadOutcome;
+
 use crate::cluster::Cluster;
 use crate::faults::get_seeds;
 
@@ -116,4 +119,42 @@ fn open_a_directory_without_record_files() {
     cluster.wait_for_commits(200);
     restart_and_wait(&mut cluster, 0);
     assert_eq!(resume_readers(&mut cluster), [true]);
+}
+
+fn start_quiet_cluster() -> (Cluster, usize) {
+    let mut cluster = Cluster::start_with_config(1, 3, |config| {
+        config.flush_bytes = 40_000;
+        config.retention = Duration::from_secs(3600);
+    });
+    cluster.wait_for_commits(400);
+    cluster.stop_writers();
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    (cluster, follower)
+}
+
+#[test]
+fn release_the_readers_of_a_disk_that_stops_answering_while_nothing_commits() {
+    let (mut cluster, follower) = start_quiet_cluster();
+    cluster.hosts[follower].is_disk_stalled = true;
+    cluster.run_for(2000);
+    cluster.readers[follower].is_generating = false;
+    assert!(!cluster.readers[follower].is_idle());
+    assert!(cluster.run_until(|cluster| cluster.readers[follower].is_idle()) < 5000);
+}
+
+#[test]
+fn finish_a_load_on_a_disk_whose_every_read_exceeds_the_initial_timeout() {
+    let (mut cluster, follower) = start_quiet_cluster();
+    cluster.readers[follower].is_generating = false;
+    cluster.run_until(|cluster| cluster.readers[follower].is_idle());
+    let limits = DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_secs(6) };
+    cluster.hosts[follower].disk.set_limits(Some(limits));
+    cluster.readers[follower].load_outcomes.clear();
+    for _ in 0..2 {
+        let head = cluster.model.get_head();
+        let mut endpoint = cluster.network.get_endpoint(3 + follower);
+        cluster.readers[follower].load_streams(&mut endpoint, &cluster.model, head.index, head.version.position);
+        cluster.run_for(200_000);
+    }
+    assert_eq!(cluster.readers[follower].load_outcomes.last(), Some(&LoadOutcome::Complete));
 }

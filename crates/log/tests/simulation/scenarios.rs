@@ -210,6 +210,17 @@ fn keep_a_shard_when_more_records_are_proposed_than_a_snapshot_holds() {
 }
 
 #[test]
+#[should_panic(expected = "K8: all commits wait for two lagging replicas of one shard")]
+fn keep_committing_while_two_replicas_of_a_shard_lag() {
+    let mut cluster = start_loaded_cluster(1, 5);
+    cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
+    propose_large_records(&mut cluster);
+    let head = cluster.model.get_head();
+    cluster.run_for(1000);
+    assert_ne!(cluster.model.get_head(), head, "K8: all commits wait for two lagging replicas of one shard");
+}
+
+#[test]
 fn delay_commits_only_until_a_second_replica_of_each_shard_has_caught_up() {
     let mut cluster = start_loaded_cluster(1, 5);
     cluster.network.block_directions((0..3).flat_map(|voter| [(voter, 3), (voter, 4)]));
