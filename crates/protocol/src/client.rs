@@ -140,6 +140,9 @@ pub struct QueryRequest {
     /// The answer's version is at least this, which gives read-your-writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub minimum_version: Option<Version>,
+    /// As in `describe`. Unlike `minimum_version`, it is no error if a rewind has discarded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<LogVersion>,
 }
 
 /// The gateway writes `Subscribed` and `Update` from the engine's bytes, and not through this type.

@@ -196,7 +196,9 @@ impl Connection {
             }
             catch_up.start_due_wait(range.upper, wait_max, services.now);
             if services.now < catch_up.deadline {
-                *version_limit = version.min(*version_limit);
+                // The update of a refetch can block the socket, and the next refetch would again be ahead of the group.
+                let unsent_limit = self.version.filter(|&sent_version| sent_version < active.lower);
+                *version_limit = unsent_limit.unwrap_or(version).min(*version_limit);
                 services.timers.insert((catch_up.deadline, self.id));
             }
         }

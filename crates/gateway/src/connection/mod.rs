@@ -260,7 +260,8 @@ impl Connection {
             credentials.key.check_presence().map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
         }
         if self.blocked_since.is_some_and(|since| services.now >= since + BLOCKED_TIMEOUT) {
-            let cursors = self.iter_subscriptions().flat_map(Subscription::list_cursors);
+            // Pending groups stay attached. Otherwise the next update could block the socket before their fetches end.
+            let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
             cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
         }
         self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);

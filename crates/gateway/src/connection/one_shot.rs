@@ -18,6 +18,7 @@ impl Connection {
         request: QueryRequest,
     ) -> Result<(), ClientError> {
         self.authenticate_token(services, token)?;
+        self.set_previous_version(services, request.previous);
         self.unbound_query = Some(Box::new(request));
         self.bind_one_shot_query(services)
     }
@@ -25,7 +26,7 @@ impl Connection {
     /// Turns `unbound_query` into a pending group, or waits for its admission or its `minimum_version`.
     pub(super) fn bind_one_shot_query(&mut self, services: &mut Services) -> Result<(), ClientError> {
         let Some(request) = self.unbound_query.take_if(|_| services.now >= self.admitted_at) else { return Ok(()) };
-        let QueryRequest { query, params, minimum_version } = QueryRequest::clone(&request);
+        let QueryRequest { query, params, minimum_version, .. } = QueryRequest::clone(&request);
         let subscriber = self.create_subscriber(services);
         let subscription_request = SubscriptionRequest { id: 0, query, params, resume: None };
         match Subscription::open(services, &subscriber, &subscription_request) {

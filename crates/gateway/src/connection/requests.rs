@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use livejoin_data::escape_reserved_keys;
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, ServerMessage, error_code};
+use livejoin_protocol::client::{ClientMessage, LogVersion, ServerMessage, error_code};
 
 use super::subscription::Subscriber;
 use super::{Connection, ConnectionKind, Credentials, Services};
@@ -41,8 +41,8 @@ impl Connection {
                 "hello is repeated; send refresh to replace the token",
             )),
             (ClientMessage::Describe { previous }, true) => {
+                self.set_previous_version(services, previous);
                 let Services { log_tag, config, output, .. } = services;
-                self.previous_version = previous.filter(|it| it.log_tag == *log_tag).map(|it| it.version);
                 self.unissued_ranges_revision.get_or_insert(0);
                 output.append_message(&ServerMessage::Description {
                     log_tag: *log_tag,
@@ -98,6 +98,13 @@ impl Connection {
         self.suspend_waiting_subscriptions(services);
     }
 
+    /// Has no effect once the connection has a version, which an unverified one could otherwise replace.
+    pub(super) fn set_previous_version(&mut self, services: &Services, previous: Option<LogVersion>) {
+        if self.version.is_none() {
+            self.previous_version = previous.filter(|it| it.log_tag == services.log_tag).map(|it| it.version);
+        }
+    }
+
     /// The generic cell rate algorithm.
     fn admit_requests(&mut self, services: &Services, request_count: usize) -> Result<(), ClientError> {
         let rate = services.config.max_request_rate.max(1);
@@ -112,8 +119,7 @@ impl Connection {
 
     /// Returns the token's expiry.
     pub(super) fn authenticate_token(&mut self, services: &mut Services, token: &str) -> Result<u64, ClientError> {
-        let identity = (services.authenticator.verify_token(token, services.unix_time_s))
-            .map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
+        let identity = services.authenticator.verify_token(token, services.unix_time_s)?;
         let subject = format_subject(&identity.claims, token);
         services.upstream.subjects.admit_connection(self.id, subject.clone(), &services.config)?;
         if self.credentials.is_none() {

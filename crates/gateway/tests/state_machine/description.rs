@@ -87,3 +87,15 @@ fn answer_no_sync_below_the_version_of_the_previous_connection() {
     cluster.run_for_ms(200);
     assert!(cluster.take_transcript(client).contains("rewound"));
 }
+
+#[test]
+fn answer_no_one_shot_query_below_its_previous_version() {
+    let mut cluster = Cluster::start();
+    cluster.stall_list(0);
+    let previous = LogVersion { log_tag: cluster.log.tag, version: cluster.commit_change(0) };
+    let request = serde_json::json!({"query": "items", "params": {"list_id": 0}, "previous": previous});
+    assert_eq!(cluster.run_request(request.clone()).unwrap_err().code, "unavailable");
+    cluster.clear_stalls();
+    cluster.log.rewind_to(previous.version.position - 1);
+    assert_eq!(cluster.run_request(request).unwrap()["version"][0], previous.version.timeline + 1);
+}

@@ -1,6 +1,7 @@
 //! A run-time error ends a subscription only if its version is one that the subscription has to pass.
 
 use livejoin_progress::Version;
+use livejoin_protocol::client::{ClientMessage, LogVersion};
 use livejoin_protocol::view::EndCause;
 
 use crate::harness::Cluster;
@@ -45,4 +46,16 @@ fn ignore_an_unsent_failure_that_a_rewind_discarded() {
     cluster.run_for_ms(5);
     assert_eq!(cluster.clients[client].errors, []);
     cluster.assert_current(client);
+}
+
+#[test]
+fn report_a_failure_at_its_version_after_a_late_describe() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    let previous = Some(LogVersion { log_tag: cluster.log.tag, version: Version::new(1, 1_000_000_000) });
+    cluster.send_message(client, ClientMessage::Describe { previous });
+    let failed_version = cluster.commit_change(0);
+    fail_view(&mut cluster, failed_version);
+    assert_eq!(cluster.clients[client].errors.len(), 1);
+    assert!(cluster.clients[client].version <= Some(failed_version));
 }

@@ -138,7 +138,12 @@ fn answer_one_shot_queries() {
     cluster.commit_rows(Table::Items, 0, &[(2, [20, 21]), (1, [10, 11])]);
     let mut run_query = |query: &str, position: u64, act: &dyn Fn(&mut Cluster)| {
         let minimum_version = Some(Version::new(1, position));
-        let request = QueryRequest { query: query.to_owned(), params: json!({"list_id": 0}).into(), minimum_version };
+        let request = QueryRequest {
+            query: query.to_owned(),
+            params: json!({"list_id": 0}).into(),
+            minimum_version,
+            previous: None,
+        };
         let token = sign_token(json!({"exp": 100}));
         let id = cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request)).unwrap();
         cluster.run_for_ms(5);

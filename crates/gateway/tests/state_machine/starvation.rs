@@ -73,3 +73,20 @@ fn answer_above_a_previous_version_while_a_large_result_keeps_changing() {
     }
     cluster.assert_current(client);
 }
+
+#[test]
+fn answer_a_subscribe_while_every_update_blocks_the_socket() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(1, Duration::from_millis(200)));
+    for round_index in 0..3 {
+        cluster.set_blocked(client, false);
+        cluster.set_blocked(client, true);
+        cluster.commit_change(0);
+        cluster.run_for_ms(3000);
+        if round_index == 0 {
+            cluster.subscribe_views(client, &[("items", 1)]);
+        }
+    }
+    assert!(cluster.clients[client].subscriptions[&2].is_active);
+}

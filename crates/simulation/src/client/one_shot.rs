@@ -53,7 +53,7 @@ impl OneShotClient {
         let commit_id = rules.history.get_head().commit.saturating_sub(random.random_range(0..3));
         let minimum_version = rules.history.commits[commit_id].version;
         let (query, params) = (view.query.get_name().to_owned(), view.encode_parameters().into());
-        let request = QueryRequest { query, params, minimum_version: Some(minimum_version) };
+        let request = QueryRequest { query, params, minimum_version: Some(minimum_version), previous: None };
         let start_count = cluster.hosts[node].start_count;
         let Some((Process::Gateway(gateway), endpoint)) = cluster.access_process(node) else { return };
         match gateway.start_query(&endpoint, &sign_token(view.user_id), request) {
