@@ -16,7 +16,7 @@ detect the restore or recover the commits. It can only make new versions differ 
    was paused while the lost records replaced it.
 3. A primary whose epoch has another restart number than the application deploys the same application at the Unix time in microseconds,
    with the skipped range. It does so before its next position, or once a reader awaits a later version. An idle log keeps its version.
-4. Gateways answer `rewound` in a gap, engines resume from the version before it, and `lag` does not count it. The TypeScript client
+4. Gateways answer `rewound` in a gap, and engines resume from the version before it. The TypeScript client
    confirmed a passed version without asking, so gateways send it the gaps.
 
 **Why it is safe.** Raft's rules, terms and entries are unchanged. The registry only grows, and ending an epoch is what any failover does.
@@ -26,6 +26,7 @@ A gap has no version of its own history, so no surviving commit gets `rewound`, 
 **Failed and rejected attempts.** A first prototype only skipped the positions, so the lost version was below the head and was confirmed.
 A gap at every epoch would need no change in the log, but every failover would then move the positions. A gap at activation
 would change `/v1/status` without a commit. The engines' directories are no evidence, since they may be restored or absent too.
+A `lag` that did not count gaps discarded more positions than a caller had computed by subtraction, as the history checker does.
 
 **What remains.**
 
@@ -43,6 +44,7 @@ schedules have the fault `RestoreBackupWhileStopped` and [a stricter check](F3-t
 Two tests expected the exact timeline of a fork that a reader requests, which is now the restart number, since the lost records may have
 timelines that the reader never saw. Two tests of damaged journals assumed that no checkpoint had just replaced the file, and now ensure it.
 
-**Cost.** After a restart of the log, positions and epochs have 16 digits, and the first commit waits for one more record. A running writer
+**Cost.** After a restart of the log, positions and epochs have 16 digits, and the first commit waits for one more record. A `lag` or a
+subtraction that reaches a gap discards no earlier commit. A running writer
 loses its epoch, so its requests in flight get 503, and a running `livejoin restore` or PostgreSQL snapshot must start again. One field each in the registry
 and in `Status`, two in the application, and one client message.

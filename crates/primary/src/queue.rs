@@ -21,6 +21,8 @@ pub(crate) struct QueuedRequest<Caller> {
     pub outcomes: Vec<Outcome>,
     /// Whether one of them was answered without committing.
     pub has_read: bool,
+    /// The positions of a gap that this request has caused. The lag of a failover excludes them.
+    pub skipped_position_count: u64,
 }
 
 impl<Caller> QueuedRequest<Caller> {
@@ -83,7 +85,13 @@ impl<Caller> RequestQueue<Caller> {
     }
 
     pub fn add_request(&mut self, caller: Caller, request: Request) {
-        self.requests.push_back(QueuedRequest { caller, request, outcomes: Vec::new(), has_read: false });
+        self.requests.push_back(QueuedRequest {
+            caller,
+            request,
+            outcomes: Vec::new(),
+            has_read: false,
+            skipped_position_count: 0,
+        });
     }
 
     /// Prefetches the next transactions of all requests, and their rows. Returns how many they are.

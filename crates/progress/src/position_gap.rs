@@ -72,16 +72,6 @@ impl PositionGaps {
         let gap = self.0.iter().find(|gap| gap.contains_version(version));
         gap.map_or(version, |gap| Version::new(gap.timeline, gap.start_position - 1))
     }
-
-    /// Returns the position `lag` below `head`, or 0. Neither gaps nor the records that store them count.
-    pub fn subtract_lag(&self, timelines: &TimelineHistory, head: Version, lag: u64) -> u64 {
-        self.0.iter().rev().fold(head.position.saturating_sub(lag), |position, gap| {
-            let record_version = Version::new(gap.timeline, gap.end_position);
-            let last_position = timelines.get_surviving_position(record_version, head.timeline);
-            let length = (last_position + 1).saturating_sub(gap.start_position);
-            if position < last_position { position.saturating_sub(length) } else { position }
-        })
-    }
 }
 
 #[cfg(test)]
@@ -100,17 +90,6 @@ mod tests {
         let head = Version::new(1, 1 << 50);
         let [first, second, third] = [7, 9000, u64::MAX].map(|time| PositionGap::create_after(head, time).end_position);
         assert!(head.position + FALLBACK_GAP_LENGTH_MIN < first && first < second && third < 1 << 51);
-    }
-
-    #[test]
-    fn exclude_gaps_from_a_lag() {
-        let (gaps, mut timelines) = (create_gaps(), TimelineHistory::default());
-        let positions = [1, 2, 3, 4, 13, 14].map(|lag| gaps.subtract_lag(&timelines, Version::new(1, 2001), lag));
-        assert_eq!(positions, [2000, 1001, 1000, 9, 0, 0]);
-        timelines.add_fork(Version::new(2, 500));
-        assert_eq!([2, 3].map(|lag| gaps.subtract_lag(&timelines, Version::new(2, 502), lag)), [500, 9]);
-        timelines.add_fork(Version::new(3, 5));
-        assert_eq!(gaps.subtract_lag(&timelines, Version::new(3, 20), 12), 8);
     }
 
     #[test]

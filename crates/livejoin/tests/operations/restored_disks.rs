@@ -48,15 +48,14 @@ fn refuse_a_lost_commit_before_and_after_the_next_commit() {
 }
 
 #[test]
-fn keep_the_version_and_count_only_commits_as_lag_after_a_restart() {
+fn keep_the_version_after_a_restart_and_subtract_a_lag_from_it() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&NODES[3..]).await;
         let [first_version, second_version] = [commit_note(&cluster, 1).await, commit_note(&cluster, 2).await];
         restart_after_copying(&mut cluster, "", ".copy").await;
         assert_eq!(query_at_version(&cluster, second_version).await, 200);
         assert_eq!(get_version(&cluster).await, second_version);
-        commit_note(&cluster, 3).await;
-        cluster.run_command("failover --lag=2").await.unwrap();
+        cluster.run_command("failover --lag=1").await.unwrap();
         assert_eq!(get_version(&cluster).await, Version::new(2, first_version.position));
     });
 }

@@ -86,6 +86,7 @@ impl<Caller> Primary<Caller> {
     pub(super) fn start_control_request(&mut self, environment: &dyn Environment) {
         let mut queued = self.take_request();
         let version = self.node.writer.get_version();
+        let lag_origin = version.position - queued.skipped_position_count;
         let outcome = match &mut queued.request {
             Request::Deploy { .. } if self.get_active().is_directory_postponed => {
                 Err(ApiError::Unavailable("the deploy of the application directory is building its routings"))
@@ -120,12 +121,12 @@ impl<Caller> Primary<Caller> {
                 self.get_active_mut().barrier = Some(Barrier::StepDown);
                 Ok(version)
             }
-            Request::Failover { lag } => match self.continue_failover(environment, *lag, None) {
+            Request::Failover { lag } => match self.continue_failover(environment, lag_origin, *lag, None) {
                 Some(outcome) => outcome,
                 None => return self.queue.requests.push_front(queued),
             },
             Request::IdempotentFailover { lag, idempotency_key } => {
-                match self.continue_failover(environment, lag.get(), Some(idempotency_key)) {
+                match self.continue_failover(environment, lag_origin, lag.get(), Some(idempotency_key)) {
                     Some(outcome) => outcome,
                     None => return self.queue.requests.push_front(queued),
                 }

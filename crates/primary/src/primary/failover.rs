@@ -31,6 +31,7 @@ impl<Caller> Primary<Caller> {
     pub(super) fn continue_failover(
         &mut self,
         environment: &dyn Environment,
+        lag_origin: u64,
         lag: u64,
         key: Option<&[u8]>,
     ) -> Option<Outcome> {
@@ -55,7 +56,7 @@ impl<Caller> Primary<Caller> {
                 return Some(Ok(self.start_fork(environment, fork, true)));
             }
         }
-        let fork_position = self.subtract_lag(lag);
+        let fork_position = lag_origin.saturating_sub(lag);
         if self.is_expired(fork_position) {
             return Some(Err(ApiError::PositionNotRetained { position: fork_position, version: head }));
         }

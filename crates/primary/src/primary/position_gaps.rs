@@ -39,13 +39,9 @@ impl<Caller> Primary<Caller> {
         let mut application = self.copy_application_with_retry_deadline(environment);
         application.writer_state.position_gaps.add_gap(gap);
         application.writer_state.restart_number = self.get_restart_number();
+        if let Some(queued) = self.queue.requests.front_mut() {
+            queued.skipped_position_count = gap.end_position + 1 - gap.start_position;
+        }
         self.start_deploy_at(environment, gap.end_position, application);
-    }
-
-    /// Returns the position that a failover with `lag` keeps.
-    pub(super) fn subtract_lag(&self, lag: u64) -> u64 {
-        let (writer, application) = (&self.node.writer, self.node.replica.get_application());
-        let gaps = &application.expect("an application is deployed").writer_state.position_gaps;
-        gaps.subtract_lag(&writer.get_committed_state().timelines, writer.get_version(), lag)
     }
 }
