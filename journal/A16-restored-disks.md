@@ -17,7 +17,8 @@ detect the restore or recover the commits. It can only make new versions differ 
 3. A primary whose epoch has another restart number than the application deploys the same application at the Unix time in microseconds,
    with the skipped range. It does so before its next position, or once a reader awaits a later version. An idle log keeps its version.
 4. Gateways answer `rewound` in a gap, and engines resume from the version before it. The TypeScript client
-   confirmed a passed version without asking, so gateways send it the gaps.
+   confirmed a passed version without asking, so gateways send it the gaps. A connection at a lost version moves to the end of the gap, so
+   that no `subscribed` names that version with other rows.
 
 **Why it is safe.** Raft's rules, terms and entries are unchanged. The registry only grows, and ending an epoch is what any failover does.
 The gap is an ordinary deploy record, and positions were always allowed to be sparse. Gateways adopt a deploy before any result at or above it.

@@ -38,6 +38,10 @@ impl PositionGap {
         Self { timeline: head.timeline, start_position, end_position }
     }
 
+    pub fn get_end_version(self) -> Version {
+        Version::new(self.timeline, self.end_position)
+    }
+
     pub fn contains_version(self, version: Version) -> bool {
         version.timeline == self.timeline && (self.start_position..self.end_position).contains(&version.position)
     }
@@ -58,13 +62,16 @@ impl PositionGaps {
     }
 
     /// Returns the versions that only a lost history can have issued: the gaps, and on the timelines from the first gap on, the
-    /// positions below the fork. A lost history may have used the numbers of those timelines too.
+    /// positions below the fork. A lost history may have used the numbers of those timelines too. The ranges are disjoint and sorted.
     pub fn list_unissued_ranges(&self, timelines: &TimelineHistory) -> Vec<PositionGap> {
         let Some(first_gap) = self.0.first() else { return Vec::new() };
         let forks = timelines.get_forks().iter().filter(|fork| fork.timeline >= first_gap.timeline);
         let create_range =
             |fork: &Version| PositionGap { timeline: fork.timeline, start_position: 1, end_position: fork.position };
-        self.0.iter().copied().chain(forks.rev().take(GAP_COUNT_MAX).map(create_range)).collect()
+        let mut ranges =
+            Vec::from_iter(self.0.iter().copied().chain(forks.rev().take(GAP_COUNT_MAX).map(create_range)));
+        ranges.sort_by_key(|range| range.get_end_version());
+        ranges
     }
 
     /// Returns the version before the gap that contains `version`, or `version` if no gap does.

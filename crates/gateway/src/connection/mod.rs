@@ -334,8 +334,14 @@ impl Services {
         self.catalog.as_ref().expect("connections are refused until there is a context")
     }
 
-    /// Returns `version`, or the start of the current timeline if `version` is discarded.
+    fn find_unissued_range(&self, version: Version) -> Option<PositionGap> {
+        let index = self.unissued_ranges.partition_point(|range| range.get_end_version() <= version);
+        self.unissued_ranges.get(index).copied().filter(|range| range.contains_version(version))
+    }
+
+    /// Returns `version` or the end of its gap, or the start of the current timeline if that is discarded.
     fn skip_discarded(&self, version: Version) -> Version {
+        let version = self.find_unissued_range(version).map_or(version, PositionGap::get_end_version);
         match self.timelines.get_forks().last() {
             Some(&fork) if version < fork && self.upstream.is_discarded(version) => fork,
             _ => version,

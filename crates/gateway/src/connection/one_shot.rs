@@ -51,7 +51,7 @@ impl Services {
     /// Returns whether results above `version` may lack its commit.
     pub(super) fn is_commit_lost(&self, version: Version) -> bool {
         self.upstream.is_discarded(version)
-            || self.unissued_ranges.iter().any(|range| range.contains_version(version))
+            || self.find_unissued_range(version).is_some()
             || self.catalog.as_ref().is_some_and(|it| it.is_lost_upstream(version))
     }
 

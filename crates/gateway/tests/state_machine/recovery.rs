@@ -6,7 +6,7 @@ use std::rc::Rc;
 use expect_test::expect;
 use livejoin_cluster::{MemberState, Node};
 use livejoin_gateway::{GatewayConfig, Termination};
-use livejoin_progress::Version;
+use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::client::ClientMessage;
 use livejoin_protocol::view::{Batch, EndCause, ResetReason, ViewEvent};
 
@@ -188,6 +188,30 @@ fn send_a_reset_as_a_difference_without_a_fetch() {
         {"type":"update","version":[2,10],"results":[{"id":1},{"id":2,"reset":"rewind","difference":true,"delete":["k1"]}]}
     "#]].assert_eq(&cluster.take_transcript(lagging));
     assert_eq!(cluster.metrics.fetches.get(), fetch_count);
+}
+
+#[test]
+fn announce_a_gap_and_move_a_connection_out_of_it() {
+    let mut cluster = Cluster::start();
+    let kept_version = cluster.commit_change(0);
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.send_message(client, ClientMessage::Describe { previous: None });
+    let lost_version = cluster.log.append_record(|_| {});
+    cluster.send_message(client, ClientMessage::Sync { version: lost_version });
+    cluster.run_for_ms(5);
+    cluster.take_transcript(client);
+
+    let (gap, context_index) = (PositionGap::create_after(kept_version, 1000), cluster.log.records.len());
+    cluster.log.append_record(|record| {
+        (record.version, record.context_index) = (gap.get_end_version(), context_index);
+        Rc::make_mut(&mut record.application).writer_state.position_gaps.add_gap(gap);
+    });
+    cluster.run_for_ms(500);
+    expect![[r#"
+        {"type":"gaps","gaps":[{"timeline":1,"start_position":11,"end_position":1000}]}
+        {"type":"update","version":[1,1000],"results":[]}
+    "#]]
+    .assert_eq(&cluster.take_transcript(client));
 }
 
 /// Appends `fork` to a log that has lost all earlier forks.
