@@ -3,7 +3,7 @@
 **Found by** the developer of [the faster failover](failover.md), as a known limit.
 
 **Symptom.** A standby on a link of 12 Mbit/s lacked an 18 MB commit when a failover gave it the epoch. No commit succeeded for 10.7 s of
-simulated time, although the former primary had every row.
+simulated time, although the former primary had every row. Processes with 24 MB on 16 Mbit/s waited 10.9 s, and 1.2 s with the fix.
 
 **Cause.** Every loaded writer requests the epoch, and learns only from the grant how far behind it is. After 5 s it ended its session, but got
 the next epoch at once, because the lease was held under its own name.

@@ -210,6 +210,20 @@ fn keep_a_shard_when_more_records_are_proposed_than_a_snapshot_holds() {
 }
 
 #[test]
+#[should_panic(expected = "Q: frequent restarts keep the horizon still")]
+fn advance_the_horizon_although_no_process_outlives_the_retention() {
+    let mut cluster = Cluster::start_with_config(1, 1, |config| config.retention = std::time::Duration::from_secs(4));
+    for _ in 0..5 {
+        cluster.run_for(3000);
+        cluster.crash_server(0);
+        cluster.start_server(0).unwrap();
+    }
+    assert!(cluster.model.get_head().index > 100);
+    let oldest_position = &cluster.list_statuses()[0]["oldest_retained_version"][1];
+    assert_ne!(*oldest_position, 0, "Q: frequent restarts keep the horizon still");
+}
+
+#[test]
 #[should_panic(expected = "K8: all commits wait for two lagging replicas of one shard")]
 fn keep_committing_while_two_replicas_of_a_shard_lag() {
     let mut cluster = start_loaded_cluster(1, 5);
