@@ -12,7 +12,7 @@ use crate::{Answer, Figures, NodeReport, NodeState, NodeSummary, Snapshot};
 const HISTORY_COUNT_MAX: usize = 300;
 
 /// A node stays listed for this long after it has left the member list.
-const STOPPED_NODE_DURATION: Duration = Duration::from_secs(60);
+pub const STOPPED_NODE_DURATION: Duration = Duration::from_secs(60);
 
 /// The time for which a restart is counted.
 pub const RESTART_WINDOW: Duration = Duration::from_secs(300);
@@ -34,6 +34,8 @@ pub struct NodeStarts {
     pub start_unix_time_ms: u64,
     /// Within `RESTART_WINDOW`.
     pub restart_count: usize,
+    /// Whether it has left the member list without shutting down, within `STOPPED_NODE_DURATION`.
+    pub has_failed: bool,
 }
 
 struct KnownNode {

@@ -9,7 +9,7 @@ mod report;
 mod snapshot;
 mod summary;
 
-pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round};
+pub use collector::{Collector, NodeStarts, RESTART_WINDOW, Round, STOPPED_NODE_DURATION};
 pub use problems::LAG_WARNING_MS;
 pub use report::{Answer, NodeReport};
 pub use snapshot::{

@@ -48,9 +48,6 @@ impl Problems {
         for (state, description) in [(NodeState::Unreachable, "Unreachable"), (NodeState::CatchingUp, "Catching up")] {
             self.add_list(description, nodes.iter().filter(|node| node.state == state).map(|node| &node.name));
         }
-        // A node that shuts down leaves the member list at once, and one that fails first misses some rounds.
-        let failed_nodes = nodes.iter().filter(|node| node.state == NodeState::Stopped && node.error.is_some());
-        self.add_list("Failed within the last minute", failed_nodes.map(|node| &node.name));
         let samples = reports.list_samples("engine").chain(reports.list_samples("gateway"));
         let full_nodes = samples.filter(|sample| sample.report.status.is_memory_exhausted);
         self.add_list("At the memory budget, and admitting nothing new", full_nodes.map(|sample| sample.name));
@@ -62,6 +59,15 @@ impl Problems {
                 self.add_problem(Severity::Warning, format!("{}: {error}", sample.name));
             }
         }
+    }
+
+    /// `starts` also covers the failures before the collector's first round.
+    fn check_failures(&mut self, nodes: &[NodeSummary], starts: &BTreeMap<String, NodeStarts>) {
+        // A node that shuts down leaves the member list at once, and one that fails first misses some rounds.
+        let failed_nodes = nodes.iter().filter(|node| node.state == NodeState::Stopped && node.error.is_some());
+        let mut names: BTreeSet<_> = failed_nodes.map(|node| &node.name).collect();
+        names.extend(starts.iter().filter(|(_, starts)| starts.has_failed).map(|(name, _)| name));
+        self.add_list("Failed within the last minute", names.into_iter());
     }
 
     fn check_restarts(&mut self, starts: &BTreeMap<String, NodeStarts>) {
@@ -123,6 +129,7 @@ pub(crate) fn find_problems(
     problems.check_frontiers(snapshot);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
+    problems.check_failures(&snapshot.nodes, starts);
     problems.check_restarts(starts);
     problems.0.sort_by_key(|problem| problem.severity);
     problems.0

@@ -149,7 +149,9 @@ impl Gossip {
                 OwnedNotification::MemberUp(member) | OwnedNotification::Rename(_, member) => {
                     self.start_history.record_member(member, now);
                 }
-                OwnedNotification::MemberDown(member) => self.start_history.record_departure(&member.name, now),
+                OwnedNotification::MemberDown(member) => {
+                    self.start_history.record_departure(&member.name, member.state, now)
+                }
                 _ => {}
             }
         }

@@ -65,7 +65,10 @@ impl MembershipService {
         let gossip = self.gossip.borrow();
         let mut starts = gossip.get_start_history().list_starts(Instant::now());
         let Identity { name, start_unix_time_us, .. } = gossip.get_identity();
-        starts.insert(name.clone(), NodeStarts { start_unix_time_ms: start_unix_time_us / 1000, restart_count: 0 });
+        starts.insert(
+            name.clone(),
+            NodeStarts { start_unix_time_ms: start_unix_time_us / 1000, restart_count: 0, has_failed: false },
+        );
         MemberList { live_nodes: gossip.list_live_nodes().cloned().collect(), starts }
     }
 

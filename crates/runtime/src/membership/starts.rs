@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use livejoin_monitor::{NodeStarts, RESTART_WINDOW};
+use livejoin_monitor::{NodeStarts, RESTART_WINDOW, STOPPED_NODE_DURATION};
 
-use super::identity::Identity;
+use super::identity::{Identity, NodeState};
 
 struct NodeHistory {
     start_unix_time_us: u64,
@@ -13,6 +13,8 @@ struct NodeHistory {
     restart_times: VecDeque<Instant>,
     /// Set while the node is no member.
     down_time: Option<Instant>,
+    /// Whether it had announced its shutdown by `down_time`.
+    was_draining: bool,
 }
 
 #[derive(Default)]
@@ -22,7 +24,8 @@ pub(super) struct StartHistory {
 
 impl StartHistory {
     pub fn record_member(&mut self, Identity { name, start_unix_time_us, .. }: Identity, now: Instant) {
-        let create_history = || NodeHistory { start_unix_time_us, restart_times: VecDeque::new(), down_time: None };
+        let create_history =
+            || NodeHistory { start_unix_time_us, restart_times: VecDeque::new(), down_time: None, was_draining: false };
         let node = self.nodes.entry(name).or_insert_with(create_history);
         node.down_time = None;
         if node.start_unix_time_us != start_unix_time_us {
@@ -32,10 +35,11 @@ impl StartHistory {
         }
     }
 
-    pub fn record_departure(&mut self, name: &str, now: Instant) {
+    pub fn record_departure(&mut self, name: &str, state: NodeState, now: Instant) {
         self.nodes.retain(|_, node| node.down_time.is_none_or(|time| now < time + RESTART_WINDOW));
         if let Some(node) = self.nodes.get_mut(name) {
             node.down_time = Some(now);
+            node.was_draining = state == NodeState::Draining;
         }
     }
 
@@ -44,6 +48,7 @@ impl StartHistory {
         let summarize_node = |node: &NodeHistory| NodeStarts {
             start_unix_time_ms: node.start_unix_time_us / 1000,
             restart_count: node.restart_times.iter().filter(|&&time| now < time + RESTART_WINDOW).count(),
+            has_failed: !node.was_draining && node.down_time.is_some_and(|time| now < time + STOPPED_NODE_DURATION),
         };
         self.nodes.iter().map(|(name, node)| (name.clone(), summarize_node(node))).collect()
     }
@@ -62,12 +67,12 @@ mod tests {
         history.record_member(create_identity(1000), now);
         history.record_member(Identity { generation: 1001, ..create_identity(1000) }, now);
         history.record_member(create_identity(2000), now);
-        history.record_departure("engine-0", now);
+        history.record_departure("engine-0", NodeState::Ready, now);
         history.record_member(create_identity(3000), now + RESTART_WINDOW / 2);
-        history.record_departure("engine-0", now + RESTART_WINDOW / 2);
+        history.record_departure("engine-0", NodeState::Ready, now + RESTART_WINDOW / 2);
         let count_restarts = |age| history.list_starts(now + age)["engine-0"].restart_count;
         assert_eq!([RESTART_WINDOW / 2, RESTART_WINDOW].map(count_restarts), [2, 1]);
-        history.record_departure("engine-1", now + 2 * RESTART_WINDOW);
+        history.record_departure("engine-1", NodeState::Ready, now + 2 * RESTART_WINDOW);
         assert!(history.list_starts(now).is_empty());
     }
 }

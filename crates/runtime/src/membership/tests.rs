@@ -189,6 +189,22 @@ fn remove_leaving_engine_without_failure_detection() {
     cluster.run_until(1, |cluster| cluster.has_engine_count(7, MemberState::Ready));
 }
 
+#[test]
+fn remember_a_failure_but_not_a_shutdown() {
+    let mut cluster = SimulatedCluster::start_ready(30);
+    cluster.nodes[5].gossip.set_state(NodeState::Draining);
+    cluster.nodes[5].gossip.leave_cluster();
+    cluster.run_step();
+    cluster.nodes[5].is_paused = true;
+    cluster.nodes[6].is_paused = true;
+    cluster.run_until(30, |cluster| cluster.has_engine_count(28, MemberState::Ready));
+    for node in cluster.nodes.iter().filter(|node| !node.is_paused) {
+        let starts = node.gossip.get_start_history().list_starts(cluster.now);
+        let names: Vec<_> = starts.iter().filter(|(_, starts)| starts.has_failed).map(|(name, _)| name).collect();
+        assert_eq!(names, ["node-6"]);
+    }
+}
+
 /// Prints the figures of `journal/membership.md` when run with `--nocapture` and `MEMBERSHIP_ENGINE_COUNT` set.
 #[test]
 fn keep_idle_cost_per_node_constant() {
