@@ -165,6 +165,15 @@ fn keep_a_deploy_when_a_standby_restarts_with_its_never_deployed_directory() {
 }
 
 #[test]
+#[should_panic(expected = "X4: older files that no writer has ever loaded are deployed")]
+fn keep_a_deploy_when_a_primary_starts_with_older_files_that_no_writer_has_loaded() {
+    let mut cluster = Cluster::start(12);
+    deploy_query(&mut cluster, "newer");
+    restart_standby(&mut cluster, "older");
+    assert_eq!(promote_standby(&mut cluster), "newer", "X4: older files that no writer has ever loaded are deployed");
+}
+
+#[test]
 fn remove_a_guard_only_through_the_api() {
     let create_source = |annotation: &str| ApplicationSource {
         queries_sql: format!(

@@ -162,3 +162,12 @@ fn discard_further_commits_for_a_failover_that_follows_an_answered_one() {
     cluster.restart_primaries();
     assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(4, 4)));
 }
+
+#[test]
+#[should_panic(expected = "L6: a retry without a key discards again after a lost status 200")]
+fn discard_commits_once_for_a_keyless_failover_whose_response_is_lost() {
+    let mut cluster = Cluster::start(7);
+    (1..=4).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+    let [lost_response, response] = [(); 2].map(|()| cluster.execute_request(Request::Failover { lag: 1 }));
+    assert_eq!(response, lost_response, "L6: a retry without a key discards again after a lost status 200");
+}
