@@ -6,10 +6,12 @@
 
 **Cause.** The Rust client ignored `stale` and `current`, and did not report a lost connection.
 
-**Fix.** The client keeps the staleness. The table is marked `STALE`, and a JSON result is printed again with or without the member
-`stale`, as in `POST /v1/query`.
+**Fix.** The client keeps the staleness. The table is marked `STALE`. A stale JSON result has the member `stale`, as in
+`POST /v1/query`, and each change of the staleness is logged to standard error.
 
-**Test.** `mark_printed_rows_as_stale_while_the_primary_or_the_gateway_is_frozen`. `keep_subscription_current_while_each_role_restarts`
-allowed one line with any rows before the expected one. It now allows only repetitions of the previous rows.
+**Failed attempt.** Printing the result again at each change broke a script that takes the next line for the next result, and would
+have changed what `--count` counts.
 
-**Cost.** More lines of output, which `--count` counts.
+**Test.** `report_staleness_while_the_primary_or_the_gateway_is_frozen`.
+
+**Cost.** None.

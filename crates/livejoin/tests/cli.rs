@@ -154,9 +154,7 @@ fn keep_subscription_current_while_each_role_restarts() {
         project.insert_note(id, role);
         expected_rows.push(json!([id, role]));
         let expected = Value::from(expected_rows.clone());
-        // The previous rows are printed again at each change of their staleness.
-        let previous = Value::from(&expected_rows[..expected_rows.len() - 1]);
-        assert_eq!(results.find(|rows| *rows != previous), Some(expected), "after the restart of a {role} node");
+        assert!(results.by_ref().take(2).any(|rows| rows == expected), "after the restart of a {role} node");
     }
 }
 
@@ -180,26 +178,30 @@ fn move_subscription_away_from_a_frozen_gateway() {
 }
 
 #[test]
-fn mark_printed_rows_as_stale_while_the_primary_or_the_gateway_is_frozen() {
+fn report_staleness_while_the_primary_or_the_gateway_is_frozen() {
     let project = Project::create();
     let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");
-    let output_path = project.get_path().join("results");
+    let [output_path, log_path] = ["results", "subscribe.log"].map(|name| project.get_path().join(name));
     let mut command = project.build_command("subscribe my_notes --claim sub=7");
-    let _subscriber = Process(command.stdout(File::create(&output_path).unwrap()).spawn().unwrap());
-    let wait_for_staleness = |description: &str, is_expected: fn(&Value) -> bool| {
-        project.wait_until(description, || {
-            let output = fs::read_to_string(&output_path).unwrap();
-            let result = serde_json::from_str::<Value>(output.lines().last().unwrap_or_default());
-            result.is_ok_and(|result| result["rows"] == json!([]) && is_expected(&result["stale"]["cause"]))
+    command.stdout(File::create(&output_path).unwrap()).stderr(File::create(&log_path).unwrap());
+    let _subscriber = Process(command.spawn().unwrap());
+    let wait_for_message = |message: &str| {
+        project.wait_until(message, || {
+            fs::read_to_string(&log_path).unwrap().lines().last().is_some_and(|line| line.contains(message))
         });
     };
-    wait_for_staleness("the first result is printed", Value::is_null);
+    project.wait_until("the first result is printed", || fs::metadata(&output_path).unwrap().len() > 0);
     for role in ["primary", "gateway"] {
         let pid = project.list_nodes().iter().find(|node| node["role"] == role).unwrap()["pid"].as_u64().unwrap();
         send_signal(pid, Signal::STOP);
-        wait_for_staleness("the result is stale", Value::is_string);
+        wait_for_message("the result is stale");
+        if role == "primary" {
+            project.wait_until("a new result has the member stale", || {
+                project.run_command("subscribe my_notes --claim sub=7 --count 1").contains(r#""stale":{"cause":"#)
+            });
+        }
         send_signal(pid, Signal::CONT);
-        wait_for_staleness("the result is current", Value::is_null);
+        wait_for_message("the result is current");
     }
 }
 

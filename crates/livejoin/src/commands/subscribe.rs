@@ -92,17 +92,20 @@ struct PrintedResult<'a> {
     stale: Option<Staleness>,
 }
 
-/// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`. A result
-/// is printed again when its staleness changes.
+/// Prints `result_count` results of subscription `id`, as JSON lines in the format of `POST /v1/query`. A change of
+/// the staleness alone is no result, and is logged.
 pub async fn print_results(mut client: LiveClient, id: u32, mut result_count: u64) -> anyhow::Result<()> {
     while result_count > 0 {
         let previous_staleness = client.find_staleness();
-        receive_update(&mut client).await?;
+        let is_update = receive_update(&mut client).await?;
         let subscription = client.get_subscription(id).expect("only an error removes a subscription");
         let stale = client.find_staleness();
-        let is_unchanged =
-            stale == previous_staleness && matches!(subscription.outcome, Outcome::Skipped | Outcome::Unchanged);
-        if is_unchanged || subscription.version.is_none() {
+        match &stale {
+            _ if stale == previous_staleness => {}
+            Some(Staleness { cause, message }) => tracing::warn!(cause, "the result is stale: {message}"),
+            None => tracing::info!("the result is current"),
+        }
+        if !is_update || matches!(subscription.outcome, Outcome::Skipped | Outcome::Unchanged) {
             continue;
         }
         let result = &subscription.result;
