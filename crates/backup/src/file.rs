@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -97,6 +98,19 @@ impl BackupReader {
         ensure!(version == FORMAT_VERSION, "the file has format version {version}, expected {FORMAT_VERSION}");
         let header = reader.read_frame()?;
         Ok((reader, header))
+    }
+
+    /// Returns two independent readers. A pipe can be read only once, so it is copied to a temporary file without a name.
+    pub fn open_twice(path: &Path) -> anyhow::Result<([Self; 2], Header)> {
+        let mut file = File::open(path)?;
+        if !file.metadata()?.is_file() {
+            let describe_copy = || format!("cannot copy it to {} (TMPDIR)", std::env::temp_dir().display());
+            let mut copy = tempfile::tempfile().with_context(describe_copy)?;
+            std::io::copy(&mut file, &mut copy).with_context(describe_copy)?;
+            return Self::open_twice(Path::new(&format!("/proc/self/fd/{}", copy.as_raw_fd())));
+        }
+        let (reader, header) = Self::open_file(path)?;
+        Ok(([reader, Self::open_file(path)?.0], header))
     }
 
     pub fn get_offset(&self) -> u64 {

@@ -20,7 +20,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{Change, ChangeReader};
 use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::Message;
-use livejoin_protocol::record::{LogId, LogState};
+use livejoin_protocol::record::LogState;
 use livejoin_protocol::writer::get_restart_number;
 use livejoin_runtime::ClientOptions;
 use livejoin_sql::Application;
@@ -64,7 +64,7 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
         buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
     });
     writer.set_candidate(true);
-    let mut job = RestoreJob { writer, log_id: state.log_id, backup: None };
+    let mut job = RestoreJob { writer, initial_state: state, backup: None };
     let backup_version = Backup::open_file(&options).map(|backup| job.backup.insert(backup).version);
     let version = run_job(&options.client, job).await?;
     let backup_version = backup_version?;
@@ -98,7 +98,7 @@ fn require_empty_log(LogState { head, application, .. }: &LogState) -> anyhow::R
 
 struct RestoreJob {
     writer: LogWriter,
-    log_id: LogId,
+    initial_state: LogState,
     /// `None` if it cannot be opened. The job then only marks the log.
     backup: Option<Backup>,
 }
@@ -117,8 +117,7 @@ struct Backup {
 impl Backup {
     fn open_file(options: &RestoreOptions) -> anyhow::Result<Self> {
         let describe_file = || format!("cannot use the backup {}", options.input.display());
-        let (file, header) = BackupReader::open_file(&options.input).with_context(describe_file)?;
-        let (unverified_file, _) = BackupReader::open_file(&options.input).with_context(describe_file)?;
+        let ([file, unverified_file], header) = BackupReader::open_twice(&options.input).with_context(describe_file)?;
         let fork = Version::new(choose_timeline(options.timeline, header.version)?, header.version.position);
         Ok(Self {
             version: header.version,
@@ -200,7 +199,7 @@ impl Job for RestoreJob {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> anyhow::Result<Step<Version>> {
-        self.writer.set_log_id(environment, self.log_id);
+        self.writer.set_log_id(environment, self.initial_state.log_id, &self.initial_state.topology.servers);
         while let Some(event) = self.writer.poll_event() {
             match event {
                 WriterEvent::EpochGranted(state) => require_empty_log(&state)?,

@@ -183,8 +183,8 @@ impl WriterNode {
             return None;
         }
         let replica_deadline = self.replica.poll(environment);
-        if let Some(log_id) = self.replica.get_followed_log_id() {
-            self.writer.set_log_id(environment, log_id);
+        if let Some(state) = self.replica.get_followed_state() {
+            self.writer.set_log_id(environment, state.log_id, &state.topology.servers);
             self.handle_writer_events();
         }
         let now = environment.get_time();

@@ -13,7 +13,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_data::{CLOCK_STREAM, CLOCK_TABLE, Change, ChangeReader, InputId, PartitionId, Schema, StreamId, TableId};
 use livejoin_progress::Version;
 use livejoin_protocol::reader::ReaderResponse;
-use livejoin_protocol::record::{LogId, LogState, RecordPoint};
+use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority, ReaderConfig, ReaderEvent, ReaderMetrics};
 use livejoin_sql::Application;
 
@@ -264,8 +264,8 @@ impl Replica {
     }
 
     /// Returns `None` whenever `get_followed_head` does.
-    pub fn get_followed_log_id(&self) -> Option<LogId> {
-        Some(self.reader.as_ref()?.get_log_state()?.log_id)
+    pub fn get_followed_state(&self) -> Option<&LogState> {
+        self.reader.as_ref()?.get_log_state()
     }
 
     /// Returns whether the replica follows the log and has loaded and indexed every stream. It may still be behind.

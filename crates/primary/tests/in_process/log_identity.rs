@@ -49,7 +49,9 @@ fn follow_a_single_server_on_the_same_timeline_once_its_position_is_a_recent_tim
     cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
     cluster.run_for(Duration::from_secs(1));
     let active_index = cluster.wait_for_active();
-    let get_log_id = |cluster: &Cluster| cluster.primaries[1 - active_index].get_replica().get_followed_log_id();
+    let get_log_id = |cluster: &Cluster| {
+        cluster.primaries[1 - active_index].get_replica().get_followed_state().map(|state| state.log_id)
+    };
     let original_log_id = get_log_id(&cluster);
     cluster.config.log_servers.truncate(1);
     cluster.replace_server(0);

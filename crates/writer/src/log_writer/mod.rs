@@ -148,12 +148,17 @@ impl LogWriter {
         self.catch_up_deadline.take_if(|_| !is_candidate);
     }
 
-    /// Restricts the writer to the log that a reader has chosen, and ends its epoch in any other.
-    pub fn set_log_id(&mut self, environment: &mut dyn Environment, log_id: LogId) {
+    /// Restricts the writer to the log that a reader has chosen, and ends its epoch in any other. The log's `addresses` replace the
+    /// configured ones, which may lack the leader.
+    pub fn set_log_id(&mut self, environment: &mut dyn Environment, log_id: LogId, addresses: &[Address]) {
         if self.log_id.replace(log_id) != Some(log_id) {
             self.end_session(environment, "the log has been replaced");
             self.close_links(environment);
             self.reports.clear_log_state();
+        }
+        if self.session.is_none() && !self.servers.iter().map(Server::get_address).eq(addresses) {
+            self.close_links(environment);
+            self.servers = addresses.iter().cloned().map(Server::new).collect();
         }
     }
 
