@@ -24,8 +24,13 @@ impl Directory {
         self.files.get_checksum()
     }
 
-    pub fn get_error(&self) -> Option<&ApiError> {
-        self.error.as_ref()
+    /// Returns why the directory could not be deployed, until a later deploy supersedes it.
+    pub fn find_error(&self, current: Option<&Application>) -> Option<&ApiError> {
+        self.error.as_ref().filter(|_| self.is_edit(current))
+    }
+
+    fn is_edit(&self, current: Option<&Application>) -> bool {
+        current.is_none_or(|current| self.files.is_edit(&current.writer_state.deploy_history))
     }
 
     /// Requires that the primary has read the log.
@@ -40,7 +45,7 @@ impl Directory {
     }
 
     pub fn needs_deploy(&self, current: Option<&Application>) -> bool {
-        self.error.is_none() && current.is_none_or(|current| self.files.is_edit(&current.writer_state.deploy_history))
+        self.error.is_none() && self.is_edit(current)
     }
 
     /// A restore writes the application last. Deploying the directory over its rows would serve a part of the backup.

@@ -28,6 +28,14 @@ pub struct DeployHistory {
     superseded_checksums: Vec<u64>,
 }
 
+impl Application {
+    /// Returns whether a PostgreSQL source deployed this application. That of the first release stored no settings, and
+    /// 0 as the checksum of its directory.
+    pub fn is_from_postgres(&self) -> bool {
+        self.get_schema().settings.is_from_database || self.writer_state.deploy_history.directory_checksum == Some(0)
+    }
+}
+
 /// The files of `--app`, as a writer read them when it started.
 #[derive(Clone, Debug)]
 pub struct ApplicationDirectory {

@@ -1,9 +1,10 @@
-//! The commands that discard commits.
+//! The commands that discard commits or columns, and how commands and nodes find the cluster.
 
 use livejoin_progress::Version;
+use rustix::process::Signal;
 
 use crate::backup::{commit_note, get_version};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SCHEMA, wait_until};
 use crate::run_test;
 
 #[test]
@@ -37,6 +38,38 @@ fn discard_nothing_more_when_a_command_is_repeated() {
         for _ in 0..2 {
             let output = cluster.run_command("failover --lag=1 --idempotency-key=a").await.unwrap();
             assert!(output.contains("[4, 1]"), "{output}");
+        }
+    });
+}
+
+#[test]
+fn clear_the_directory_error_after_the_deploy_that_it_names() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        std::fs::write(cluster.get_path("schema.sql"), SCHEMA.replace(");", ", body text);")).unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+        cluster.stop_node("primary-0", Signal::TERM).await;
+        std::fs::write(cluster.get_path("schema.sql"), SCHEMA).unwrap();
+        cluster.start_nodes(&["primary-0"]).await;
+        let get_error = async || cluster.get_json("primary-0", "/v1/node").await["status"]["directory_error"].take();
+        wait_until("the primary refuses the directory", async || get_error().await.is_string()).await;
+        cluster.run_command("deploy --app=. --drop=notes.body").await.unwrap();
+        assert_eq!(get_error().await, serde_json::Value::Null);
+    });
+}
+
+#[test]
+fn acquire_the_epoch_with_a_list_of_log_servers_that_lacks_the_leader() {
+    run_test(async {
+        let cluster = Cluster::start_cluster(&[]).await;
+        for address in cluster.list_log_servers() {
+            let log_path = cluster.get_path("primary.log");
+            let mut command =
+                cluster.create_command(&format!("primary --name=primary --app=. --log-servers={address}"));
+            let mut primary = command.stderr(std::fs::File::create(&log_path).unwrap()).spawn().unwrap();
+            let has_epoch = async || std::fs::read_to_string(&log_path).unwrap().contains("acquired the writer epoch");
+            wait_until(&format!("a primary that knows only {address} has the epoch"), has_epoch).await;
+            primary.kill().await.unwrap();
         }
     });
 }

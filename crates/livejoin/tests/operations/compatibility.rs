@@ -8,7 +8,7 @@ use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, SCHEMA, wait_until};
 use crate::run_test;
 
 const RELEASE: &str = "76a3214";
@@ -121,14 +121,78 @@ fn read_the_rows_and_the_checkpoint_of_a_released_postgres_source() {
 
         // The database is another one, which the source can tell only from the checkpoint.
         replace_application(&cluster, "postgres_application");
-        let mut command = cluster.create_command("postgres-source --name=source --app=.");
-        let log_file = fs::File::options().append(true).open(cluster.get_path("nodes.log")).unwrap();
-        let _source =
-            command.env(livejoin_postgres::URL_VARIABLE, database.get_url()).stderr(log_file).spawn().unwrap();
+        let _source = spawn_source(&cluster, &database);
         let has_new_rows =
             async || run_query(&cluster, json!({"query": "notes"})).await["rows"] == json!([[9, 1, null, null]]);
         wait_until("the source has copied the new database", has_new_rows).await;
         let message = format!("the system identifier changed from {}", expected["system_id"].as_str().unwrap());
         assert!(cluster.read_logs().contains(&message));
+    });
+}
+
+async fn assert_primary_refuses_log(cluster: &Cluster) {
+    let mut command = cluster.create_command("primary --name=primary --app=.");
+    let mut primary = command.stderr(fs::File::create(cluster.get_path("primary.log")).unwrap()).spawn().unwrap();
+    let read_log = || fs::read_to_string(cluster.get_path("primary.log")).unwrap();
+    let has_epoch = || read_log().contains("acquired the writer epoch");
+    wait_until("the primary exits", async || primary.try_wait().unwrap().is_some() || has_epoch()).await;
+    assert!(!has_epoch() && read_log().contains("error: the log is a copy of a PostgreSQL database"), "{}", read_log());
+    assert!(!primary.wait().await.unwrap().success());
+}
+
+fn spawn_source(cluster: &Cluster, database: &TestPostgres) -> tokio::process::Child {
+    let mut command = cluster.create_command("postgres-source --name=source --app=.");
+    let log_file = fs::File::options().append(true).open(cluster.get_path("nodes.log")).unwrap();
+    command.env(livejoin_postgres::URL_VARIABLE, database.get_url()).stderr(log_file).spawn().unwrap()
+}
+
+#[test]
+fn refuse_a_simulated_primary_on_a_released_or_new_log_of_postgres() {
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    database.connect().batch_execute(&format!("{SCHEMA} INSERT INTO notes VALUES (9, 1)")).unwrap();
+    run_test(async {
+        let mut cluster = start_stored_log("postgres_log.tar.xz").await;
+        assert_primary_refuses_log(&cluster).await;
+
+        cluster.replace_log().await;
+        let mut source = spawn_source(&cluster, &database);
+        cluster.start_nodes(&["engine-0", "gateway-0"]).await;
+        let request = json!({"query": "totals", "params": {"owner_id": 1}});
+        let has_rows = async || run_query(&cluster, request.clone()).await["rows"] == json!([[1, 9]]);
+        wait_until("the source has copied the database", has_rows).await;
+        source.kill().await.unwrap();
+        assert_primary_refuses_log(&cluster).await;
+    });
+}
+
+#[test]
+fn keep_the_log_of_a_simulated_primary_when_a_postgres_source_starts() {
+    let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
+    database.connect().batch_execute(SCHEMA).unwrap();
+    run_test(async {
+        let mut cluster = start_stored_log("primary_log.tar.xz").await;
+        let _source = spawn_source(&cluster, &database);
+        let has_refused = async || cluster.read_logs().contains("the log holds data that is not from PostgreSQL");
+        wait_until("the source refuses the log", has_refused).await;
+        replace_application(&cluster, "application");
+        cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
+        let is_active = async || cluster.get_json("primary-0", "/v1/node").await["status"]["state"] == "active";
+        wait_until("the primary is active", is_active).await;
+        assert_rows(&cluster, &read_expected("primary")).await;
+    });
+}
+
+#[test]
+fn restore_a_released_backup_from_a_pipe() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let mut backup = fs::File::open(get_fixture_path(RELEASE).join("backup")).unwrap();
+        std::thread::spawn(move || std::io::copy(&mut backup, &mut writer));
+        let output = cluster.create_command("restore --input=/dev/stdin").stdin(reader).output().await.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        replace_application(&cluster, "application");
+        cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
+        assert_rows(&cluster, &read_expected("primary")).await;
     });
 }

@@ -187,6 +187,12 @@ impl<Caller> Primary<Caller> {
         self.active.is_some()
     }
 
+    /// Returns whether the log is a copy of a PostgreSQL database. The primary then stops, since it would attest that old
+    /// rows are current, and acknowledge commits that the source discards.
+    pub fn has_postgres_log(&self) -> bool {
+        self.node.replica.get_application().is_some_and(|application| application.is_from_postgres())
+    }
+
     /// Returns the schema for `Transaction::prepare_operations`.
     pub fn get_schema(&self) -> Option<&Arc<Schema>> {
         self.node.replica.get_application().map(|application| application.get_schema())
@@ -282,6 +288,14 @@ impl<Caller> Node for Primary<Caller> {
         }
         let standby_deadline = self.node.poll_standby(environment);
         self.handle_node_events(environment);
+        if self.has_postgres_log() {
+            if self.node.writer.get_epoch().is_some() {
+                self.node.step_down(environment, "the log is a copy of a PostgreSQL database");
+                self.handle_node_events(environment);
+            }
+            self.is_ready = false;
+            return environment.get_time() + self.config.quorum_timeout;
+        }
         let has_more_work = self.is_active() && self.poll_active(environment);
         let now = environment.get_time();
         if self.is_active() {
@@ -314,7 +328,8 @@ impl<Caller> Node for Primary<Caller> {
         let mut status = self.node.get_status("active");
         status["pending_request_count"] = json!(self.queue.requests.len() + self.queue.get_held_count());
         status["idempotency_key_count"] = json!(self.node.replica.get_store().get_row_count(SYSTEM_TABLE));
-        status["directory_error"] = json!(self.directory.get_error().map(ToString::to_string));
+        let directory_error = self.directory.find_error(self.node.replica.get_application().map(Arc::as_ref));
+        status["directory_error"] = json!(directory_error.map(ToString::to_string));
         status
     }
 }

@@ -20,7 +20,7 @@ use livejoin_sql::{Application, ApplicationSource};
 use livejoin_writer::{ReplicaWorkers, RowCodec};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 
 use self::capacity::Capacity;
 use crate::transaction::TRANSACTION_BYTES_MAX;
@@ -111,13 +111,22 @@ pub async fn run_primary(options: PrimaryOptions) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     let http_handle = http_runtime.handle().clone();
+    let postgres_log_found = Arc::new(Notify::new());
+    let notifier = postgres_log_found.clone();
     runtime.set_poll_hook(move |primary, _| {
+        if primary.has_postgres_log() {
+            notifier.notify_one();
+        }
         publish_encoding(primary, &encoding_sender);
         deliver_completions(primary, &http_handle, &commit_latency);
     });
     let server = http_runtime.spawn(runtime.take_http_server().serve_requests());
     let result = tokio::select! {
         result = runtime.run() => result,
+        () = postgres_log_found.notified() => Err(anyhow::anyhow!(
+            "the log is a copy of a PostgreSQL database; run `livejoin up` with --postgres, run `livejoin postgres-source`, \
+             or use an empty data directory"
+        )),
         result = server => Err(anyhow::anyhow!("the HTTP server stopped: {result:?}")),
     };
     tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
