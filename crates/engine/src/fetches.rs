@@ -63,6 +63,8 @@ pub(crate) struct PendingFetch {
     pub past_result: Option<Box<(u64, PastResult)>>,
     /// Whether that result is computed again, without the routings that were completed after its position.
     pub avoids_later_routings: bool,
+    /// The reset at the resume point, while the handle is compared with the result after a later copy of a table.
+    reset_before_copy: Option<ResetReason>,
 }
 
 impl PendingFetch {
@@ -200,6 +202,7 @@ impl Fetches {
             started_at: None,
             past_result: None,
             avoids_later_routings: false,
+            reset_before_copy: None,
         };
         self.queue.push_fetch(fetch);
     }
@@ -452,7 +455,7 @@ impl Fetches {
                 let issued_version =
                     replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
                 let position = timelines.get_surviving_position(issued_version, version.timeline);
-                let resume = Resume { plan, view, version, handle, resume_version, position };
+                let mut resume = Resume { plan, view, version, handle, resume_version, position };
                 match resume.compute_answer(replica, &mut fetch) {
                     Ok(answer) => answer,
                     Err(MissingResult::Evaluating) => {
@@ -461,7 +464,7 @@ impl Fetches {
                     }
                     Err(MissingResult::NotRetained) => {
                         metrics.log_resumes.inc();
-                        let as_of = Version::new(resume_version.timeline, position);
+                        let as_of = Version::new(resume_version.timeline, resume.position);
                         replica.past_results.add_fetch(fetch, plan, &replica.application, as_of);
                         return None;
                     }
@@ -546,7 +549,7 @@ struct Resume {
     version: Version,
     handle: Handle,
     resume_version: Version,
-    /// The newest position of `resume_version` that `version` still contains.
+    /// The newest position of `resume_version` that `version` still contains, or that of a later copy of a table.
     position: u64,
 }
 
@@ -559,7 +562,35 @@ enum MissingResult {
 
 impl Resume {
     /// A reset has no difference.
+    ///
+    /// The copy of a table has no history. But a difference is exact from any result with the handle's checksum, and that
+    /// is usually the result at which the copy became complete.
     fn compute_answer(
+        &mut self,
+        replica: &mut Replica,
+        fetch: &mut PendingFetch,
+    ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
+        let copy_position = replica.application.get_schema().complete_position;
+        let spans_copy = self.resume_version.timeline == self.version.timeline
+            && (self.position + 1..=self.version.position).contains(&copy_position);
+        if !spans_copy {
+            return self.compare_past_result(replica, fetch);
+        }
+        if fetch.reset_before_copy.is_none() {
+            match self.compare_past_result(replica, fetch)? {
+                (FetchKind::Reset(reason), _) => fetch.reset_before_copy = Some(reason),
+                answer => return Ok(answer),
+            }
+            fetch.avoids_later_routings = false;
+        }
+        self.position = copy_position;
+        Ok(match (self.compare_past_result(replica, fetch)?, fetch.reset_before_copy) {
+            ((FetchKind::Reset(_), _), Some(reason)) => (FetchKind::Reset(reason), None),
+            (answer, _) => answer,
+        })
+    }
+
+    fn compare_past_result(
         &self,
         replica: &mut Replica,
         fetch: &mut PendingFetch,

@@ -1,12 +1,14 @@
-//! Which queries a source uses after it has started.
+//! Which queries a source uses after it has started, and resumes across its deploys.
 
 use livejoin_runtime::ReservedPort;
+use serde_json::{Value, json};
 
 use crate::cluster::{
     Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, create_token, write_query,
 };
 use crate::database::{Database, query_rows};
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, create_subscribe_message, exchange_messages, wait_for_result_position};
+use crate::script::Script;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint); INSERT INTO items VALUES (1, 1);";
 
@@ -94,4 +96,24 @@ fn report_no_deploy_as_served_before_the_gateway_has_it() {
         let response = block_on(async { request.timeout(std::time::Duration::from_secs(90)).send().await }).unwrap();
         assert_ne!(response.status(), 404, "{output:?}");
     }
+}
+
+#[test]
+fn resume_an_unchanged_query_across_a_deploy_that_copies_its_table() {
+    const QUERY: &str = "SELECT count(*) AS row_count FROM items";
+    let mut script = Script::start(&format!("{SCHEMA} ALTER TABLE items ADD title text;"), QUERY, &[]);
+    let subscribe = |cluster: &Cluster, resume| {
+        exchange_messages(cluster, &[create_subscribe_message(resume)], |response| response["type"] == "subscribed")
+    };
+    let first_response = subscribe(&script.cluster, Value::Null);
+    let (directory, copy_count) = (script.cluster.get_path(""), script.cluster.count_copies());
+    write_query(&directory, &format!("{QUERY};\n-- name: titles\nSELECT title FROM items"));
+    assert!(create_command(&directory).args(["deploy", "--app=."]).status().unwrap().success());
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+    wait_for_result_position(&script.cluster, lsn);
+    assert!(script.cluster.count_copies() > copy_count);
+
+    let resume = json!({"handle": first_response["results"][0]["handle"], "version": first_response["version"]});
+    let response = subscribe(&script.cluster, resume);
+    assert_eq!(response["results"][0]["resumed"], true, "{response}");
 }
