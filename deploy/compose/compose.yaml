@@ -7,7 +7,7 @@ x-node: &node
   pull_policy: never
   restart: unless-stopped
   # A node drains for at most 20 s.
-  stop_grace_period: 30s
+  stop_grace_period: 180s
   read_only: true
   cap_drop: [ALL]
   ulimits: { nofile: 65536 }

@@ -13,7 +13,7 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       # A node drains for at most 20 s.
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 180
       securityContext:
         runAsNonRoot: true
         fsGroup: 10000

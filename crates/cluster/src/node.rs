@@ -70,11 +70,16 @@ pub trait Node {
     /// Returns whether the node has caught up, so that it is safe to take down another one.
     fn is_ready(&self) -> bool;
 
-    /// Starts a graceful shutdown. The process exits once `is_drained` holds, or after a timeout.
+    /// Starts a graceful shutdown. The process exits once `is_drained` holds, or once the drain makes no progress.
     fn start_draining(&mut self, _environment: &mut dyn Environment) {}
 
     fn is_drained(&self) -> bool {
         true
+    }
+
+    /// Returns the work that a drain has yet to hand over, in any unit.
+    fn count_undrained_work(&self) -> usize {
+        0
     }
 
     /// Returns the role's part of the operator's view.

@@ -441,6 +441,10 @@ impl Node for Engine {
         self.gateways.links.values().all(|link| link.views.is_empty())
     }
 
+    fn count_undrained_work(&self) -> usize {
+        self.gateways.links.values().map(|link| link.views.len()).sum()
+    }
+
     fn get_status(&self, environment: &dyn Environment) -> serde_json::Value {
         self.describe_status(environment.get_time())
     }

@@ -33,7 +33,7 @@ use crate::report::Reporter;
 use crate::transport::{Authenticator, Purpose, accept_connection, bind_link_sockets, bind_listener};
 use crate::{ClientOptions, HttpServer, NodeOptions, Peers, ServerTls};
 
-/// A node that is not drained this long after SIGTERM exits anyway.
+/// A node whose drain makes no progress for this long exits anyway.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Applies only until an engine is ready for the first time.
@@ -190,8 +190,13 @@ impl<N: Node + 'static> NodeRuntime<N> {
             self.remote_handle.set_draining();
             self.membership.set_state(NodeState::Draining);
             self.local_handle.call(|node, environment| node.start_draining(environment));
-            if tokio::time::timeout(DRAIN_TIMEOUT, wait_for_termination()?).await.is_err() {
-                tracing::warn!(timeout = ?DRAIN_TIMEOUT, "drain timed out");
+            let second_signal = wait_for_termination()?;
+            let count_work = || self.local_handle.inspect_node(N::count_undrained_work);
+            tokio::select! {
+                _ = second_signal => {}
+                () = wait_for_stalled_drain(DRAIN_TIMEOUT, count_work) => {
+                    tracing::warn!(timeout = ?DRAIN_TIMEOUT, "drain timed out");
+                }
             }
             anyhow::Ok(())
         };
@@ -202,6 +207,18 @@ impl<N: Node + 'static> NodeRuntime<N> {
         };
         self.membership.leave_cluster();
         result
+    }
+}
+
+/// Returns after the first `period` in which `count_work` has not fallen by more than a tenth.
+async fn wait_for_stalled_drain(period: Duration, mut count_work: impl FnMut() -> usize) {
+    let mut work = count_work();
+    loop {
+        tokio::time::sleep(period).await;
+        let previous_work = std::mem::replace(&mut work, count_work());
+        if 10 * work >= 9 * previous_work {
+            return;
+        }
     }
 }
 
@@ -269,5 +286,17 @@ async fn accept_connections<N: Node + 'static>(
                 Err(error) => driver.state.borrow().table.report_error(&peer_address, &error.into()),
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn continue_a_drain_until_it_makes_no_progress() {
+        let mut counts = [80_000, 50_000, 20_000, 19_000, 0].into_iter();
+        wait_for_stalled_drain(Duration::from_millis(1), || counts.next().unwrap()).await;
+        assert_eq!(Vec::from_iter(counts), [0]);
     }
 }
