@@ -6,7 +6,7 @@ use std::time::Duration;
 use livejoin_cluster::Role;
 use livejoin_log::DiskLimits;
 use livejoin_simulation::{
-    Column, Operation, Query, Simulation, SimulationConfig, Table, View, heal_faults, measure_delays,
+    Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults, measure_delays,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -65,4 +65,20 @@ fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
         let description = "C5: after the loss of an engine, deliveries wait for the other replica's disk";
         check_added_delay(simulation, description, |simulation| simulation.cluster.crash_process(engines.start, false));
     }
+}
+
+#[test]
+#[should_panic(expected = "O1: a deploy that reads a further column ends the views of unchanged queries")]
+fn keep_unchanged_views_open_while_a_further_column_is_loaded() {
+    let mut simulation = start_simulation(SimulationConfig::default(), 1, 100);
+    let partition_count = simulation.cluster.config.partition_count;
+    let ended_count = simulation.cluster.engine_metrics.invalidated_views.get();
+    let create_deploy = || Variant::ALL_CHANGES.create_deploy(partition_count);
+    simulation.writers.send_control_request(&mut simulation.cluster, create_deploy);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(
+        simulation.cluster.engine_metrics.invalidated_views.get(),
+        ended_count,
+        "O1: a deploy that reads a further column ends the views of unchanged queries"
+    );
 }
