@@ -102,8 +102,10 @@ impl AvailabilityReporter {
 fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<InputId, Availability> {
     let missing_parts = reader.get_stalled_inputs().map(|stalled| (stalled.input, stalled.since));
     // The reads of a takeover delay each other, which is no reason to move live views to another cold replica.
-    let bases = replica.bases.iter().filter(|_| !replica.dataflow.has_takeover_backlog);
-    let waits = missing_parts.chain(bases.flat_map(Bases::list_awaited_inputs));
+    let is_sorting = |input: &InputId| replica.bases.as_ref().is_some_and(|bases| bases.is_sorting(*input));
+    let reads = replica.bases.iter().flat_map(Bases::list_awaited_inputs);
+    let waits =
+        missing_parts.chain(reads.filter(|(input, _)| !replica.dataflow.has_takeover_backlog || is_sorting(input)));
     let mut stalls = BTreeMap::new();
     for (input, since) in waits.filter(|(_, since)| *since + DELAYED_STALL_MIN <= now) {
         let stall = stalls.entry(input).or_insert(Availability::Delayed);
@@ -112,10 +114,7 @@ fn find_stalls(replica: &Replica, reader: &LogReader, now: Instant) -> BTreeMap<
         }
     }
     // Views move to a leased input only once it can serve them, since another engine serves them until then.
-    let sorting_inputs = replica
-        .inputs
-        .iter_leased_inputs()
-        .filter(|input| replica.bases.as_ref().is_some_and(|it| it.is_sorting(*input)));
+    let sorting_inputs = replica.inputs.iter_leased_inputs().filter(is_sorting);
     stalls.extend(sorting_inputs.map(|input| (input, Availability::Unavailable)));
     stalls
 }
