@@ -17,6 +17,7 @@ use livejoin_store::Store;
 use crate::availability::AvailabilityReporter;
 use crate::backlog::VersionRange;
 use crate::bases::{Bases, StorageConfig};
+use crate::fetch_queue::FETCH_BACKLOG_COUNT_MIN;
 use crate::fetches::{FetchContext, Fetches};
 use crate::frontier::PublishedFrontier;
 use crate::gateways::{Gateways, LogContact, Subscriber};
@@ -32,8 +33,6 @@ const RELEASED_VIEW_COUNT_MAX: usize = 128;
 /// The levels of a join whose rows one poll reads.
 const READ_ROUND_COUNT_MAX: usize = 3;
 const READ_ROUND_ROW_COUNT: usize = 512;
-/// This many waiting fetches mean a takeover or a reconnect of many tabs, to which background work yields.
-const FETCH_BACKLOG_COUNT_MIN: usize = 512;
 const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,8 @@
 //! points. Their clients miss nothing yet, so they wait for the others, and move up with their partition's next change.
 //! They start one partition at a time, whose rows share blocks on disk. All other fetches start in turns of their tenants.
 //!
-//! A takeover has thousands of tenants, so it yields as a whole to the fetches of the engine's other clients.
+//! A takeover has thousands of tenants, so it yields as a whole to the resumes of the engine's other clients. First results
+//! delay no delivery, so they get only a share of its turns.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -22,12 +23,20 @@ const TURN_FETCH_COUNT_MAX: usize = 16;
 /// A takeover gets a turn after at most this many other fetches.
 const OVERTAKING_COUNT_MAX: usize = 4 * TURN_FETCH_COUNT_MAX;
 
+/// This many waiting fetches mean a takeover or a reconnect of many tabs, to which background work yields.
+pub(crate) const FETCH_BACKLOG_COUNT_MIN: usize = 512;
+
+/// First results get one in this many turns of a takeover.
+const FIRST_RESULT_TURN_PERIOD: u64 = 4;
+
 /// The unchanged partitions get at least one in this many turns of a takeover.
 const UNCHANGED_TURN_PERIOD: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct FetchQueue {
     ordinary_fetches: FairQueue<PendingFetch>,
+    /// The first results that arrived during a takeover.
+    deferred_first_results: FairQueue<PendingFetch>,
     /// The resumes of a takeover, except for `unchanged_resumes`.
     changed_resumes: FairQueue<PendingFetch>,
     /// The resumes of a takeover in partitions without a later change. No list is empty.
@@ -42,7 +51,7 @@ pub(crate) struct FetchQueue {
 
 impl FetchQueue {
     pub fn get_length(&self) -> usize {
-        self.ordinary_fetches.get_length() + self.get_takeover_count()
+        self.ordinary_fetches.get_length() + self.deferred_first_results.get_length() + self.get_takeover_count()
     }
 
     pub fn get_takeover_count(&self) -> usize {
@@ -51,7 +60,7 @@ impl FetchQueue {
 
     pub fn iter_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
         let resumes = self.changed_resumes.iter_items().chain(self.unchanged_resumes.values().flatten());
-        self.ordinary_fetches.iter_items().chain(resumes)
+        self.ordinary_fetches.iter_items().chain(self.deferred_first_results.iter_items()).chain(resumes)
     }
 
     #[inline]
@@ -71,13 +80,16 @@ impl FetchQueue {
                 self.unchanged_resumes.entry(partition).or_default().push(fetch);
             }
             Some(_) => self.changed_resumes.push_back(fetch.tenant.clone(), fetch),
+            None if resume_version.is_none() && self.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN => {
+                self.deferred_first_results.push_back(fetch.tenant.clone(), fetch);
+            }
             None => self.ordinary_fetches.push_back(fetch.tenant.clone(), fetch),
         }
     }
 
     /// Returns a few fetches of one tenant or partition, or none if the queue is empty.
     pub fn pop_fetches(&mut self) -> Vec<PendingFetch> {
-        let has_takeover = self.get_takeover_count() > 0;
+        let has_takeover = self.get_length() > self.ordinary_fetches.get_length();
         if !self.ordinary_fetches.is_empty() && (self.overtaking_count < OVERTAKING_COUNT_MAX || !has_takeover) {
             let fetches = pop_turn(&mut self.ordinary_fetches);
             self.overtaking_count += fetches.len();
@@ -85,6 +97,10 @@ impl FetchQueue {
         }
         self.overtaking_count = 0;
         self.turn_count += 1;
+        let is_first_result_turn = self.turn_count % FIRST_RESULT_TURN_PERIOD == 1 || self.get_takeover_count() == 0;
+        if is_first_result_turn && !self.deferred_first_results.is_empty() {
+            return pop_turn(&mut self.deferred_first_results);
+        }
         let is_unchanged_turn =
             self.changed_resumes.is_empty() || self.turn_count.is_multiple_of(UNCHANGED_TURN_PERIOD);
         let fetches = is_unchanged_turn.then(|| self.pop_unchanged_resumes()).flatten();
@@ -131,5 +147,21 @@ mod tests {
         }
         let fetches = (0..3 * (OVERTAKING_COUNT_MAX + 1)).flat_map(|_| queue.pop_fetches());
         assert_eq!(fetches.filter(|fetch| fetch.is_takeover).count(), 3);
+    }
+
+    #[test]
+    fn give_first_results_a_share_of_the_turns_of_a_takeover() {
+        let (mut queue, mut gateways) = (FetchQueue::default(), Gateways::new(1));
+        queue.handle_change(PartitionId(0), Version::new(1, 1));
+        for request_id in 0..2000 {
+            let mut fetch = PendingFetch::create_resume(&mut gateways, request_id);
+            fetch.partition = Some(PartitionId(0));
+            fetch.is_takeover = request_id < 1000;
+            fetch.request.resume.take_if(|_| request_id >= 1000);
+            queue.push_fetch(fetch);
+        }
+        let fetches = Vec::from_iter((0..2000).flat_map(|_| queue.pop_fetches()));
+        assert_eq!(fetches[..100].iter().filter(|fetch| !fetch.is_takeover).count(), 25);
+        assert_eq!((fetches.len(), queue.get_length()), (2000, 0));
     }
 }
