@@ -7,6 +7,10 @@
 **Cause.** An input stores only the columns that queries read. After such a deploy each engine ends the input's views and loads it again,
 and both replicas do so at once.
 
-**State.** The script holds since `953ba5e`, but `InputManager::reload_stale_inputs` still discards an input before its replacement is
-loaded, so the delay still grows with the input. A fix loads the new layout beside the old one, or lets the replicas take turns. Neither
-was attempted, and no test shows the delay.
+**State.** The cause is only smaller. The script holds since `953ba5e` because its table is now routed, so each input has one of 256
+partitions. With `count = 1` and 5M rows, a commit took 10 s to reach the unchanged query, on a busy machine. Any large replicated table behaves like that.
+
+No fix was built. Loading the new layout beside the old one needs two copies of an input in the reader, the store and the dataflow. Reloading
+only when a fetch needs the column would move the delay to that fetch. Replicas that take turns need an order that engines do not share.
+
+**Test.** Expected to fail: `keep_unchanged_views_open_while_a_further_column_is_loaded` in `crates/simulation`.

@@ -1,0 +1,11 @@
+# K3: one engine fails beside a healthy replica
+
+**Found by** [runs under load](recovery-under-load.md#a-rewind-while-an-input-lags), in which deliveries waited 2.8 to 10.9 s. Two other runs had a
+delivery of 2.1 and 4.2 s with no fault.
+
+**Cause.** The first is the takeover of [C5](C5-takeover-delays-healthy-engines.md), and shares its fix, its tests and its remainder. In one run of
+`livejoin bench --scale 0.05 --history-scale 0 --engines 2 --log-servers 4 --duration 25 --fault 10s:kill:engine-1`, with a core per engine, the
+slowest delivery took 4.8 s through the failed engine and 0.16 s through the other. That is within the limits of 10 s and 2 s.
+
+The delays without a fault were not reproduced. In over 20 runs for C5, each 3 to 10 s long before its fault, none exceeded 2 s. That is too
+short to refute them.
