@@ -106,13 +106,13 @@ fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
 #[test]
 fn abandon_a_copy_of_large_rows_for_a_waiting_statement() {
     let database = Database::start(
-        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text); CREATE INDEX by_team ON items (team_id);
         INSERT INTO items SELECT id, 1, repeat('x', 5 << 20) FROM generate_series(1, 3) id",
     );
     let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
     let application = create_application("SELECT length(body) FROM items");
     let cluster = Cluster::spawn(application, &database.server.get_url(), SMALL_CLUSTER);
-    for sql in ["SELECT txid_current()", "REINDEX TABLE items"] {
+    for sql in ["SELECT txid_current()", "REINDEX INDEX by_team"] {
         transaction.wait_for_blocked_source(&cluster);
         std::mem::replace(&mut transaction, OpenTransaction::start(&database, sql)).commit();
     }
