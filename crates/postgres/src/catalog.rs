@@ -229,6 +229,10 @@ impl SqlName {
 }
 
 impl CatalogTable {
+    pub fn is_partitioned(&self) -> bool {
+        !matches!(&self.relations[..], [relation] if relation.file_id.is_some())
+    }
+
     pub fn has_locked_expression(&self) -> bool {
         self.columns.iter().filter_map(|column| column.generation.as_ref()).any(|generation| generation.is_locked)
     }

@@ -169,8 +169,12 @@ impl TableRevision {
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
         }
+        // A type change rebuilds the key of a partitioned table without a trace, so its copy tests each new key instead.
+        let get_revision = |table: &Self, index| table.columns.get(index).map(|column| column.revision.clone());
+        let is_key_rebuilt = mapping.upstream.is_partitioned()
+            && self.primary_key.iter().any(|index| get_revision(self, index) != get_revision(&next, index));
         if next.primary_key != self.primary_key
-            || !next.key_revision.is_continuation_of(self.key_revision)
+            || !(is_key_rebuilt || next.has_key_of(self))
             || next.dependency_revision != self.dependency_revision
         {
             return Err("its primary key, the publication or the event trigger has changed".to_owned());
@@ -208,6 +212,11 @@ impl TableRevision {
             new.check_readable(*index, mapping)?;
         }
         Ok(next)
+    }
+
+    /// Returns whether the catalog shows that the primary key has held since `old`.
+    pub fn has_key_of(&self, old: &Self) -> bool {
+        self.key_revision.is_continuation_of(old.key_revision)
     }
 
     /// Makes the columns nullable that are so in `deployed`, whose rows are stored.

@@ -247,6 +247,19 @@ fn follow_a_wider_primary_key() {
 }
 
 #[test]
+fn follow_a_wider_primary_key_of_a_partitioned_table() {
+    let schema_sql = "CREATE TABLE items (id varchar(2), team_id bigint, PRIMARY KEY (id, team_id))
+            PARTITION BY LIST (team_id);
+        CREATE TABLE rest PARTITION OF items DEFAULT; ALTER TABLE rest REPLICA IDENTITY FULL";
+    let mut script = Script::start(schema_sql, QUERY, &[]);
+    script.check_followed("ALTER TABLE items ALTER id TYPE varchar(9); INSERT INTO items VALUES ('longer', 1)");
+    script.check_copied(&["ALTER TABLE items DROP CONSTRAINT items_pkey, ALTER id TYPE varchar(20);
+        INSERT INTO items TABLE items; DELETE FROM rest WHERE ctid = '(0,1)';
+        ALTER TABLE items ADD PRIMARY KEY (id, team_id)"]);
+    script.check_results();
+}
+
+#[test]
 fn copy_fewer_tables_at_once_after_the_copies_took_every_connection() {
     let names = Vec::from_iter((0..8).map(|index| format!("items_{index}")));
     let create_table = |name| format!("CREATE TABLE {name} (id bigint PRIMARY KEY, team_id bigint, state state);");

@@ -176,6 +176,9 @@ impl TableCopy {
         if self.backfill.is_some() && mapping.copied_columns != self.mapping.copied_columns {
             return Err("queries read other columns than its copy has".to_owned());
         }
+        if !self.is_logged() && !revision.has_key_of(&self.revision) {
+            return Err("its primary key was rebuilt while its rows were staged".to_owned());
+        }
         let has_unlogged_rows = self.stage.is_some() || !self.buffers.is_empty();
         if has_unlogged_rows && !self.mapping.private_columns.is_subset(&mapping.private_columns) {
             return Err("its pending rows have the input of a generated column that is no longer read".to_owned());
@@ -293,7 +296,7 @@ impl TableCopy {
         let new_key = mapping.extract_key(&row);
         let replaced_key = old_key.filter(|old_key| *old_key != new_key);
         if *is_insert || replaced_key.is_some() {
-            self.inspect_new_key(replica.get_store(), writer.xid, &new_key);
+            self.inspect_new_key(replica.get_store(), writer.xid, &new_key)?;
         }
         if let Some(old_key) = replaced_key {
             self.write_row(replica, writer, old_key, None);
@@ -304,16 +307,19 @@ impl TableCopy {
     }
 
     /// Must precede the write by which the transaction `xid` adds `key`.
-    fn inspect_new_key(&mut self, store: &RowStore, xid: u32, key: &[u8]) {
-        let is_own_key = self.buffers.get(&xid).is_some_and(|writes| writes.rows.contains_key(key));
-        if !is_own_key && store.find_row(self.id, key).is_some()
-            || self.buffers.iter().any(|(other, writes)| *other != xid && writes.rows.contains_key(key))
-        {
+    fn inspect_new_key(&mut self, store: &RowStore, xid: u32, key: &[u8]) -> Result<(), String> {
+        let own_write = self.buffers.get(&xid).and_then(|writes| writes.rows.get(key));
+        let has_row = own_write.map_or_else(|| store.find_row(self.id, key).is_some(), Option::is_some);
+        if has_row && self.mapping.upstream.is_partitioned() {
+            return Err("two rows may have had the same primary key".to_owned());
+        }
+        if has_row || self.buffers.iter().any(|(other, writes)| *other != xid && writes.rows.contains_key(key)) {
             self.contention.contending_xids.extend(self.buffers.keys().chain(&self.spilled_xids).chain([&xid]));
         }
         if self.backfill.as_ref().is_some_and(|backfill| !backfill.is_copied) {
             self.contention.add_unverified_key(xid, key);
         }
+        Ok(())
     }
 
     /// Must precede each commit.
