@@ -29,6 +29,7 @@ impl CompiledSources {
     /// Returns whether a query does not compile, a table cannot be replicated, or a lock was met.
     pub fn has_error(&self) -> bool {
         self.has_met_lock
+            || self.current.tables.iter().any(|mapping| mapping.upstream.has_locked_expression())
             || self.current.find_error().is_some()
             || self.target.as_ref().is_some_and(|(_, result)| result.is_err())
     }
