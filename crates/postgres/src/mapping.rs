@@ -124,8 +124,8 @@ impl Mapping {
         self.tables.iter().any(|mapping| mapping.problem.is_some() && mapping.upstream.has_locked_expression())
     }
 
-    pub fn has_refused_query(&self) -> bool {
-        !self.application.list_refused_queries().is_empty()
+    pub fn list_refused_names(&self) -> BTreeSet<String> {
+        self.application.list_refused_queries().iter().map(|refused| refused.name.clone()).collect()
     }
 
     /// Returns the first query that does not compile, or table that cannot be replicated.

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::SessionConfig;
 use super::link::SourceLink;
 use super::publication::list_needed_relation_ids;
+use super::refusal_timer::RefusalTimer;
 use super::revert_guard::TableStates;
 use super::schema_guard::SchemaGuard;
 use super::target::Target;
@@ -42,8 +43,7 @@ pub(super) struct CatalogWatcher {
     pub is_blocked: bool,
     /// The current mapping of the source.
     mapping: Arc<Mapping>,
-    /// Since when the catalog has refused a query that may still have subscriptions.
-    refused_at: Option<Instant>,
+    refusal_timer: RefusalTimer,
     /// That of the session's `Target`.
     role_settings_hash: String,
     /// Those of the current application.
@@ -54,12 +54,14 @@ pub(super) struct CatalogWatcher {
 impl CatalogWatcher {
     pub fn new(guard: SchemaGuard, sources: &CompiledSources, target: &Target) -> Self {
         let read_at = sources.has_error().then(|| Instant::now() + RETRY_INTERVAL_MIN);
+        let mut refusal_timer = RefusalTimer::default();
+        refusal_timer.set_refused_queries(sources.current.list_refused_names(), Instant::now());
         Self {
             guard,
             read_at,
             is_blocked: false,
             mapping: sources.current.clone(),
-            refused_at: sources.current.has_refused_query().then(Instant::now),
+            refusal_timer,
             role_settings_hash: target.role_settings_hash.clone(),
             settings: watch::Sender::new(sources.current.settings.clone()),
             needed_relation_ids: watch::Sender::new(list_needed_relation_ids(sources)),
@@ -136,11 +138,10 @@ impl CatalogWatcher {
         if *self.needed_relation_ids.borrow() != needed_ids {
             self.needed_relation_ids.send_replace(needed_ids);
         }
-        let has_new_refusal = self.has_new_refusal(&sources.current);
-        self.refused_at = self.refused_at.or(has_new_refusal.then(Instant::now));
-        self.refused_at
-            .take_if(|time| time.elapsed() >= config.migration_timeout || !sources.current.has_refused_query());
-        let is_refusal_delayed = self.refused_at.is_some();
+        let refused_names = sources.current.list_refused_names();
+        let has_new_refusal = !refused_names.is_subset(&self.mapping.list_refused_names());
+        self.refusal_timer.set_refused_queries(refused_names, Instant::now());
+        let is_refusal_delayed = self.refusal_timer.is_refusal_delayed(config.migration_timeout, Instant::now());
         // The previous mapping keeps the rows of the query's other tables. A deploy cannot wait for that.
         if is_refusal_delayed && has_new_refusal && sources.target.is_none() {
             self.is_blocked = true;
@@ -149,12 +150,6 @@ impl CatalogWatcher {
         self.mapping = sources.current.clone();
         link.call(move |ingest| ingest.set_sources(sources, is_refusal_delayed)).await??;
         self.guard.replace_with(connection, guard).await
-    }
-
-    fn has_new_refusal(&self, newer: &Mapping) -> bool {
-        let known_refusals = self.mapping.application.list_refused_queries();
-        let mut refusals = newer.application.list_refused_queries().iter();
-        refusals.any(|refused| known_refusals.iter().all(|known| known.name != refused.name))
     }
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod continuity;
 mod link;
 mod name_guard;
 mod publication;
+mod refusal_timer;
 mod revert_guard;
 mod schema_guard;
 mod snapshot;

@@ -111,7 +111,7 @@ impl Tables {
             discard_causes: BTreeMap::new(),
             uncopyable_names: BTreeSet::new(),
             is_deploy_due: true,
-            is_refusal_delayed: mappings.current.has_refused_query(),
+            is_refusal_delayed: !mappings.current.list_refused_names().is_empty(),
             transaction_bytes_max,
             arena: Bump::new(),
         };
