@@ -75,3 +75,23 @@ fn keep_a_buffered_insert_that_waits_for_the_delete_of_an_equal_row() {
 fn keep_a_staged_insert_that_waits_for_the_delete_of_its_key() {
     check_insert_behind_open_delete(60_000);
 }
+
+#[test]
+fn apply_no_commit_against_the_staged_rows_of_a_rolled_back_savepoint() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
+        ALTER TABLE items ALTER body SET STORAGE EXTERNAL; INSERT INTO items VALUES (-1, 1), (0, 1)";
+    let query_sql = "SELECT id, team_id FROM items WHERE id <= 0 ORDER BY id";
+    let mut script = Script::start(schema_sql, query_sql, &["--primary-arg=--transaction-bytes-max=1024"]);
+    let mut importer = script.database.server.connect();
+    let sql = "BEGIN; SAVEPOINT import; UPDATE items SET team_id = 2 WHERE id = 0;
+        INSERT INTO items SELECT id, 1, repeat('x', 64000) FROM generate_series(1, 350) id";
+    importer.batch_execute(sql).unwrap();
+    let lsn = script.commit_transaction("SELECT pg_logical_emit_message(true, 'test', '')");
+    wait_for_result_position(&script.cluster, lsn);
+    importer.batch_execute("ROLLBACK TO import").unwrap();
+    let lsn = script.commit_transaction("UPDATE items SET team_id = 2");
+    script.cluster.wait_until("the log has the update", || script.cluster.wait_for_status("").version.position >= lsn);
+    script.cluster.kill_source(|| importer.batch_execute("COMMIT").unwrap());
+    script.wait_until_settled(lsn);
+    script.check_results();
+}

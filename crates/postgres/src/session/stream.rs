@@ -221,8 +221,7 @@ impl Session<'_> {
                     let committed_xids = messages.iter().filter_map(|message| find_committed_xid(message));
                     let hidden_xids = committed_xids.filter(|&xid| !check.snapshot.has_ended(xid)).collect();
                     wait_for_visibility(control, hidden_xids).await?;
-                    check.unreported_rollback_xids =
-                        subtransactions.find_unreported_rollbacks(control, &messages).await?;
+                    subtransactions.find_rollbacks(control, &messages, &mut check).await?;
                     link.wait_until(|ingest| ingest.has_capacity()).await?;
                     let _guard = stream_lock.lock().await;
                     let mut outcome =

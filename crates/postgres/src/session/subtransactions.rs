@@ -1,76 +1,115 @@
 //! Finds the rolled-back subtransactions for which PostgreSQL has sent changes, but no Stream Abort.
 //!
-//! It omits that message for some subtransactions that it had spilled to disk before it streamed them. So at each Stream
-//! Commit, the status of every subtransaction whose changes are still in effect is read from the server.
+//! It omits that message for some subtransactions that it had spilled to disk before it streamed them. So before each batch,
+//! the status of the subtransactions whose changes are still in effect is read from the server. A rollback releases row
+//! locks, so it matters to other commits too, while its transaction is open.
+//!
+//! A rollback includes every change from some point on. So one after the previous check has aborted the last writer of that
+//! check, or only later ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use crate::connection::{Connection, format_id_array};
 use crate::decoder::{get_message_tag, read_message_xid};
 use crate::error::Result;
+use crate::tables::CatalogCheck;
 use crate::visibility::is_xid_before;
 
 #[derive(Default)]
 pub(super) struct SubtransactionTracker {
     /// The transaction whose segment is arriving.
     segment_xid: Option<u32>,
-    /// The subtransactions of each open transaction, in the order of their changes.
-    writer_xids: BTreeMap<u32, Vec<u32>>,
+    /// By the id of the open transaction.
+    transactions: BTreeMap<u32, Subtransactions>,
+}
+
+#[derive(Default)]
+struct Subtransactions {
+    /// In the order of their changes.
+    writer_xids: Vec<u32>,
+    /// The length of the prefix of `writer_xids` that was not aborted at the last check.
+    verified_count: usize,
+    /// Whether the next one after that prefix was.
+    has_aborted_writer: bool,
 }
 
 impl SubtransactionTracker {
-    /// Returns the transactions that commit among `messages` with an unreported rollback. Must be called with every batch
-    /// of the session, once its commits are visible.
-    pub async fn find_unreported_rollbacks(
+    /// Adds the rollbacks that affect `messages` to `check`. Must be called with every batch of the session, once its commits
+    /// are visible.
+    pub async fn find_rollbacks(
         &mut self,
         connection: &mut Connection,
         messages: &[Bytes],
-    ) -> Result<BTreeSet<u32>> {
-        let mut affected_xids = BTreeSet::new();
+        check: &mut CatalogCheck,
+    ) -> Result<()> {
         for message in messages {
-            if let Some(xid) = self.track_message(message)
-                && let Some(writer_xids) = self.writer_xids.remove(&xid)
-                && !are_all_committed(connection, writer_xids).await?
-            {
-                affected_xids.insert(xid);
+            match (get_message_tag(message), read_message_xid(message, 1)) {
+                (Some(b'S'), xid) => self.segment_xid = xid,
+                (Some(b'E'), _) => self.segment_xid = None,
+                (Some(b'I' | b'U' | b'D' | b'T'), Some(writer_xid)) => {
+                    if let Some(xid) = self.segment_xid.filter(|xid| *xid != writer_xid) {
+                        self.transactions.entry(xid).or_default().add_writer(writer_xid);
+                    }
+                }
+                (Some(b'A'), Some(xid)) => {
+                    if let Some((transaction, aborted_xid)) =
+                        self.transactions.get_mut(&xid).zip(read_message_xid(message, 5))
+                    {
+                        // An unreported rollback may precede this one.
+                        check.rollback_xids.insert(xid);
+                        transaction.remove_writers(aborted_xid);
+                    }
+                }
+                (Some(b'c'), Some(xid)) => {
+                    if let Some(mut transaction) = self.transactions.remove(&xid)
+                        && transaction.has_rollback(connection).await?
+                    {
+                        check.rollback_xids.insert(xid);
+                        check.unreported_rollback_xids.insert(xid);
+                    }
+                }
+                _ => {}
             }
         }
-        Ok(affected_xids)
-    }
-
-    /// Returns the id of the transaction if `message` is a Stream Commit.
-    fn track_message(&mut self, message: &[u8]) -> Option<u32> {
-        match (get_message_tag(message)?, read_message_xid(message, 1)) {
-            (b'S', xid) => self.segment_xid = xid,
-            (b'E', _) => self.segment_xid = None,
-            (b'I' | b'U' | b'D' | b'T', Some(writer_xid)) => {
-                let xids = self.writer_xids.entry(self.segment_xid.filter(|xid| *xid != writer_xid)?).or_default();
-                if xids.last() != Some(&writer_xid) {
-                    xids.push(writer_xid);
-                }
+        self.transactions.retain(|_, transaction| !transaction.writer_xids.is_empty());
+        for (&xid, transaction) in &mut self.transactions {
+            if transaction.has_rollback(connection).await? {
+                check.rollback_xids.insert(xid);
             }
-            (b'A', Some(xid)) => {
-                let (xids, aborted_xid) = (self.writer_xids.get_mut(&xid)?, read_message_xid(message, 5)?);
-                while xids.pop_if(|writer_xid| !is_xid_before(*writer_xid, aborted_xid)).is_some() {}
-                if xids.is_empty() {
-                    self.writer_xids.remove(&xid);
-                }
-            }
-            (b'c', xid) => return xid,
-            _ => {}
         }
-        None
+        Ok(())
     }
 }
 
-async fn are_all_committed(connection: &mut Connection, xids: Vec<u32>) -> Result<bool> {
-    let sql = format!(
-        "SELECT to_json(NOT EXISTS (SELECT FROM unnest({}) writer_xid,\n{}
-            WHERE pg_xact_status(full_xid) IS DISTINCT FROM 'committed'))",
-        format_id_array(xids.into_iter()),
-        include_str!("full_xid.sql")
-    );
-    connection.query_json(&sql).await
+impl Subtransactions {
+    fn add_writer(&mut self, xid: u32) {
+        if self.writer_xids.last() != Some(&xid) {
+            self.writer_xids.push(xid);
+        }
+    }
+
+    /// Applies a Stream Abort as `TableWrites::abort_subtransaction` does.
+    fn remove_writers(&mut self, aborted_xid: u32) {
+        while self.writer_xids.pop_if(|xid| !is_xid_before(*xid, aborted_xid)).is_some() {}
+        self.has_aborted_writer &= self.verified_count < self.writer_xids.len();
+        self.verified_count = self.verified_count.min(self.writer_xids.len());
+    }
+
+    async fn has_rollback(&mut self, connection: &mut Connection) -> Result<bool> {
+        if !self.has_aborted_writer {
+            let start_index = self.verified_count.saturating_sub(1);
+            let sql = format!(
+                "SELECT coalesce(to_json(min(number) - 1), 'null') FROM unnest({}) WITH ORDINALITY writers (writer_xid, number),
+                {} WHERE coalesce(pg_xact_status(full_xid), 'aborted') = 'aborted'",
+                format_id_array(self.writer_xids[start_index..].iter().copied()),
+                include_str!("full_xid.sql")
+            );
+            let aborted_offset: Option<usize> = connection.query_json(&sql).await?;
+            self.has_aborted_writer = aborted_offset.is_some();
+            self.verified_count = aborted_offset.map_or(self.writer_xids.len(), |offset| start_index + offset);
+        }
+        Ok(self.has_aborted_writer)
+    }
 }

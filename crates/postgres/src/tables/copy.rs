@@ -322,11 +322,14 @@ impl TableCopy {
         Ok(())
     }
 
-    /// Must precede each commit.
-    pub fn check_contention(&self) -> Result<(), String> {
-        match self.contention.contending_xids.is_disjoint(&self.spilled_xids) {
-            true => Ok(()),
-            false => Err("a large transaction and another one have written the same key".to_owned()),
+    /// Fails if `stage` has a row that its open transaction has not locked. Must precede each commit.
+    pub fn check_stage(&self, rollback_xids: &BTreeSet<u32>) -> Result<(), String> {
+        if !self.spilled_xids.is_disjoint(rollback_xids) {
+            Err("a savepoint of a large transaction was rolled back".to_owned())
+        } else if !self.spilled_xids.is_disjoint(&self.contention.contending_xids) {
+            Err("a large transaction and another one have written the same key".to_owned())
+        } else {
+            Ok(())
         }
     }
 
@@ -479,7 +482,7 @@ impl TableCopy {
     /// Stages up to `row_count_max` writes, or adds them to the newest commit of `writer`. Returns the number of changes
     /// that it added there.
     pub fn continue_writes(&mut self, replica: &mut Replica, writer: &mut LogWriter, row_count_max: usize) -> u64 {
-        // The order of the buffers matters only where `check_contention` fails.
+        // The order of the buffers matters only where `check_stage` fails.
         if let Some(mut writes) = self.spilled_writes.pop() {
             writes
                 .by_ref()

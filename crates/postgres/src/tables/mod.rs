@@ -50,6 +50,8 @@ pub(crate) struct CatalogCheck {
     pub altered_table_ids: BTreeSet<u32>,
     /// The transactions that commit in the batch, and whose delivered changes include rolled-back ones.
     pub unreported_rollback_xids: BTreeSet<u32>,
+    /// Those, and the transactions that may have such changes at another commit of the batch.
+    pub rollback_xids: BTreeSet<u32>,
 }
 
 pub(crate) struct Tables {
@@ -350,8 +352,9 @@ impl Tables {
             has_changed |= copy.prepare_commit(replica, xid, &self.check.snapshot);
         }
         self.is_deploy_due |= has_changed;
+        let rollback_xids = self.check.rollback_xids.clone();
         self.update_copies(replica, |copy, _| {
-            copy.check_contention()?;
+            copy.check_stage(&rollback_xids)?;
             let is_missed = has_passed_catalog && copy.has_unreported_partition();
             if is_missed { Err("the event trigger did not report a new partition".to_owned()) } else { Ok(()) }
         });
