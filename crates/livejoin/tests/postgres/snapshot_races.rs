@@ -95,7 +95,7 @@ fn deploy_a_snapshot_only_once_its_commits_are_visible() {
     database.server.stop("fast");
     database.server.append_settings(&[("synchronous_standby_names", "absent"), ("synchronous_commit", "local")]);
     database.server.resume();
-    let query_sql = "SELECT id FROM items";
+    let query_sql = "SELECT id FROM items ORDER BY id";
     let mut first = OpenTransaction::start(&database, "SELECT txid_current()");
     let cluster = Cluster::spawn(create_application(query_sql), &database.server.get_url(), SMALL_CLUSTER);
     first.wait_for_blocked_source(&cluster);
