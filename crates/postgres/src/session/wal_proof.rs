@@ -2,7 +2,7 @@
 //!
 //! The switch point of a timeline does not show that: a restored disk keeps its timeline, and writes other commits at the
 //! same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from the same run
-//! up to the next shutdown checkpoint, with which every start of a server begins or the previous run has ended.
+//! up to the next shutdown checkpoint or end of recovery, one of which precedes every start and promotion.
 
 use pg_walstream::format_lsn;
 
@@ -23,7 +23,8 @@ const XLP_FIRST_IS_OVERWRITE_CONTRECORD: u8 = 0x08;
 const RECORD_XID_OFFSET: usize = 4;
 /// Of `xl_info`, which `xl_rmid` follows.
 const RECORD_TYPE_OFFSET: usize = 16;
-const SHUTDOWN_CHECKPOINT_TYPE: [u8; 2] = [0, 0];
+/// `XLOG_CHECKPOINT_SHUTDOWN` and `XLOG_END_OF_RECOVERY`.
+const RUN_BOUNDARY_TYPES: [[u8; 2]; 2] = [[0, 0], [0x90, 0]];
 /// Includes the time of a commit record, with or without a replication origin.
 const RECORD_PREFIX_BYTES: usize = 48;
 
@@ -113,11 +114,30 @@ impl WalScan {
                 && has_field(RECORD_XID_OFFSET, &transaction_id.to_le_bytes())
                 && (0..prefix.len()).any(|offset| has_field(offset, &time_us.to_le_bytes()))
         } else {
-            !has_field(RECORD_TYPE_OFFSET, &SHUTDOWN_CHECKPOINT_TYPE)
+            !RUN_BOUNDARY_TYPES.iter().any(|record_type| has_field(RECORD_TYPE_OFFSET, record_type))
         };
         if is_proven {
             self.proven_lsn = self.lsn;
         }
         is_proven
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_the_proof_at_a_restart_or_a_promotion() {
+        let encode_record = |record_type: [u8; 2]| {
+            [40 | 7 << 32, 0, u16::from_le_bytes(record_type).into(), 0, 99].map(u64::to_le_bytes)
+        };
+        // An online checkpoint, a shutdown checkpoint and an end of recovery.
+        for (info, expected_lsn) in [(0x10, 200), (0, 120), (0x90, 120)] {
+            let mut scan = WalScan::new(Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 });
+            let records = [[0, 1], [info, 0], [0, 1]].map(encode_record);
+            let is_complete = records.as_flattened().iter().all(|word| scan.scan_word(word, 8192));
+            assert_eq!((scan.proven_lsn, is_complete), (expected_lsn, expected_lsn == 200));
+        }
     }
 }
