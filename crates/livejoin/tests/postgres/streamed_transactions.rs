@@ -6,14 +6,14 @@ use crate::script::Script;
 use crate::snapshot_races::OpenTransaction;
 
 /// PostgreSQL spills the savepoint to disk, since it reaches its memory limit within a TOAST value. It then omits the abort.
-#[test]
-fn omit_the_changes_of_a_rolled_back_savepoint_that_was_spilled_to_disk() {
+/// Returns the number of copies.
+fn check_spilled_rollback(kept_sql: &str) -> usize {
     let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
         ALTER TABLE items ALTER body SET STORAGE EXTERNAL; INSERT INTO items VALUES (-1, 1)";
     let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count, min(id) AS first_id FROM items", &[]);
-    let sql = "BEGIN; INSERT INTO items VALUES (0, 1); SAVEPOINT import; DELETE FROM items;
+    let sql = "SAVEPOINT import; DELETE FROM items;
         INSERT INTO items SELECT id, 1, repeat('x', 64000) FROM generate_series(1, 350) id";
-    script.client.batch_execute(sql).unwrap();
+    script.client.batch_execute(&format!("BEGIN; {kept_sql}; {sql}")).unwrap();
     let mut observer = script.database.server.connect();
     observer.batch_execute("SELECT pg_logical_emit_message(true, 'test', '')").unwrap();
     let flush_lsn = query_flush_lsn(&mut observer);
@@ -21,7 +21,17 @@ fn omit_the_changes_of_a_rolled_back_savepoint_that_was_spilled_to_disk() {
     script.cluster.wait_until("the savepoint is streamed", || query_integer(&mut observer, &sent_sql) > 0);
     let lsn = script.commit_transaction("ROLLBACK TO import");
     script.wait_until_settled(lsn);
-    script.check_results();
+    script.check_results().1.count_copies() - 1
+}
+
+#[test]
+fn omit_the_changes_of_a_rolled_back_savepoint_that_was_spilled_to_disk() {
+    check_spilled_rollback("INSERT INTO items VALUES (0, 1)");
+}
+
+#[test]
+fn treat_a_commit_whose_changes_were_all_rolled_back_as_empty() {
+    assert_eq!(check_spilled_rollback(""), 0);
 }
 
 /// The anchor's change of the catalog makes PostgreSQL stream the open transaction before it replays the anchor.
@@ -94,4 +104,27 @@ fn apply_no_commit_against_the_staged_rows_of_a_rolled_back_savepoint() {
     script.cluster.kill_source(|| importer.batch_execute("COMMIT").unwrap());
     script.wait_until_settled(lsn);
     script.check_results();
+}
+
+/// The prepared transaction keeps PostgreSQL from reporting the abort.
+#[test]
+fn ignore_the_streamed_changes_of_a_transaction_that_a_crash_has_ended() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text)";
+    let mut script = Script::start(schema_sql, "SELECT count(*) AS row_count FROM items", &[]);
+    let server = &script.database.server;
+    server.stop("fast");
+    server.append_settings(&[("max_prepared_transactions", "1")]);
+    server.resume();
+    script.database.execute("BEGIN; SELECT txid_current(); PREPARE TRANSACTION 'older'");
+    let insert_sql = "INSERT INTO items SELECT id, 1, repeat('x', 100) FROM generate_series(100, 100000) id";
+    let _importer = OpenTransaction::start(&script.database, insert_sql);
+    script.database.execute("INSERT INTO items VALUES (0)");
+    wait_for_result_position(&script.cluster, query_flush_lsn(&mut server.connect()));
+    server.stop("immediate");
+    server.resume();
+    script.client = server.connect();
+    for sql in ["INSERT INTO items VALUES (1)", "CREATE TEMPORARY TABLE scratch ()", "INSERT INTO items VALUES (2)"] {
+        let lsn = script.commit_transaction(sql);
+        script.wait_until_settled(lsn);
+    }
 }

@@ -7,7 +7,7 @@
 //! A rollback includes every change from some point on. So one after the previous check has aborted the last writer of that
 //! check, or only later ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -27,7 +27,7 @@ pub(super) struct SubtransactionTracker {
 
 #[derive(Default)]
 struct Subtransactions {
-    /// In the order of their changes.
+    /// In the order of their changes, and including the top level.
     writer_xids: Vec<u32>,
     /// The length of the prefix of `writer_xids` that was not aborted at the last check.
     verified_count: usize,
@@ -44,12 +44,16 @@ impl SubtransactionTracker {
         messages: &[Bytes],
         check: &mut CatalogCheck,
     ) -> Result<()> {
+        let mut streamed_xids = BTreeSet::from_iter(self.segment_xid);
         for message in messages {
             match (get_message_tag(message), read_message_xid(message, 1)) {
-                (Some(b'S'), xid) => self.segment_xid = xid,
+                (Some(b'S'), Some(xid)) => {
+                    self.segment_xid = Some(xid);
+                    streamed_xids.insert(xid);
+                }
                 (Some(b'E'), _) => self.segment_xid = None,
                 (Some(b'I' | b'U' | b'D' | b'T'), Some(writer_xid)) => {
-                    if let Some(xid) = self.segment_xid.filter(|xid| *xid != writer_xid) {
+                    if let Some(xid) = self.segment_xid {
                         self.transactions.entry(xid).or_default().add_writer(writer_xid);
                     }
                 }
@@ -67,15 +71,24 @@ impl SubtransactionTracker {
                         && transaction.has_rollback(connection).await?
                     {
                         check.rollback_xids.insert(xid);
-                        check.unreported_rollback_xids.insert(xid);
+                        match find_first_xid(connection, &transaction.writer_xids, "committed").await? {
+                            Some(_) => check.unreported_rollback_xids.insert(xid),
+                            None => check.ineffective_xids.insert(xid),
+                        };
                     }
                 }
                 _ => {}
             }
         }
+        // The Stream Abort of a transaction that a crash has ended waits for all older transactions.
+        for xid in streamed_xids {
+            if check.snapshot.has_ended(xid) && find_first_xid(connection, &[xid], "committed").await?.is_none() {
+                check.ineffective_xids.insert(xid);
+            }
+        }
         self.transactions.retain(|_, transaction| !transaction.writer_xids.is_empty());
         for (&xid, transaction) in &mut self.transactions {
-            if transaction.has_rollback(connection).await? {
+            if transaction.writer_xids != [xid] && transaction.has_rollback(connection).await? {
                 check.rollback_xids.insert(xid);
             }
         }
@@ -100,16 +113,21 @@ impl Subtransactions {
     async fn has_rollback(&mut self, connection: &mut Connection) -> Result<bool> {
         if !self.has_aborted_writer {
             let start_index = self.verified_count.saturating_sub(1);
-            let sql = format!(
-                "SELECT coalesce(to_json(min(number) - 1), 'null') FROM unnest({}) WITH ORDINALITY writers (writer_xid, number),
-                {} WHERE coalesce(pg_xact_status(full_xid), 'aborted') = 'aborted'",
-                format_id_array(self.writer_xids[start_index..].iter().copied()),
-                include_str!("full_xid.sql")
-            );
-            let aborted_offset: Option<usize> = connection.query_json(&sql).await?;
+            let aborted_offset = find_first_xid(connection, &self.writer_xids[start_index..], "aborted").await?;
             self.has_aborted_writer = aborted_offset.is_some();
             self.verified_count = aborted_offset.map_or(self.writer_xids.len(), |offset| start_index + offset);
         }
         Ok(self.has_aborted_writer)
     }
+}
+
+/// Returns the index of the first of `xids` that has `status`. A status that the server no longer knows matches any.
+async fn find_first_xid(connection: &mut Connection, xids: &[u32], status: &str) -> Result<Option<usize>> {
+    let sql = format!(
+        "SELECT coalesce(to_json(min(number) - 1), 'null') FROM unnest({}) WITH ORDINALITY writers (writer_xid, number),
+        {} WHERE (pg_xact_status(full_xid) = '{status}') IS NOT FALSE",
+        format_id_array(xids.iter().copied()),
+        include_str!("full_xid.sql")
+    );
+    connection.query_json(&sql).await
 }

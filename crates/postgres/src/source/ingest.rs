@@ -536,7 +536,8 @@ impl Ingest<'_> {
         }
     }
 
-    fn add_commit(&mut self, commit: Commit, kind: CommitKind) -> Result<(), Reload> {
+    fn add_commit(&mut self, commit: Commit, mut kind: CommitKind) -> Result<(), Reload> {
+        kind.has_rows &= !self.active.get_stream_mut().tables.is_ineffective(commit.transaction_id);
         let position = commit.end_lsn + self.active.get_snapshot_mut().lsn_offset;
         let head_position = self.writer.get_version().position;
         if !kind.has_rows && position <= head_position {

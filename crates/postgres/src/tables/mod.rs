@@ -52,6 +52,8 @@ pub(crate) struct CatalogCheck {
     pub unreported_rollback_xids: BTreeSet<u32>,
     /// Those, and the transactions that may have such changes at another commit of the batch.
     pub rollback_xids: BTreeSet<u32>,
+    /// The ended transactions of the batch whose row changes were all rolled back.
+    pub ineffective_xids: BTreeSet<u32>,
 }
 
 pub(crate) struct Tables {
@@ -135,6 +137,10 @@ impl Tables {
         let is_behind_catalog =
             |copy: &TableCopy| copy.has_unreported_partition() || copy.revision.collation_change_lsn.is_some();
         self.is_deploy_due || self.copies.iter().any(|copy| copy.needs_commit() || is_behind_catalog(copy))
+    }
+
+    pub fn is_ineffective(&self, xid: u32) -> bool {
+        self.check.ineffective_xids.contains(&xid)
     }
 
     pub fn has_target(&self) -> bool {
@@ -237,6 +243,9 @@ impl Tables {
     pub fn apply_check(&mut self, replica: &mut Replica, check: CatalogCheck) {
         self.is_deploy_due |= check.altered_table_ids != self.check.altered_table_ids;
         self.transactions.committed_xids.retain(|&xid| !check.snapshot.has_ended(xid));
+        for &xid in &check.ineffective_xids {
+            self.abort_transaction(replica, TransactionId { xid, subtransaction_xid: xid });
+        }
         self.check = check;
         self.confirm_partitions(replica);
     }
@@ -272,6 +281,9 @@ impl Tables {
 
     /// `continue_writes` must follow until it returns `None`.
     pub fn apply_change(&mut self, replica: &mut Replica, writer: TransactionId, change: Change) {
+        if self.is_ineffective(writer.xid) && !matches!(change, Change::Report(_)) {
+            return;
+        }
         let changed_ids = self.transactions.open_relation_ids.entry(writer.xid).or_default();
         match change {
             Change::Row(change) => {
