@@ -104,3 +104,12 @@ fn confirm_only_the_commits_before_a_restore_whose_standby_is_promoted_below_the
         create_disk_copy(database)
     });
 }
+
+/// The source's own replication connection takes the only WAL sender.
+#[test]
+fn confirm_the_commits_below_the_switch_point_if_the_server_refuses_to_send_its_wal() {
+    check_partial_survival(0, |_, copy| {
+        copy.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
+        copy
+    });
+}

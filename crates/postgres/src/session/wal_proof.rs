@@ -8,7 +8,10 @@ use pg_walstream::format_lsn;
 
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
-use crate::error::Result;
+use crate::error::{Result, SourceError};
+
+/// As the message of an error names it.
+const UNDEFINED_FILE: &str = "SQLSTATE 58P01";
 
 /// Bounds the delay of the reload.
 const SCANNED_BYTES_MAX: u64 = 1 << 30;
@@ -29,13 +32,22 @@ const RUN_BOUNDARY_TYPES: [[u8; 2]; 2] = [[0, 0], [0x90, 0]];
 const RECORD_PREFIX_BYTES: usize = 48;
 
 /// Returns the LSN, at most `switch_lsn`, up to which the server's WAL of `timeline` is that of the run which wrote the
-/// first of `commits` that it has. Returns 0 if it has none of them, or does not provide that WAL.
+/// first of `commits` that it has. Returns 0 if it has none of them, or has removed that WAL.
+///
+/// Returns `switch_lsn` if the server refuses physical replication, as managed services do. Otherwise each of their failovers
+/// would report every commit as lost.
 pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &[Commit], switch_lsn: u64) -> u64 {
-    for &commit in commits {
+    for (index, &commit) in commits.iter().enumerate() {
         let mut scan = WalScan::new(commit);
         let result = scan.read_wal(url, timeline, switch_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
-        let result =
-            result.inspect_err(|error| tracing::warn!("cannot read the WAL that precedes the failover: {error}"));
+        if let Err(error) = &result {
+            tracing::warn!("cannot read the WAL that precedes the failover: {error}");
+            let is_refusal =
+                !matches!(error, SourceError::Connection(_)) && !error.to_string().contains(UNDEFINED_FILE);
+            if is_refusal && index == 0 && scan.lsn == commit.start_lsn {
+                return switch_lsn;
+            }
+        }
         if result.is_err() || scan.proven_lsn > 0 {
             return scan.proven_lsn.min(switch_lsn);
         }
