@@ -195,14 +195,16 @@ impl TableMapping {
 
     /// Fails if the update from `old_row` to `row` may have kept a stale value. PostgreSQL computes one again if the
     /// statement names an input, which no message shows unless that input has changed.
-    pub fn check_stale_values(&self, old_row: Row<'_>, row: Row<'_>) -> Result<(), Reload> {
+    pub fn check_stale_values(&self, old_row: Row<'_>, row: Row<'_>, has_unchanged_cell: bool) -> Result<(), Reload> {
         let is_equal = |index| old_row.get_encoded(index).as_bytes() == row.get_encoded(index).as_bytes();
         let is_unknown = |index| {
             self.private_columns.contains(&index)
                 && StoredValue::Readable(Datum::Null).has_encoding(old_row.get_encoded(index))
         };
         for (index, expression) in &self.generated_columns {
-            if !is_equal(*index) && !has_input(expression, |input| !is_equal(input) && !is_unknown(input)) {
+            // `encode_row` keeps the old value if it lacks an omitted input.
+            let may_differ = !is_equal(*index) || has_unchanged_cell && has_input(expression, is_unknown);
+            if may_differ && !has_input(expression, |input| !is_equal(input) && !is_unknown(input)) {
                 return Err(self.create_error(*index, STALE_VALUE_CAUSE));
             }
         }

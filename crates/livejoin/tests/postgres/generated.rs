@@ -197,3 +197,16 @@ fn deliver_a_commit_after_a_stored_generated_column_is_widened() {
     script.check_followed("UPDATE items SET id = id + 10");
     script.check_results();
 }
+
+#[test]
+fn follow_the_update_of_a_stale_value_whose_large_input_the_log_lacks() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text,
+            value numeric(10, 2) GENERATED ALWAYS AS (length(body) * 0.000001) STORED);
+        INSERT INTO items SELECT 1, 1, string_agg(md5(n::text), '') FROM generate_series(1, 500) n;
+        ALTER TABLE items ALTER value TYPE numeric";
+    let mut script = Script::start(schema_sql, "SELECT value::text FROM items", &[]);
+    script.cluster.kill_source(|| {});
+    let lsn = script.commit_transaction("UPDATE items SET body = body");
+    script.wait_until_settled(lsn);
+    script.check_results();
+}

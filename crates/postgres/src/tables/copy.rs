@@ -290,7 +290,7 @@ impl TableCopy {
         let row = mapping.encode_row(|index| cells[index], old_row.as_deref().map(Row::new), arena)?;
         self.check_nulls(cells)?;
         if let Some(old_row) = old_row.filter(|_| self.revision.has_stale_values) {
-            mapping.check_stale_values(Row::new(&old_row), Row::new(&row))?;
+            mapping.check_stale_values(Row::new(&old_row), Row::new(&row), has_unchanged_cell)?;
         }
         self.has_first_unreadable_value |= self.revision.record_unreadable_values(&mapping, &row)?;
         let new_key = mapping.extract_key(&row);
