@@ -31,7 +31,7 @@ pub struct GatewayConfig {
     #[arg(long, value_name = "COUNT")]
     pub max_subject_connections: Option<usize>,
 
-    /// Large results that clients have not read yet; one token subject may hold as much as remains free
+    /// Results that clients have not read yet; one token subject may hold as much as remains free
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_unsent_bytes)]
     pub max_unsent_bytes: usize,
 

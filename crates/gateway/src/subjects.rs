@@ -18,8 +18,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{ClientError, ConnectionId, GatewayConfig};
 
-/// Smaller buffers are not counted, so that ordinary deliveries cost nothing.
+/// Smaller buffers are counted only if they are fetch answers, so that ordinary deliveries cost nothing.
 pub(crate) const CHARGED_BYTES_MIN: usize = 16 << 10;
+
+/// A subject may hold this much even if no bytes remain free, so that its small results still load.
+const HELD_BYTES_LIMIT_MIN: usize = 64 << 10;
 
 /// A subject's new connections and one-shot queries per second, as a multiple of `GatewayConfig::max_request_rate`.
 const ADMISSION_RATE_FACTOR: u32 = 5;
@@ -171,10 +174,18 @@ impl Subjects {
         body.wrap_buffer(|bytes| self.charge_bytes(connection, bytes));
     }
 
+    /// Counts a `body` that is too small for `charge_change`.
+    pub fn charge_small_change(&self, connection: ConnectionId, body: &mut ChangeBody) {
+        body.wrap_buffer(|bytes| match self.get_account(connection) {
+            Some(account) if (1..CHARGED_BYTES_MIN).contains(&bytes.len()) => account.charge_bytes(bytes),
+            _ => bytes,
+        });
+    }
+
     /// Fails if the subject of `connection` holds more bytes than remain free.
     pub fn check_held_bytes(&self, connection: ConnectionId, config: &GatewayConfig) -> Result<(), ClientError> {
         let held_bytes = self.get_account(connection).map_or(0, |account| account.held_bytes.load(Relaxed));
-        let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes());
+        let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes()).max(HELD_BYTES_LIMIT_MIN);
         if held_bytes > limit {
             let message = format!("the token's subject has {held_bytes} bytes of unsent results; its limit is {limit}");
             return Err(ClientError::new(error_code::RATE_LIMITED, message));
@@ -227,6 +238,10 @@ mod tests {
         let _second_result = subjects.charge_bytes(reader, vec![b' '; 400 << 10].into());
         assert_eq!(subjects.check_held_bytes(reader, &config).unwrap_err().code, error_code::RATE_LIMITED);
         assert_eq!(subjects.check_held_bytes(other, &config), Ok(()));
+        let excess_result = subjects.charge_bytes(reader, vec![b' '; 1 << 20].into());
+        let _small_result = subjects.charge_bytes(other, vec![b' '; HELD_BYTES_LIMIT_MIN].into());
+        assert_eq!(subjects.check_held_bytes(other, &config), Ok(()));
+        drop(excess_result);
         drop((output, body));
         assert_eq!(subjects.check_held_bytes(reader, &config), Ok(()));
     }

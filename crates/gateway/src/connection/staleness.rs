@@ -78,6 +78,10 @@ impl Connection {
             self.report_staleness(services);
         }
         let is_detached = self.lag.detached_since.is_some();
+        if is_detached {
+            // The connection holds its fetch answers until the last one has arrived.
+            services.upstream.subjects.check_held_bytes(self.id, &services.config)?;
+        }
         let has_pending_groups = self.accepts_suspension && !self.pending_groups.is_empty();
         let is_unchecked = was_watched && self.blocked_since.is_some();
         if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked {

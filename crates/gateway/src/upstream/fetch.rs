@@ -170,14 +170,17 @@ impl Upstream {
             }
             _ => None,
         };
-        self.subjects.charge_change(self.cursors[fetch.cursors[0]].connection, &mut change.body);
-        let answer = Arc::new(Answer { kind, change });
+        let connection = self.cursors[fetch.cursors[0]].connection;
+        self.subjects.charge_change(connection, &mut change.body);
         if let Some(opening) = &mut self.views[view_key].opening
             && self.config.cache_results
             && kind == FetchKind::Initial
         {
-            opening.cached_result = Some(answer.clone());
+            opening.cached_result = Some(Arc::new(Answer { kind, change: change.clone() }));
         }
+        // A connection that waits for one view holds an answer for each of its others. The cache's clone is not counted.
+        self.subjects.charge_small_change(connection, &mut change.body);
+        let answer = Arc::new(Answer { kind, change });
         for id in fetch.cursors {
             let cursor = &mut self.cursors[id];
             self.woken_connections.push(cursor.connection);

@@ -1,8 +1,11 @@
 //! What one subject's connections cost the gateway and the other subjects.
 
+use std::time::Duration;
+
 use livejoin_cluster::Node;
-use livejoin_gateway::GatewayConfig;
+use livejoin_gateway::{GatewayConfig, Termination};
 use livejoin_protocol::client::ClientMessage;
+use livejoin_protocol::view::EndCause;
 use serde_json::json;
 
 use crate::harness::{Cluster, Table, sign_token};
@@ -40,4 +43,55 @@ fn serve_another_subject_while_one_keeps_opening_connections() {
     assert_eq!(cluster.gateway.get_status(&cluster.network)["connection_count"], 16);
     let other = cluster.add_client(&[("items", 0)]);
     cluster.assert_current(other);
+}
+
+const UNSENT_BYTES_MAX: usize = 200_000;
+
+fn commit_list(cluster: &mut Cluster, row_count: u32) {
+    cluster.commit_rows(Table::Items, 0, &Vec::from_iter((0..row_count).map(|key| (key, [key.into(); 2]))));
+}
+
+fn delay_fetches(cluster: &mut Cluster, list_id: i64) {
+    for engine in &mut cluster.engines {
+        engine.fetch_durations.insert(list_id, Duration::from_secs(1));
+    }
+}
+
+fn is_rate_limited(cluster: &Cluster, client: usize) -> bool {
+    matches!(&cluster.clients[client].termination, Some(Termination::Error(error)) if error.code == "rate_limited")
+}
+
+#[test]
+fn count_small_fetch_answers_that_wait_for_a_slow_view() {
+    let mut cluster =
+        Cluster::start_with_config(GatewayConfig { max_unsent_bytes: UNSENT_BYTES_MAX, ..Default::default() });
+    commit_list(&mut cluster, 200);
+    delay_fetches(&mut cluster, 1);
+    let clients = [0; 50].map(|_| cluster.add_client(&[("items", 0), ("items", 1)]));
+    assert!(is_rate_limited(&cluster, clients[49]));
+    cluster.run_for_ms(2000);
+    cluster.assert_current(clients[0]);
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["unsent_bytes"], 0);
+}
+
+#[test]
+fn limit_the_fetch_answers_of_active_subscriptions() {
+    for (row_count, is_above_limit) in [(200, false), (5000, true)] {
+        let mut cluster =
+            Cluster::start_with_config(GatewayConfig { max_unsent_bytes: UNSENT_BYTES_MAX, ..Default::default() });
+        let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+        delay_fetches(&mut cluster, 1);
+        (0..2).for_each(|list_id| cluster.end_views("items", list_id, EndCause::Invalidated));
+        commit_list(&mut cluster, row_count);
+        cluster.run_for_ms(500);
+        assert_eq!(is_rate_limited(&cluster, client), is_above_limit);
+    }
+}
+
+#[test]
+fn release_a_small_cached_answer_from_its_subject_once_it_is_sent() {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { cache_results: true, ..Default::default() });
+    commit_list(&mut cluster, 200);
+    cluster.add_client(&[("items", 0)]);
+    assert_eq!(cluster.gateway.get_status(&cluster.network)["unsent_bytes"], 0);
 }
