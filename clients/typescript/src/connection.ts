@@ -11,6 +11,8 @@ import type { TokenCache } from "./tokens.js";
 
 const BACKOFF_INITIAL_MS = 1_000;
 const BACKOFF_MAX_MS = 15_000;
+/** Bounds the sum of the delays between the gateways of the first round, of which few may have room. */
+const FIRST_ROUND_DELAY_MAX_MS = 8_000;
 /** A connection that was answered and lasted this long resets the backoff. */
 const STABLE_DURATION_MS = 2_000;
 const CHECK_INTERVAL_MS = 500;
@@ -64,8 +66,20 @@ interface Attempt {
   requestedIntervalMs?: number;
 }
 
+/** Returns the first URL of each host, then the second one of each, and so on. A host's gateways fail together. */
+function interleaveHosts(urls: readonly URL[]): URL[] {
+  return urls
+    .map((url, index) => ({
+      url,
+      rank: urls.slice(0, index).filter(({ hostname }) => hostname === url.hostname).length,
+    }))
+    .sort((left, right) => left.rank - right.rank)
+    .map(({ url }) => url);
+}
+
 export class Connection {
-  readonly #urls: readonly URL[];
+  /** In the order of attempts, starting with the current one. */
+  #urls: readonly URL[];
   readonly #tokens: TokenCache;
   readonly #options: ConnectionOptions;
   readonly #handlers: ConnectionHandlers;
@@ -74,7 +88,6 @@ export class Connection {
   #reconnectTimer: ReturnType<typeof setTimeout> | undefined;
   #attempt: Attempt | undefined;
   #failureCount = 0;
-  #urlIndex = 0;
   #lastCheckTime = Date.now();
   #wasCheckLate = false;
 
@@ -96,7 +109,7 @@ export class Connection {
 
   /** The gateway that is in use, or the next one to try. */
   get url(): URL {
-    return this.#urls[this.#urlIndex] as URL;
+    return this.#urls[0] as URL;
   }
 
   get isOpen(): boolean {
@@ -201,10 +214,11 @@ export class Connection {
     if (attempt !== this.#attempt) return;
     this.#dropAttempt();
     if (Date.now() - (attempt.firstMessageTime ?? Infinity) >= STABLE_DURATION_MS) this.#failureCount = 0;
-    const delayMaxMs = Math.min(BACKOFF_INITIAL_MS * 2 ** this.#getRoundCount(), BACKOFF_MAX_MS);
+    if (this.#failureCount === 0) this.#urls = interleaveHosts(this.#urls);
+    const delayMaxMs = this.#getDelayMaxMs();
     this.#failureCount++;
     this.#reconnectTimer = setTimeout(() => this.#startAttempt(), Math.random() * delayMaxMs);
-    this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+    this.#urls = [...this.#urls.slice(1), this.url];
 
     const wasAccepted = attempt.firstMessageTime !== undefined;
     // A gateway that has answered has also stated its limits, and the next attempt keeps to them.
@@ -217,6 +231,13 @@ export class Connection {
       isRefusal = !wasAccepted && !attempt.hasCachedToken;
     }
     this.#handlers.handleClose(error, isRefusal);
+  }
+
+  #getDelayMaxMs(): number {
+    const roundCount = this.#getRoundCount();
+    if (this.#failureCount > 0 && roundCount === 0)
+      return Math.min(BACKOFF_INITIAL_MS, FIRST_ROUND_DELAY_MAX_MS / this.#urls.length);
+    return Math.min(BACKOFF_INITIAL_MS * 2 ** roundCount, BACKOFF_MAX_MS);
   }
 
   /** A full gateway says nothing about the others, so delays and timeouts double only after all have been tried. */

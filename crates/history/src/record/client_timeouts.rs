@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use reqwest::Url;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(500);
@@ -15,6 +16,8 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(20);
 const PROVEN_AGE: Duration = Duration::from_secs(30);
 const BACKOFF_INITIAL: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(15);
+/// Bounds the sum of the delays between the gateways of the first round.
+const FIRST_ROUND_DELAY_MAX: Duration = Duration::from_secs(8);
 /// A connection that lasts this long after its first message resets the backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(2);
 
@@ -58,10 +61,24 @@ impl<'a> Backoff<'a> {
         if was_stable {
             self.failure_count = 0;
         }
-        let delay_max = scale_duration(BACKOFF_INITIAL, self.get_round_count(), BACKOFF_MAX);
+        let mut delay_max = scale_duration(BACKOFF_INITIAL, self.get_round_count(), BACKOFF_MAX);
+        if self.failure_count == 0 {
+            self.interleave_hosts();
+        } else if self.get_round_count() == 0 {
+            delay_max = delay_max.min(FIRST_ROUND_DELAY_MAX / self.urls.len() as u32);
+        }
         self.failure_count += 1;
         self.urls.rotate_left(1);
         delay_max.mul_f64(rng.random())
+    }
+
+    /// Puts the first URL of each host before the second one of any, and so on.
+    fn interleave_hosts(&mut self) {
+        let parse_host = |url: &&str| Some(Url::parse(url).ok()?.host_str()?.to_owned());
+        let hosts: Vec<_> = self.urls.iter().map(parse_host).collect();
+        let mut indexes: Vec<usize> = (0..hosts.len()).collect();
+        indexes.sort_by_key(|&index| hosts[..index].iter().filter(|host| **host == hosts[index]).count());
+        self.urls = indexes.into_iter().map(|index| self.urls[index]).collect();
     }
 
     fn get_round_count(&self) -> u32 {
@@ -126,6 +143,7 @@ mod tests {
             ("PROVEN_AGE_MS", PROVEN_AGE),
             ("BACKOFF_INITIAL_MS", BACKOFF_INITIAL),
             ("BACKOFF_MAX_MS", BACKOFF_MAX),
+            ("FIRST_ROUND_DELAY_MAX_MS", FIRST_ROUND_DELAY_MAX),
             ("STABLE_DURATION_MS", STABLE_DURATION),
         ] {
             let (_, rest) = source.split_once(&format!(" {name} = ")).expect(name);
