@@ -105,6 +105,12 @@ def inject_fault(
             stack.enter_context(drop_packets(f"ip saddr {addresses} ip daddr {format_addresses(peers)}"))
         elif action == "lose-packets":
             stack.enter_context(drop_packets(f"ip saddr {addresses} numgen random mod 10 == 0"))
+        elif action == "shift-clocks":
+            for machine in targets + peers:
+                if not machine.clock_offset_path.exists():
+                    raise UnsupportedActionError("libfaketime is not installed")
+                machine.set_clock_offset("+20m" if machine in targets else "-20m")
+                stack.callback(machine.set_clock_offset, "+0")
         else:
             for machine in targets:
                 start_machine_fault(action, machine, stack)
@@ -145,7 +151,5 @@ def start_machine_fault(action: str, machine: Machine, stack: ExitStack) -> None
         stack.enter_context(limit_disk(machine, "bps", 1 << 20))
     elif action == "limit-disk-operations" and machine.role == "log":
         stack.enter_context(limit_disk(machine, "iops", 20))
-    elif action == "shift-clocks":
-        raise UnsupportedActionError("all namespaces share one wall clock")
     else:
         raise ValueError(f"action {action!r} is not defined for {machine.name}")

@@ -90,6 +90,7 @@ class Machine:
         self.volume = output_directory / "volumes" / self.name
         self.image = self.volume.with_suffix(".img")
         self.data_directory = self.volume / "data-0"
+        self.clock_offset_path = self.volume.with_suffix(".clock")
         self.nodes = []
         for offset in range(node_count):
             node_index = index * node_count + offset
@@ -115,6 +116,19 @@ class Machine:
             run_command(f"truncate --size {VOLUME_BYTES}", self.image)
             run_command("mkfs.ext4 -q -m 0", self.image)
             run_command("mount -o loop", self.image, self.volume)
+
+    def preload_libfaketime(self, library: Path) -> None:
+        """The nodes then add the offset in `clock_offset_path` to their wall clock, within 2 s of its change."""
+        self.set_clock_offset("+0")
+        variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={self.clock_offset_path}"]
+        variables += ["FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+        for node in self.nodes:
+            node.command = ["env", *variables, *node.command]
+
+    def set_clock_offset(self, offset: str) -> None:
+        temporary_path = self.clock_offset_path.with_suffix(".tmp")
+        temporary_path.write_text(offset)
+        temporary_path.replace(self.clock_offset_path)
 
     def start_nodes(self) -> None:
         for node in self.nodes:

@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
         ("gateway", ""),
     ]:
         parser.add_argument(f"--{name}-options", type=shlex.split, default=default, help=f"options of `{name}`")
+    parser.add_argument("--gateways-per-machine", type=int, default=2, help="on each of three machines")
     parser.add_argument("--client-link-rate", help="limits what each gateway machine sends to clients, such as 50mbit")
     arguments = parser.parse_args()
     for name in ["schedule", "output_directory", "binary", "history_binary"]:
@@ -77,7 +78,7 @@ def start_cluster(arguments: argparse.Namespace, header: str) -> list[Machine]:
             ),
             ("primary", 2, 1, []),
             ("engine", 3, 2, []),
-            ("gateway", 3, 2, arguments.gateway_options),
+            ("gateway", 3, arguments.gateways_per_machine, arguments.gateway_options),
         ]
         for index in range(machine_count)
     ]
@@ -85,11 +86,14 @@ def start_cluster(arguments: argparse.Namespace, header: str) -> list[Machine]:
     os.environ["LIVEJOIN_LOG_SERVERS"] = ",".join(f"{log.address}:7000" for log in select_machines("log", machines))
     for name in ["CLUSTER_SECRET", "ADMIN_TOKEN", "JWT_SECRET"]:
         os.environ[f"LIVEJOIN_{name}"] = secrets.token_hex(32)
+    faketime_library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
     create_bridge()
     for machine in machines:
         machine.create_devices()
         if machine.role == "gateway" and arguments.client_link_rate:
             limit_client_link(machine, arguments.client_link_rate)
+        if faketime_library and "shift-clocks" in arguments.schedule.read_text():
+            machine.preload_libfaketime(faketime_library)
         machine.start_nodes()
     wait_until(lambda: all(node.is_ready() for machine in machines for node in machine.nodes), "all nodes are ready")
     return machines
@@ -135,6 +139,8 @@ def run_schedule_line(line: str, start_time: float, machines: list[Machine]) -> 
         print(f"{line}: not injected: {error}", flush=True)
         return ""
     print(f"{line}: from {fault_start - start_time:.1f} to {time.time() - start_time:.1f} s", flush=True)
+    if action == "shift-clocks":  # It may delay nothing.
+        return ""
     fault_end = fault_start if action in ("destroy", "replace") else time.time()
     gateways = select_machines("gateway", targets)
     if action == "destroy":
@@ -145,7 +151,7 @@ def run_schedule_line(line: str, start_time: float, machines: list[Machine]) -> 
     if is_power_loss(action) and set(select_machines("primary,engine", machines)) <= set(targets):
         kind = "kind=cold-start "
     elif is_power_loss(action) and gateways:
-        kind = "kind=silent-gateway "
+        kind = "kind=destroyed-gateway " if action == "destroy" else "kind=silent-gateway "
     nodes = ",".join(f"{machine.role}@{machine.address}" for machine in targets)
     return f"{fault_start:.3f} {fault_end:.3f} {kind}nodes={nodes} {line}\n"
 

@@ -17,7 +17,7 @@ enum Command {
     Check {
         history: PathBuf,
         /// A file with one line `START END`, in Unix seconds, per interval in which a fault was in force.
-        /// `kind=cold-start` or `kind=silent-gateway` after the times selects that situation's time limit.
+        /// `kind=cold-start`, `silent-gateway` or `destroyed-gateway` after the times selects that situation's limits.
         /// `nodes=ROLE@HOST,...` after that names the nodes that the fault hit, for --strict.
         #[arg(long)]
         faults: Option<PathBuf>,

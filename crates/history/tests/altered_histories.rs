@@ -426,6 +426,21 @@ fn detect_a_healthy_gateway_that_closes_or_refuses_a_connection_during_a_fault()
 }
 
 #[test]
+fn excuse_a_failed_connection_long_after_a_fault_only_if_it_destroyed_the_gateway() {
+    for (faults_text, expected) in [
+        ("5 5 kind=destroyed-gateway nodes=gateway@b", vec![]),
+        ("5 5 kind=silent-gateway nodes=gateway@b", vec![Guarantee::Availability]),
+        ("5 5 kind=destroyed-gateway nodes=gateway@c", vec![Guarantee::Availability]),
+        ("25 25 kind=destroyed-gateway nodes=gateway@b", vec![Guarantee::Availability]),
+    ] {
+        let mut history = build_history();
+        let failure = json!({"tab": 0, "url": "ws://b:7400/v1/live", "start_time": 20.0, "reason": "timeout"});
+        history.add_event("", 24.0, json!({"connect_failed": failure}));
+        assert_eq!(history.list_strict_violations(faults_text), expected, "{faults_text}");
+    }
+}
+
+#[test]
 fn detect_a_late_resume_after_a_lost_connection() {
     for (end_time, expected) in [(15.1, vec![]), (14.9, vec![Guarantee::ResumeDeadline])] {
         let mut history = build_history();

@@ -15,6 +15,8 @@ enum FaultKind {
     ColdStart,
     /// A gateway's machine vanished without closing its connections.
     SilentGateway,
+    /// As `SilentGateway`, and the machine never accepts a connection again.
+    DestroyedGateway,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,20 +49,26 @@ impl Fault {
     pub fn get_interval(&self) -> (f64, f64) {
         match self.kind {
             FaultKind::ColdStart => (self.start, self.end + COLD_START_LIMIT - RECOVERY_LIMIT),
-            FaultKind::Ordinary | FaultKind::SilentGateway => (self.start, self.end),
+            FaultKind::Ordinary | FaultKind::SilentGateway | FaultKind::DestroyedGateway => (self.start, self.end),
         }
     }
 
     /// As `get_interval`, for the benchmark's deliveries and disconnects.
     pub(super) fn get_benchmark_tab_interval(&self) -> (f64, f64) {
         match self.kind {
-            FaultKind::SilentGateway => (self.start, self.end + BENCHMARK_SILENCE_TIMEOUT),
+            FaultKind::SilentGateway | FaultKind::DestroyedGateway => {
+                (self.start, self.end + BENCHMARK_SILENCE_TIMEOUT)
+            }
             FaultKind::Ordinary | FaultKind::ColdStart => self.get_interval(),
         }
     }
 
     fn list_hosts(&self, role: Role) -> impl Iterator<Item = &str> {
         self.targets.iter().flatten().filter(move |target| target.role == role).map(|target| target.host.as_str())
+    }
+
+    fn hits_gateway(&self, gateway_host: &str) -> bool {
+        self.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host))
     }
 
     /// Returns whether the two faults together hit two log machines or two engine machines, which may leave no quorum
@@ -79,8 +87,7 @@ pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Ve
     let mut intervals = Vec::new();
     for (index, fault) in faults.iter().enumerate() {
         let (start, end) = fault.get_interval();
-        let hits_gateway = fault.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host));
-        if fault.targets.is_none() || hits_gateway {
+        if fault.targets.is_none() || fault.hits_gateway(gateway_host) {
             intervals.push((start, end));
         }
         for other in faults[index..].iter().filter(|other| fault.exceeds_redundancy(other)) {
@@ -93,6 +100,12 @@ pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Ve
         }
     }
     intervals
+}
+
+/// Returns the Unix time from which the gateways on `gateway_host` are gone for good.
+pub(super) fn find_destruction_time(faults: &[Fault], gateway_host: &str) -> Option<f64> {
+    let mut destructions = faults.iter().filter(|fault| matches!(fault.kind, FaultKind::DestroyedGateway));
+    destructions.find(|fault| fault.hits_gateway(gateway_host)).map(|fault| fault.start)
 }
 
 /// Parses one fault `START END [kind=KIND] [nodes=ROLE@HOST,...]` per line. Further words on a line are a comment.
@@ -111,7 +124,8 @@ fn parse_fault(line: &str) -> Result<Fault> {
         None => FaultKind::Ordinary,
         Some("cold-start") => FaultKind::ColdStart,
         Some("silent-gateway") => FaultKind::SilentGateway,
-        Some(kind) => bail!("kind is {kind:?}; expected cold-start or silent-gateway"),
+        Some("destroyed-gateway") => FaultKind::DestroyedGateway,
+        Some(kind) => bail!("kind is {kind:?}; expected cold-start, silent-gateway or destroyed-gateway"),
     };
     let targets = parse_field("nodes=").map(|list| list.split(',').map(parse_target).collect()).transpose()?;
     ensure!(targets.is_none() || parse_field("kind=").is_none(), "kind= must precede nodes= in {line:?}");

@@ -23,8 +23,8 @@ use reqwest::Url;
 pub use self::benchmark::{BenchmarkReport, check_benchmark};
 use self::commits::CommitLog;
 use self::deadlines::Deadlines;
-use self::faults::list_gateway_intervals;
 pub use self::faults::{Fault, parse_faults};
+use self::faults::{find_destruction_time, list_gateway_intervals};
 use self::oracle::Oracle;
 pub use self::report::{Guarantee, Report};
 use crate::event::{Entry, Event, FORMAT_VERSION};
@@ -80,17 +80,21 @@ pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Rep
     let fault_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
     let mut reference = Reference::build(entries, &fault_intervals, &mut report)?;
     let start_unix_time = get_recording_period(entries)?.start;
+    let mut destruction_times = BTreeMap::new();
     for entry in entries {
         if let Event::Connected { url, .. } | Event::ConnectFailed { url, .. } = &entry.event
             && !reference.gateway_deadlines.contains_key(url)
         {
             let parsed_url = Url::parse(url).with_context(|| format!("the gateway URL {url:?} is invalid"))?;
-            let intervals = list_gateway_intervals(faults, parsed_url.host_str().unwrap_or_default());
+            let host = parsed_url.host_str().unwrap_or_default();
+            destruction_times
+                .extend(find_destruction_time(faults, host).map(|time| (url.clone(), time - start_unix_time)));
+            let intervals = list_gateway_intervals(faults, host);
             reference.gateway_deadlines.insert(url.clone(), Deadlines::new(start_unix_time, &intervals));
         }
     }
     tabs::check_tabs(entries, &reference, &mut report);
-    reconnects::check_reconnects(entries, &reference, &mut report);
+    reconnects::check_reconnects(entries, &reference, &destruction_times, &mut report);
     queries::check_queries(entries, &reference, &mut report);
     Ok(report)
 }

@@ -9,13 +9,20 @@ use super::{Guarantee, Reference, Report};
 use crate::event::{Entry, Event};
 
 /// Checks that healthy gateways accept connections, and that a tab that lost its connection resumes in time.
-pub fn check_reconnects(entries: &[Entry], reference: &Reference, report: &mut Report) {
+/// `destruction_times` has the URLs of the gateways that were lost for good.
+pub fn check_reconnects(
+    entries: &[Entry],
+    reference: &Reference,
+    destruction_times: &BTreeMap<String, f64>,
+    report: &mut Report,
+) {
     let mut disconnect_times: BTreeMap<usize, f64> = BTreeMap::new();
     for &Entry { time, ref event } in entries {
         match event {
             Event::ConnectFailed { tab, url, start_time, reason } => {
                 report.increment_count("failed_connections");
-                if !reference.get_gateway_deadlines(url).overlaps_fault(*start_time, time) {
+                let is_destroyed = destruction_times.get(url).is_some_and(|&destruction_time| destruction_time <= time);
+                if !is_destroyed && !reference.get_gateway_deadlines(url).overlaps_fault(*start_time, time) {
                     let description = format!("tab {tab} cannot connect to {url}: {reason}");
                     report.add_violation(Guarantee::Availability, time, description);
                 }
