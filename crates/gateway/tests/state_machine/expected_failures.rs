@@ -20,3 +20,20 @@ fn end_a_subscription_whose_access_was_revoked_and_granted_while_offline() {
         "O17: a resume misses a revocation that was undone while the client was offline"
     );
 }
+
+#[test]
+#[should_panic(expected = "K4: whole resets exceed what the link carries in 2 s")]
+fn fit_the_resets_for_one_rewound_row_into_the_delivery_limit() {
+    const LINK_BYTES_PER_SECOND: usize = 1_000_000;
+    let mut cluster = Cluster::start();
+    let rows = Vec::from_iter((0..2000).map(|key| (key, [key.into(); 2])));
+    let kept_version = cluster.commit_rows(Table::Items, 0, &rows);
+    cluster.commit_rows(Table::Items, 0, &rows[1..]);
+    let clients = [0; 50].map(|_| cluster.add_client(&[("items", 0)]));
+    clients.iter().for_each(|&client| drop(cluster.take_transcript(client)));
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(2000);
+    clients.iter().for_each(|&client| cluster.assert_current(client));
+    let sent_bytes: usize = clients.iter().map(|&client| cluster.take_transcript(client).len()).sum();
+    assert!(sent_bytes <= 2 * LINK_BYTES_PER_SECOND, "K4: whole resets exceed what the link carries in 2 s");
+}

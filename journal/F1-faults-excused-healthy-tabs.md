@@ -1,0 +1,19 @@
+# F1: any fault suspended the 2 s limit of all tabs
+
+**Found by** a review of the checks against the promises.
+
+**Symptom.** The history check passed however long a tab on healthy nodes waited during a fault elsewhere, and also if it was disconnected.
+
+**Cause.** A fault was only an interval, and one list of intervals extended every deadline.
+
+**Fix.** A fault names its nodes, and [`check --strict`](../docs/history-check.md#the-strict-check) derives the intervals per gateway. The checker
+does not know the placement, so it excuses all tabs while two engine machines or two log machines are unhealthy. The old check is unchanged.
+
+**A wrong first version** still judged `sync` by all faults, which its test showed.
+
+**Tests.** `hold_a_tab_with_healthy_nodes_to_the_delivery_limit_during_a_fault` and the tests after it in `altered_histories.rs`. Each first
+asserts that the old check accepts the altered history. [The runs](fault-schedules-on-one-machine.md) are on their own page.
+
+**Limits.** Acknowledgements, one-shot queries and the benchmark's tabs are still excused by any fault.
+
+**Cost.** None in the service.
