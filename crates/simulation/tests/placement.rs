@@ -123,9 +123,14 @@ fn send_a_delta_once_to_each_gateway_whatever_the_number_of_tabs() {
         };
         let start = count_deltas(&simulation);
         for id in 0..20 {
-            let insert = Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, id)]);
+            let insert =
+                Operation::create_insert(Table::Issues, -1 - id, &[(Column::TeamId, 0), (Column::Priority, id)]);
             simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
-            simulation.verify_convergence();
+            // `verify_convergence` would commit a random transaction, which can add a delta or cancel this one.
+            simulation.run_until_satisfied(|it| match it.writers.get_pending_count() {
+                0 => (0..tab_count).find_map(|tab| it.find_staleness(tab)),
+                _ => Some("the insert is pending".to_owned()),
+            });
         }
         let end = count_deltas(&simulation);
         [end[0] - start[0], end[1] - start[1]]
