@@ -28,7 +28,7 @@ Each entry is one run: the slowest delivery in seconds through the failed engine
 | Also 4, with first results ahead of the takeover | 9.8; 0.14. Cold: 11.4; 0.34 | 14.9; 0.35. Cold: 20.9; 0.82 |
 | Final | 7.9; 0.14. Cold: 11.1; 0.25 | 12.9; 0.39 |
 
-The run at peak on 45 machines was not repeated.
+With a core per engine, the final build took 6.2 s and 0.27 s in the second command. The run at peak on 45 machines was not repeated.
 
 ## Causes and fixes
 
