@@ -18,4 +18,9 @@ LSN, and now sends `server_start`.
 
 **Cost.** Requests without `server_start` share up to 20 new connections per second, and can get `rewound` for a durable commit after a failover.
 
-**Expected failure** for what remains: `report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound`.
+**The crash of a backend** keeps the server's start time, and loses the WAL that `synchronous_commit = off` has left in shared memory. The request
+for such an insert LSN equals that for a later, durable commit at the same LSN, so no answer is right for both. Refusing the next `wal_buffers` of
+LSNs was rejected: it reports durable commits as lost, also for applications that flush every commit. `SET LOCAL synchronous_commit = local` is exact.
+
+**Expected failures** for what remains: `report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound` and
+`report_an_unflushed_lsn_from_before_the_crash_of_a_backend_as_rewound`.

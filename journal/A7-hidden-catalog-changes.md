@@ -10,7 +10,9 @@ about 20 wrong results.
 its name gains a hidden entry in a preceding schema, or when its row has changed and `pg_inherits` has a hidden entry for it. Each catalog check also
 hashes the role's settings in `pg_db_role_setting`, and a difference ends the session before the batch.
 
-**Remaining.** The counts need `track_counts` in the source's own session. An older hidden entry for the same name that is vacuumed between the
+The counts need `track_counts` in the source's own session. The source sets it if its role may, and otherwise stops with the remedy.
+
+**Remaining.** An older hidden entry for the same name that is vacuumed between the
 same two checks cancels a new one.
 
 **Tests.** `copy_after_a_table_was_shadowed_between_two_checks`, which replaces a test that expected the stale binding,
@@ -18,4 +20,4 @@ same two checks cancels a new one.
 
 **Cost.** One small scan per catalog check. Creating a preceding schema in a long transaction copies the tables needlessly.
 
-**Expected failure** for what remains: `copy_a_briefly_shadowed_table_if_the_source_has_no_statistics`.
+`copy_a_briefly_shadowed_table_if_the_source_has_no_statistics` and `refuse_a_role_that_cannot_turn_statistics_on` test the setting.

@@ -10,5 +10,4 @@ reads would also end the creation of a slot, which may rightly take long.
 
 **Test.** `reconnect_after_a_proxy_loses_the_server_side_of_its_connections`.
 
-**Cost and limits.** One more short connection every 5 s. A proxy that keeps both sides open is noticed only after
-`wal_sender_timeout`. The connection of a single copy is not watched.
+**Cost.** One more short connection every 5 s. [N172](N172-blocked-connection.md) covers a proxy that keeps both sides open.

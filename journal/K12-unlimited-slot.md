@@ -8,6 +8,7 @@
 
 - A temporary slot ends with its connection, so every restart would be a reload.
 - The setting applies to all slots of the server, so setting it could invalidate the slot of a standby. It also needs a superuser.
+- PostgreSQL 18's `idle_replication_slot_timeout` applies to all slots too.
 - Refusing to start without it would stop existing clusters, and exclude services on which it is read-only.
 
 **Test.** `limit_the_wal_of_the_slot_on_a_server_with_default_settings` is an expected failure.

@@ -8,8 +8,9 @@ delivered nothing.
 **Fix.** The view waits 1 ms. A query whose table is locked keeps the log's verdict, and is tested again periodically. PostgreSQL
 cannot run it meanwhile either.
 
-**Test.** `reconnect_while_a_table_is_locked_in_a_database_with_overloads`.
+A pending deploy whose queries cannot be tested is postponed, and the deployed ones run meanwhile. A standby's check ignores locks too.
 
-**Cost and limits.** A session that starts with a pending deploy still waits, to test the new queries.
+**Tests.** `reconnect_while_a_table_is_locked_in_a_database_with_overloads` and
+`start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads`.
 
-**Expected failure** for what remains: `start_with_a_pending_deploy_while_a_table_is_locked_in_a_database_with_overloads`.
+**Cost.** Such a deploy starts up to a second after the lock ends.

@@ -7,8 +7,9 @@
 **Fix.** The key is unchanged if its constraint or its index's file is. Dropping the constraint drops the file, so the key held
 throughout.
 
-**Test.** `follow_a_wider_primary_key`.
+A partitioned table has no such file. Its key counts as unchanged if a key column was altered too, and the source itself tests that no insert
+repeats a stored key.
 
-**Cost and limits.** A partitioned table has no such file, and is still copied.
+**Tests.** `follow_a_wider_primary_key` and `follow_a_wider_primary_key_of_a_partitioned_table`.
 
-**Expected failure** for what remains: `follow_a_wider_primary_key_of_a_partitioned_table`.
+**Cost.** In a partitioned table, the insert of [N174](N174-insert-behind-open-delete.md) causes a copy.

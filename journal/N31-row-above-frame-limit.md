@@ -9,7 +9,8 @@ deleted.
 copied once the row is smaller or gone. Marking single values as unreadable was rejected: an update that shrinks the row omits
 them.
 
-**Test.** `stop_only_the_table_of_a_row_above_the_frame_limit`.
+A snapshot omits such a table, and one with an unreadable value in a lookup column, so the other tables are served.
 
-**Cost and limits.** All queries of the table wait, and so does a reload. The margin refuses rows of 120 to 128 MiB, which could
-fit a frame.
+**Tests.** `stop_only_the_table_of_a_row_above_the_frame_limit` and `omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot`.
+
+**Cost and limits.** All queries of the table wait. The margin refuses rows of 120 to 128 MiB, which could fit a frame.

@@ -8,10 +8,10 @@ with `unknown_query`. With `76a3214` they waited.
 **Fix.** For 5 s the source keeps the previous mapping and reports the changed tables as altered, as it does while a lock blocks
 the catalog. Their queries wait, so none shows a version in between.
 
-**Test.** `keep_a_subscription_through_a_migration_in_two_transactions`.
+After a reconnect there is no previous mapping, and a pending deploy needs the new one. The source then keeps the deployed schema, and marks the
+tables of the broken queries as waiting. The delay is `--migration-timeout`, so the tests do not depend on it.
 
-**Cost and limits.** A query that stays invalid fails 5 s later, and the other queries of the changed tables wait as long. The fix
-is partial: a longer gap, a pending deploy or a reconnect of the source still ends the subscriptions. A complete one needs
-gateways to keep a refused subscription suspended.
+**Tests.** Those of `split_migrations.rs` among the PostgreSQL tests.
 
-**Expected failure** for what remains: `keep_a_subscription_if_the_source_restarts_between_drop_and_create`.
+**Cost and limits.** A query that stays invalid fails after the timeout, and the other queries of its tables wait as long. After a reconnect or
+during a deploy, the other tables or columns that only it reads are copied again.

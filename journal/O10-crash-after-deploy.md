@@ -6,6 +6,7 @@
 
 **Fix.** Since `953ba5e` a checkpoint precedes each deploy, and `Cursor::precedes_deploy` keeps it valid at the deploy.
 
-**Test.** No test aims at this point. The script that showed the bug got no reset in four attempts.
+**Test.** `continue_without_a_reload_after_a_crash_with_a_deploy_as_the_head_of_the_log` in the simulation, which fails without that flag.
+The script that showed the bug got no reset in four attempts.
 
 **Cost and limits.** One position per deploy.

@@ -1,0 +1,13 @@
+# K19: a change of owner or a `TRUNCATE` copies the table
+
+**Found** by reading the code.
+Subscriptions were reset; for `TRUNCATE` and `VACUUM FULL` only under `FOR ALL TABLES`.
+
+**Cause.** A new owner updates the row type, as a reverted rename does. A new file is also the only trace of `SET UNLOGGED` and back.
+
+**Fix.** Each reverted change adds two entries to an index of `pg_type` or `pg_class`, which the slot's `catalog_xmin` keeps. With fewer, the table is followed.
+The slot stays while the catalog cannot be read.
+
+**Test.** `follow_a_single_rewrite_or_change_of_owner_without_a_copy` and `copy_after_a_change_that_its_own_transaction_reverts`.
+
+**Cost and limits.** One query per catalog read. A second rewrite before `catalog_xmin` has passed the first is still copied.
