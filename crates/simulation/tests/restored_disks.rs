@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use livejoin_primary::Request;
 use livejoin_simulation::{
-    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, View, heal_faults,
+    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
 };
 
 fn crash_all_nodes(simulation: &mut Simulation) {
@@ -63,4 +64,26 @@ fn reset_a_tab_only_if_it_shows_a_lost_commit() {
         let reasons = Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys());
         assert_eq!(reasons, Vec::from_iter(is_restored.then_some("Rewind")));
     }
+}
+
+#[test]
+fn answer_a_resume_whose_timeline_and_query_are_lost() {
+    let (mut simulation, mut injector) = start_simulation();
+    let partition_count = simulation.cluster.config.partition_count;
+    let create_requests: [&dyn Fn() -> Request; 2] =
+        [&|| Request::Rewind { timeline: 1, position: 0 }, &|| Variant::ALL_CHANGES.create_deploy(partition_count)];
+    for create_request in create_requests {
+        simulation.writers.send_control_request(&mut simulation.cluster, create_request);
+        simulation.run_for(Duration::from_secs(2));
+    }
+    simulation.tabs[0].subscribe([Query::IssueCounts, Query::Overdue].map(|query| View {
+        query,
+        team_id: 0,
+        user_id: 0,
+    }));
+    simulation.run_for(Duration::from_secs(2));
+    assert_eq!(simulation.tabs[0].get_version().unwrap().timeline, 2);
+    restore_disks(&mut simulation, &mut injector);
+    simulation.verify_convergence();
+    assert_eq!(simulation.tabs[0].statistics.error_counts["unknown_query"], 1);
 }

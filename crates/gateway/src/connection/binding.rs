@@ -4,6 +4,7 @@
 //! the token's version, so an entry that cannot be bound fails only once some link has passed that version.
 
 use livejoin_progress::Version;
+use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{SubscriptionRequest, error_code};
 use livejoin_protocol::view::Handle;
 
@@ -59,6 +60,10 @@ impl Connection {
         let mut has_bound_requests = false;
         for group_index in 0..self.pending_groups.len() {
             let group = &mut self.pending_groups[group_index];
+            if group.is_resume_version_lost(services) {
+                group.resume_version = None;
+                self.previous_version.take_if(|version| services.upstream.get_highest_frontier() < Some(*version));
+            }
             if group.unbound_requests.is_empty() {
                 continue;
             }
@@ -98,6 +103,14 @@ impl PendingGroup {
     /// Returns whether a subscription that is still in the group has a resume token at or above `version`.
     pub(super) fn has_token_at(&self, version: Version) -> bool {
         self.subscriptions.iter().any(|subscription| self.token_versions.get(&subscription.id) >= Some(&version))
+    }
+
+    /// Returns whether a lower version has every commit from before the request, so that the log has lost `resume_version`. The
+    /// margin covers the unknown transit time of attestations.
+    fn is_resume_version_lost(&self, services: &Services) -> bool {
+        self.find_unreached_version(services).is_some()
+            && services.freshness.get_current_time(services.upstream.get_highest_frontier())
+                > Some(self.requested_at + STALENESS_THRESHOLD)
     }
 
     /// Returns `resume_version` until some link has passed it.
