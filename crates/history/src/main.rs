@@ -3,7 +3,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use livejoin_history::check::{
-    Fault, check_benchmark, check_history, check_history_strictly, get_recording_period, parse_faults,
+    Fault, check_benchmark, check_benchmark_strictly, check_history, check_history_strictly, get_recording_period,
+    parse_faults,
 };
 use livejoin_history::event::read_history;
 use livejoin_history::record::{RecordOptions, record_history};
@@ -50,7 +51,8 @@ async fn main() -> Result<()> {
             };
             if let Some(path) = benchmark_report {
                 let benchmark = parse_file(&path, |text| Ok(serde_json::from_str(text)?))?;
-                check_benchmark(&benchmark, get_recording_period(&entries)?, &faults, &mut report);
+                let check_report = if strict { check_benchmark_strictly } else { check_benchmark };
+                check_report(&benchmark, get_recording_period(&entries)?, &faults, &mut report);
             }
             println!("{}", serde_json::to_string_pretty(&report)?);
             ensure!(report.violations.is_empty(), "the run of {} violates a guarantee", history.display());

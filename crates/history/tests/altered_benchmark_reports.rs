@@ -1,7 +1,7 @@
 //! Shows that the checker accepts a correct benchmark report, and names the right guarantee after each alteration of it.
 
 use livejoin_history::check::Guarantee::{self, Availability, BenchmarkRun, DeliveryDeadline};
-use livejoin_history::check::{BenchmarkReport, Report, check_benchmark, parse_faults};
+use livejoin_history::check::{BenchmarkReport, Report, check_benchmark, check_benchmark_strictly, parse_faults};
 use serde_json::{Value, json};
 
 const DELIVERY: &str = "latency_ms/max";
@@ -134,4 +134,25 @@ fn refuse_malformed_faults_and_reports() {
         assert!(parse_faults(line).is_err(), "{line}");
     }
     assert!(serde_json::from_value::<BenchmarkReport>(build_report("/series/0/latency_ms", json!({}))).is_err());
+}
+
+#[test]
+fn excuse_tabs_in_the_strict_check_only_if_some_lack_healthy_nodes() {
+    for (nodes, is_excused) in [
+        ("nodes=log@a,primary@a,engine@a", false),
+        ("nodes=engine@a,engine@b", true),
+        ("nodes=gateway@a", true),
+        ("", true),
+    ] {
+        for (field, value, violation) in [(DELIVERY, 2_001, DeliveryDeadline), (DISCONNECTS, 1, Availability)] {
+            let faults = format!("1050 1056 {nodes}");
+            let benchmark = build_report(&format!("/series/54/{field}"), json!(value));
+            assert!(check_report(benchmark.clone(), &faults).violations.is_empty());
+            let mut report = Report::default();
+            let benchmark = serde_json::from_value(benchmark).unwrap();
+            check_benchmark_strictly(&benchmark, 1010.0..1190.0, &parse_faults(&faults).unwrap(), &mut report);
+            let expected = if is_excused { vec![] } else { vec![violation] };
+            assert_eq!(Vec::from_iter(report.violations.into_keys()), expected, "{faults}");
+        }
+    }
 }

@@ -450,6 +450,22 @@ fn detect_a_late_resume_after_a_lost_connection() {
 }
 
 #[test]
+fn end_the_wait_for_a_resume_when_the_tab_chooses_to_disconnect() {
+    let resumes = [(1, "team_balances"), (2, "recent_receipts")]
+        .map(|(id, query)| json!({"id": id, "query": query, "resume": {"handle": "", "version": [1, 2]}}));
+    for (time, expected) in [(22.9, vec![]), (23.1, vec![Guarantee::ResumeDeadline])] {
+        let mut history = build_history();
+        let connected = history.get_entry("reconnect")["event"].clone();
+        let churn = history.get_entry("disconnect")["event"].clone();
+        history.get_entry("disconnect")["event"]["disconnected"]["reason"] = json!("no answer to a probe");
+        history.add_event("", time, connected);
+        history.add_sent_message(time, json!({"type": "subscribe", "subscriptions": resumes}));
+        history.add_event("", time, churn);
+        assert_eq!(history.list_strict_violations("11 13 nodes=gateway@a"), expected);
+    }
+}
+
+#[test]
 fn refuse_invalid_nodes_of_a_fault() {
     for fields in ["nodes=", "nodes=log", "nodes=log@", "nodes=proxy@a", "nodes=log@a kind=cold-start"] {
         assert!(parse_faults(&format!("1 2 {fields}")).is_err(), "{fields}");

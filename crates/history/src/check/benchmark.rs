@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::Deserialize;
 
 use super::deadlines::{DELIVERY_LIMIT, Deadlines, RECOVERY_LIMIT};
-use super::faults::Fault;
+use super::faults::{Fault, list_benchmark_tab_intervals};
 use super::report::{Guarantee, LateSecond, Report};
 
 /// The series rounds a latency up by at most this factor. A start time is computed without it, since the rounding of a
@@ -59,13 +59,33 @@ pub fn check_benchmark(
     faults: &[Fault],
     report: &mut Report,
 ) {
-    let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
     let tab_intervals: Vec<_> = faults.iter().map(Fault::get_benchmark_tab_interval).collect();
+    check_run(benchmark, recording_period, faults, &tab_intervals, report);
+}
+
+/// As `check_benchmark`, but the tabs are excused only while a gateway is unhealthy or the redundancy is exceeded.
+pub fn check_benchmark_strictly(
+    benchmark: &BenchmarkReport,
+    recording_period: Range<f64>,
+    faults: &[Fault],
+    report: &mut Report,
+) {
+    check_run(benchmark, recording_period, faults, &list_benchmark_tab_intervals(faults), report);
+}
+
+fn check_run(
+    benchmark: &BenchmarkReport,
+    recording_period: Range<f64>,
+    faults: &[Fault],
+    tab_intervals: &[(f64, f64)],
+    report: &mut Report,
+) {
+    let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
     let origin = recording_period.start;
     let window_start = benchmark.start_unix_time - origin;
     let window_end = window_start + benchmark.series.len() as f64;
-    let required_end =
-        tab_intervals.iter().map(|(_, end)| end + RECOVERY_LIMIT).fold(recording_period.end, f64::max) - origin;
+    let recovery_ends = faults.iter().map(|fault| fault.get_benchmark_tab_interval().1 + RECOVERY_LIMIT);
+    let required_end = recovery_ends.fold(recording_period.end, f64::max) - origin;
     if window_start > 0.0 || window_end < required_end {
         let description =
             format!("the window is {window_start:.1} to {window_end:.1} s; expected at least 0 to {required_end:.1} s");
@@ -74,7 +94,7 @@ pub fn check_benchmark(
     check_totals(benchmark, window_end, report);
 
     let (writer_deadlines, tab_deadlines) =
-        (Deadlines::new(origin, &writer_intervals), Deadlines::new(origin, &tab_intervals));
+        (Deadlines::new(origin, &writer_intervals), Deadlines::new(origin, tab_intervals));
     for second in benchmark.series.iter().chain(&benchmark.drain_series) {
         check_second(second, window_start + second.time_s, &writer_deadlines, &tab_deadlines, report);
     }

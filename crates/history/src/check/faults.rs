@@ -68,7 +68,7 @@ impl Fault {
     }
 
     fn hits_gateway(&self, gateway_host: &str) -> bool {
-        self.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host))
+        self.targets.is_none() || self.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host))
     }
 
     /// Returns whether the two faults together hit two log machines or two engine machines, which may leave no quorum
@@ -81,15 +81,25 @@ impl Fault {
 }
 
 /// Returns the intervals of `faults` in which a tab of a gateway on `gateway_host` may lack healthy nodes.
+pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Vec<(f64, f64)> {
+    let gateway_faults = faults.iter().filter(|fault| fault.hits_gateway(gateway_host));
+    gateway_faults.map(Fault::get_interval).chain(list_outage_intervals(faults)).collect()
+}
+
+/// As `list_gateway_intervals`, for the benchmark, whose report does not distinguish the gateways.
+pub(super) fn list_benchmark_tab_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
+    let hits_any_gateway = |fault: &&Fault| fault.targets.is_none() || fault.list_hosts(Role::Gateway).next().is_some();
+    let intervals = faults.iter().filter(hits_any_gateway).map(Fault::get_benchmark_tab_interval);
+    intervals.chain(list_outage_intervals(faults)).collect()
+}
+
+/// Returns the intervals in which `faults` exceed the redundancy of the log or the engines.
 ///
 /// A node is unhealthy until `RECOVERY_LIMIT` after its fault, so consecutive faults can exceed the redundancy too.
-pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Vec<(f64, f64)> {
+fn list_outage_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
     let mut intervals = Vec::new();
     for (index, fault) in faults.iter().enumerate() {
         let (start, end) = fault.get_interval();
-        if fault.targets.is_none() || fault.hits_gateway(gateway_host) {
-            intervals.push((start, end));
-        }
         for other in faults[index..].iter().filter(|other| fault.exceeds_redundancy(other)) {
             let (other_start, other_end) = other.get_interval();
             let later_start = start.max(other_start);

@@ -20,7 +20,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use reqwest::Url;
 
-pub use self::benchmark::{BenchmarkReport, check_benchmark};
+pub use self::benchmark::{BenchmarkReport, check_benchmark, check_benchmark_strictly};
 use self::commits::CommitLog;
 use self::deadlines::Deadlines;
 pub use self::faults::{Fault, parse_faults};

@@ -30,6 +30,12 @@ pub fn check_reconnects(
             Event::Disconnected { tab, reason } if reason != "churn" => {
                 disconnect_times.entry(*tab).or_insert(time);
             }
+            // The tab goes offline by choice, so only its wait until now counts.
+            Event::Disconnected { tab, .. } => {
+                if let Some(disconnect_time) = disconnect_times.remove(tab) {
+                    check_resume(*tab, disconnect_time, time, reference, report);
+                }
+            }
             Event::MessageReceived { tab, text } if disconnect_times.contains_key(tab) && answers_subscribe(text) => {
                 let disconnect_time = disconnect_times.remove(tab).expect("the guard found `tab`");
                 check_resume(*tab, disconnect_time, time, reference, report);
