@@ -11,7 +11,7 @@ died. The checker also ignored the time between a lost connection and the next o
 [N200](N200-gateways-of-a-lost-machine.md).
 
 **A wrong first version** took a destroyed gateway for healthy after 10 s, and reported the failed handshakes with it.
-`kind=destroyed-gateway` now excuses those, and nothing else.
+`kind=destroyed-gateway` now excuses those, and nothing else. It also counted the time that a tab stayed offline by choice, if it left before its resume was answered.
 
 **Tests.** `detect_a_late_resume_after_a_lost_connection`. `use_the_constants_of_the_typescript_client` reads the client's source, so a changed
 timeout fails it. A changed rule does not.
