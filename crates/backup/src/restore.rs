@@ -77,7 +77,9 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
 fn choose_timeline(requested: Option<u32>, backup_version: Version) -> anyhow::Result<u32> {
     let timeline = match requested {
         Some(timeline) => timeline,
-        None => SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?,
+        None => {
+            u32::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?.max(backup_version.timeline.saturating_add(1))
+        }
     };
     ensure!(
         timeline > backup_version.timeline,
@@ -240,5 +242,15 @@ impl Job for RestoreJob {
             progress: unverified_file.map_or(head.index, BackupReader::get_offset),
             deadline: if has_more_work { environment.get_time() } else { deadline },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn choose_a_timeline_above_a_backup_that_is_ahead_of_the_clock() {
+        assert_eq!(choose_timeline(None, Version::new(4_000_000_000, 1)).unwrap(), 4_000_000_001);
     }
 }

@@ -9,6 +9,7 @@ use livejoin_data::{InputId, StreamId};
 use livejoin_dataflow::{Limits, Tenant};
 use livejoin_progress::Version;
 use livejoin_protocol::view::{EndCause, LogContext, ViewRequest};
+use livejoin_protocol::writer::get_restart_number;
 use livejoin_protocol::{Address, Message};
 use livejoin_reader::{LogReader, ReaderConfig, ReaderEvent, RestartCause};
 use livejoin_sql::Application;
@@ -172,8 +173,13 @@ impl Engine {
                     }
                     self.gateways.invalidate_contexts();
                 }
-                (ReaderEvent::HeadConfirmed { request_id, head }, _) => {
-                    self.fetches.handle_head_confirmed(request_id, head.version);
+                (ReaderEvent::HeadConfirmed { request_id, head }, replica) => {
+                    let restart_number = self.reader.get_attestation(now).map(|it| get_restart_number(it.epoch));
+                    let may_precede_gap = replica.as_ref().is_some_and(|Replica { application, .. }| {
+                        !application.is_from_postgres()
+                            && restart_number != Some(application.writer_state.restart_number)
+                    });
+                    self.fetches.handle_head_confirmed(request_id, head.version, may_precede_gap);
                     self.verification.handle_head_confirmed(environment, &self.reader, request_id, head.version);
                 }
                 (_, None) => unreachable!("only a replica follows inputs"),

@@ -46,6 +46,8 @@ const RETRY_INTERVAL_PER_FETCH: Duration = Duration::from_micros(10);
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
 /// An unanswered request for the log's head is repeated after this time.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// A resume version above the head waits this long for a writer, whose gap may show that the log has lost it.
+const POSITION_GAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct PendingFetch {
     pub request: Fetch,
@@ -126,6 +128,8 @@ struct SlicedAnswer {
 struct HeadConfirmation {
     request: Option<(u64, Instant)>,
     confirmed: Option<(Version, Instant)>,
+    /// Whether the next record after `confirmed` may store a `PositionGap`.
+    may_precede_gap: bool,
 }
 
 impl HeadConfirmation {
@@ -222,9 +226,10 @@ impl Fetches {
         blocked_fetches.chain(large_fetches).chain(self.queue.iter_fetches())
     }
 
-    pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version) {
+    pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version, may_precede_gap: bool) {
         if let Some((_, requested_at)) = self.confirmation.request.filter(|(id, _)| *id == request_id) {
             self.confirmation.confirmed = Some((head, requested_at));
+            self.confirmation.may_precede_gap = may_precede_gap;
         }
     }
 
@@ -348,7 +353,11 @@ impl Fetches {
     /// Returns the resume point, unless it belongs to another history.
     fn get_known_resume(&self, fetch: &PendingFetch, log_tag: u32) -> Option<(Handle, Version)> {
         let (handle, version) = fetch.request.resume.filter(|(_, version)| *version >= Version::INITIAL)?;
-        let is_beyond = |(head, requested_at): (Version, Instant)| fetch.received_at < requested_at && head < version;
+        let is_beyond = |(head, requested_at): (Version, Instant)| {
+            let may_be_in_gap = self.confirmation.may_precede_gap && head.timeline == version.timeline;
+            let delay = if may_be_in_gap { POSITION_GAP_TIMEOUT } else { Duration::ZERO };
+            fetch.received_at + delay < requested_at && head < version
+        };
         (handle.log_tag == log_tag && !self.confirmation.confirmed.is_some_and(is_beyond)).then_some((handle, version))
     }
 
@@ -368,6 +377,7 @@ impl Fetches {
         };
         if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica)) {
             if fetch.request.resume.is_some() && self.confirmation.get_next_request_time(fetch) <= now {
+                reader.await_next_record(*environment);
                 self.confirmation.request = Some((reader.confirm_head(*environment), now));
             }
             return Progress::Blocked;

@@ -74,6 +74,13 @@ impl PositionGaps {
         ranges
     }
 
+    /// Returns the version of the newest record through `head` that does not store a gap.
+    pub fn skip_trailing_gaps(&self, head: Version) -> Version {
+        self.0.iter().rev().fold(head, |version, gap| {
+            if gap.get_end_version() == version { Version::new(gap.timeline, gap.start_position - 1) } else { version }
+        })
+    }
+
     /// Returns the version before the gap that contains `version`, or `version` if no gap does.
     pub fn get_surviving_version(&self, version: Version) -> Version {
         let gap = self.0.iter().find(|gap| gap.contains_version(version));

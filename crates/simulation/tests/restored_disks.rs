@@ -87,3 +87,15 @@ fn answer_a_resume_whose_timeline_and_query_are_lost() {
     simulation.verify_convergence();
     assert_eq!(simulation.tabs[0].statistics.error_counts["unknown_query"], 1);
 }
+
+#[test]
+fn reset_a_tab_at_a_higher_version_before_the_first_commit_after_a_restore() {
+    let (mut simulation, mut injector) = start_simulation();
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    insert_issue(&mut simulation, -1);
+    let lost_version = simulation.tabs[0].get_version();
+    restore_disks(&mut simulation, &mut injector);
+    simulation.run_for(Duration::from_secs(5));
+    assert!(simulation.tabs[0].get_version() > lost_version);
+    assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Rewind"]);
+}

@@ -32,14 +32,14 @@ fn replace_application(cluster: &Cluster, fixture_name: &str) {
 }
 
 /// Returns a cluster of only log servers, which have opened the directories in the archive.
-async fn start_stored_log(archive_name: &str) -> Cluster {
+async fn start_stored_log(release: &str, archive_name: &str) -> Cluster {
     let mut cluster = Cluster::start_cluster(&[]).await;
     for name in LOG_NAMES {
         cluster.stop_node(name, Signal::KILL).await;
         fs::remove_dir_all(cluster.get_path(name)).unwrap();
     }
     let mut command = std::process::Command::new("tar");
-    command.arg("-xf").arg(get_fixture_path(RELEASE).join(archive_name)).current_dir(cluster.get_path(""));
+    command.arg("-xf").arg(get_fixture_path(release).join(archive_name)).current_dir(cluster.get_path(""));
     assert!(command.status().unwrap().success());
     cluster.start_nodes(&LOG_NAMES).await;
     cluster
@@ -78,7 +78,7 @@ async fn assert_stored_rows_are_writable(cluster: &Cluster) {
 #[test]
 fn open_a_released_log_with_a_snapshot_a_deploy_and_a_rewind() {
     run_test(async {
-        let mut cluster = start_stored_log("primary_log.tar.xz").await;
+        let mut cluster = start_stored_log(RELEASE, "primary_log.tar.xz").await;
         // The directory is unchanged since the first start, so the later deploy stays in use.
         replace_application(&cluster, "application");
         cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
@@ -90,6 +90,18 @@ fn open_a_released_log_with_a_snapshot_a_deploy_and_a_rewind() {
         assert!(answer["error"]["message"].as_str().unwrap().contains("has parameter \"user_name\""), "{answer}");
         assert_eq!(post_transaction(&cluster, "last", json!([])).await["version"], expected["version"]);
         assert_stored_rows_are_writable(&cluster).await;
+    });
+}
+
+#[test]
+fn open_a_log_of_format_version_3() {
+    run_test(async {
+        let mut cluster = start_stored_log("5d05f6e", "minimal_log.tar.xz").await;
+        replace_application(&cluster, "application");
+        cluster.start_nodes(&["primary-0", "engine-0", "gateway-0"]).await;
+        assert_eq!(crate::backup::get_version(&cluster).await.position, 1);
+        assert_eq!(run_query(&cluster, json!({"query": "users"})).await["rows"][0][0], "alice");
+        assert!(!cluster.read_logs().contains("corrupt"));
     });
 }
 
@@ -114,7 +126,7 @@ fn read_the_rows_and_the_checkpoint_of_a_released_postgres_source() {
         INSERT INTO notes VALUES (9, 1)";
     database.connect().batch_execute(schema_sql).unwrap();
     run_test(async {
-        let mut cluster = start_stored_log("postgres_log.tar.xz").await;
+        let mut cluster = start_stored_log(RELEASE, "postgres_log.tar.xz").await;
         cluster.start_nodes(&["engine-0", "gateway-0"]).await;
         let expected = read_expected("postgres");
         assert_rows(&cluster, &expected).await;
@@ -151,7 +163,7 @@ fn refuse_a_simulated_primary_on_a_released_or_new_log_of_postgres() {
     let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
     database.connect().batch_execute(&format!("{SCHEMA} INSERT INTO notes VALUES (9, 1)")).unwrap();
     run_test(async {
-        let mut cluster = start_stored_log("postgres_log.tar.xz").await;
+        let mut cluster = start_stored_log(RELEASE, "postgres_log.tar.xz").await;
         assert_primary_refuses_log(&cluster).await;
 
         cluster.replace_log().await;
@@ -170,7 +182,7 @@ fn keep_the_log_of_a_simulated_primary_when_a_postgres_source_starts() {
     let database = TestPostgres::start_with_settings(&[("wal_level", "logical")]);
     database.connect().batch_execute(SCHEMA).unwrap();
     run_test(async {
-        let mut cluster = start_stored_log("primary_log.tar.xz").await;
+        let mut cluster = start_stored_log(RELEASE, "primary_log.tar.xz").await;
         let _source = spawn_source(&cluster, &database);
         let has_refused = async || cluster.read_logs().contains("the log holds data that is not from PostgreSQL");
         wait_until("the source refuses the log", has_refused).await;

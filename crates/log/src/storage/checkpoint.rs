@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::data_file::{DataFile, DataFileBuilder, split_parts};
 use super::format_2::{self, ShardGap};
+use super::format_3;
 use super::frame::{FILE_SEED, decode_frame, encode_frame, parse_header};
 use super::journal::recycle_journal_files;
 use super::parts::{Inventory, Memtable};
@@ -54,7 +55,33 @@ impl Checkpoint {
     pub fn read(file_system: &dyn FileSystem) -> Result<Self, LogError> {
         let bytes = file_system.read_file(CHECKPOINT_FILE_NAME, 0, u64::MAX);
         let bytes = bytes.map_err(LogError::wrap_io("read", CHECKPOINT_FILE_NAME))?;
-        if parse_header(&bytes, FILE_SEED).is_none_or(|header| header.format_version != format_2::FORMAT_VERSION) {
+        let format_version = parse_header(&bytes, FILE_SEED).map(|header| header.format_version);
+        if format_version == Some(format_3::FORMAT_VERSION) {
+            let Checkpoint::<Gap, EpochHistory, format_3::VoterRegistry> {
+                layout,
+                journal_number,
+                journal_salt,
+                log,
+                inventory,
+                data_file_numbers,
+                epochs,
+                registry,
+                is_converted,
+            } = decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0;
+            let registry = registry.into();
+            return Ok(Self {
+                layout,
+                journal_number,
+                journal_salt,
+                log,
+                inventory,
+                data_file_numbers,
+                epochs,
+                registry,
+                is_converted,
+            });
+        }
+        if format_version != Some(format_2::FORMAT_VERSION) {
             return Ok(decode_frame(CHECKPOINT_FILE_NAME, &bytes, 0, FILE_SEED)?.0);
         }
         let Checkpoint::<ShardGap, (), ()> {

@@ -15,9 +15,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::format_2;
 use crate::LogError;
 
-/// Covers every type that is stored, and the encoding of changes. Only the checkpoint of version 2 needs a conversion:
+/// Covers every type that is stored, and the encoding of changes. Only the checkpoints of versions 2 and 3 need a conversion:
 /// the other types have gained enum variants at their ends.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub const FILE_SEED: u64 = 0;
 pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = *b"LJLG";
@@ -125,6 +125,6 @@ mod tests {
         let header_checksum = xxh3_64(&frame[..24]);
         frame[24..32].copy_from_slice(&header_checksum.to_le_bytes());
         let message = decode_frame::<String>("checkpoint", &frame, 0, FILE_SEED).unwrap_err().to_string();
-        assert_eq!(message, "checkpoint has format version 9, but this program reads versions up to 3");
+        assert_eq!(message, "checkpoint has format version 9, but this program reads versions up to 4");
     }
 }

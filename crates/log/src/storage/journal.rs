@@ -60,11 +60,12 @@ pub enum Event {
     Epochs(EpochHistory),
     /// Parts as a writer has sent them.
     PartBatch(PartBatch),
-    Registry(VoterRegistry),
+    Format3Registry(super::format_3::VoterRegistry),
     /// The last event of a process.
     Stopped(CleanStop),
     /// Deletes all pending parts, which no record can name any longer.
     PendingPartsAbandoned,
+    Registry(VoterRegistry),
 }
 
 pub fn format_journal_file_name(number: u64) -> String {

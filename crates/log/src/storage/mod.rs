@@ -8,6 +8,7 @@ mod checkpoint;
 mod compaction;
 mod data_file;
 mod format_2;
+mod format_3;
 mod frame;
 mod history;
 mod identity;
@@ -139,7 +140,12 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         Event::GapClosed(gap) => parts.close_gap(gap, config),
         Event::ShardGapOpened(gap) => apply_event(log, parts, config, Event::GapOpened(gap.into())),
         Event::ShardGapClosed(gap) => apply_event(log, parts, config, Event::GapClosed(gap.into())),
-        Event::Applied(_) | Event::FilesChanged { .. } | Event::FileEnded | Event::Registry(_) | Event::Stopped(_) => {}
+        Event::Applied(_)
+        | Event::FilesChanged { .. }
+        | Event::FileEnded
+        | Event::Registry(_)
+        | Event::Format3Registry(_)
+        | Event::Stopped(_) => {}
     }
 }
 

@@ -276,6 +276,7 @@ impl Replay<'_> {
                 removed.iter().for_each(|number| _ = self.data_file_numbers.remove(number));
             }
             Event::Registry(registry) => self.registry = registry,
+            Event::Format3Registry(registry) => self.registry = registry.into(),
             Event::Stopped(clean_stop) => self.clean_stop = Some(clean_stop),
             event => apply_event(&mut self.log, &mut self.parts, self.config, event),
         }

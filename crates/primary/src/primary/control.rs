@@ -108,7 +108,9 @@ impl<Caller> Primary<Caller> {
                 };
                 application.map(|application| self.start_deploy(environment, application))
             }
-            Request::Rewind { timeline, position } if *timeline == version.timeline && self.is_expired(*position) => {
+            Request::Rewind { timeline, position }
+                if *timeline == version.timeline && (self.is_expired(*position) || *position > version.position) =>
+            {
                 Err(ApiError::PositionNotRetained { position: *position, version })
             }
             Request::Rewind { timeline, position } => {
@@ -189,9 +191,6 @@ impl<Caller> Primary<Caller> {
         let (Version { timeline, position }, version) = (target, self.node.writer.get_version());
         if timeline != version.timeline {
             return Err(ApiError::TimelineNotCurrent { timeline, version });
-        }
-        if position > version.position {
-            return Err(ApiError::PositionNotRetained { position, version });
         }
         Ok(self.start_fork(environment, Version::new(timeline + 1, position), false))
     }

@@ -52,7 +52,8 @@ impl<Caller> Primary<Caller> {
                 return Some(Ok(fork));
             }
             // After further commits, the stored fork would discard more than `lag` of them.
-            if intent.lag == lag && head == Version::new(fork.timeline - 1, intent.record_position) {
+            let last_version = current.writer_state.position_gaps.skip_trailing_gaps(head);
+            if intent.lag == lag && last_version == Version::new(fork.timeline - 1, intent.record_position) {
                 return Some(Ok(self.start_fork(environment, fork, true)));
             }
         }

@@ -23,8 +23,13 @@ impl<Caller> Primary<Caller> {
 
     /// Covers every source of new positions except `deploy_routings`, which checks `needs_position_gap` itself.
     pub(super) fn is_position_gap_due(&self) -> bool {
+        let may_add_record = |request: &Request| match *request {
+            Request::GetStatus => false,
+            Request::Rewind { position, .. } => position <= self.node.writer.get_version().position,
+            _ => true,
+        };
         self.needs_position_gap()
-            && (self.queue.requests.front().is_some_and(|queued| !matches!(queued.request, Request::GetStatus))
+            && (self.queue.requests.front().is_some_and(|queued| may_add_record(&queued.request))
                 || self.is_directory_due()
                 || self.needs_retry_deadline()
                 || self.get_active().is_advance_requested

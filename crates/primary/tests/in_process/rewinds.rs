@@ -177,3 +177,30 @@ fn keep_the_standby_exact_through_rewinds_around_its_load() {
         assert_eq!(cluster.read_rows("issues"), json!(expected), "seed {seed}");
     }
 }
+
+#[test]
+fn refuse_a_rewind_above_the_head_after_a_restart_of_the_log() {
+    let mut cluster = Cluster::start(5);
+    let head = cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.run_for(Duration::from_secs(10));
+    let outcome = cluster.execute_request(Request::Rewind { timeline: 1, position: 1000 });
+    assert_eq!(outcome.map_err(|error| error.get_status()), Err(409));
+    assert_eq!(cluster.execute_request(Request::GetStatus), Ok(head));
+}
+
+#[test]
+fn discard_the_whole_lag_of_a_failover_that_is_retried_after_a_restart_of_the_log() {
+    for delay_ms in 0..20 {
+        let mut cluster = Cluster::start(5);
+        (1..=5).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, 1)]).unwrap());
+        let create_request =
+            || Request::IdempotentFailover { lag: 3.try_into().unwrap(), idempotency_key: b"key".as_slice().into() };
+        let active_index = cluster.wait_for_active();
+        cluster.submit_request(active_index, create_request());
+        cluster.run_for(Duration::from_millis(delay_ms));
+        (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(cluster.execute_request(create_request()), Ok(Version::new(2, 2)), "delay_ms={delay_ms}");
+    }
+}
