@@ -9,10 +9,12 @@ use super::block_index::{BlockIndex, StreamBlocks};
 const LOW_SPACE_MERGE_DIVISOR: u64 = 8;
 /// The merges between two rounds of relocations cover all due streams divided by this, which bounds the rounds.
 const MERGE_ROUND_COUNT: u64 = 16;
+/// A merge is expected to add a stream's unexamined parts divided by this to its rows. That is twice the parts that make it due.
+const GROWTH_DIVISOR: u64 = LOW_SPACE_MERGE_DIVISOR / 2;
 
 #[derive(Clone, Copy, Default)]
 pub struct CompactionReserve {
-    /// The size of the largest stream that can become due, which bounds its merged size.
+    /// The largest expected output of the merge of one stream that can become due.
     pub stream_bytes: u64,
     /// The live bytes of the fullest file.
     pub file_bytes: u64,
@@ -32,8 +34,10 @@ impl CompactionReserve {
             !blocks.examination.is_out_of_space && is_merge_due_at_low_space(blocks, blocks.part_bytes)
         };
         let (mut stream_bytes, mut due_bytes) = (0, 0);
-        for stored_bytes in index.streams.values().filter(needs_space).map(StreamBlocks::get_stored_bytes) {
-            stream_bytes = stream_bytes.max(stored_bytes);
+        for blocks in index.streams.values().filter(needs_space) {
+            let stored_bytes = blocks.get_stored_bytes();
+            let unexamined_bytes = blocks.part_bytes.saturating_sub(blocks.examination.dense_bytes);
+            stream_bytes = stream_bytes.max(stored_bytes - unexamined_bytes + unexamined_bytes / GROWTH_DIVISOR);
             due_bytes += stored_bytes;
         }
         let file_bytes = index.files.values().map(|usage| usage.live_bytes).max().unwrap_or(0);

@@ -36,3 +36,15 @@ fn free_cleared_values_although_no_commit_follows() {
     cluster.run_for(Duration::from_secs(400));
     assert_eq!(cluster.count_disks_with_large_data_file(), 0);
 }
+
+#[test]
+fn keep_committing_while_the_retained_changes_of_one_stream_take_half_of_the_disks() {
+    let mut cluster = Cluster::start(2);
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(240 << 20)));
+    cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+    let title = Alphanumeric.sample_string(&mut cluster.random, 1_000_000);
+    for priority in 0..120 {
+        cluster.commit_operations(&[create_update(1, json!({"title": title, "priority": priority}))]).unwrap();
+        cluster.run_for(Duration::from_millis(20));
+    }
+}
