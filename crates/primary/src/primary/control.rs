@@ -38,7 +38,7 @@ impl<Caller> Primary<Caller> {
 
     pub(super) fn has_internal_control_work(&self) -> bool {
         self.is_position_gap_due()
-            || self.needs_retry_deadline()
+            || self.needs_retry_deadline_update()
             || self.is_directory_due()
             || self.node.get_requested_fork().is_some()
             || self.needs_routing_update()
@@ -56,7 +56,7 @@ impl<Caller> Primary<Caller> {
             self.start_fork(environment, fork, false);
         } else if self.is_position_gap_due() {
             self.start_position_gap(environment);
-        } else if self.needs_retry_deadline() {
+        } else if self.needs_retry_deadline_update() {
             self.start_deploy(environment, self.copy_application_with_retry_deadline(environment));
         } else if self.is_directory_due() {
             self.deploy_directory(environment);

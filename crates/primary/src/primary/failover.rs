@@ -85,22 +85,27 @@ impl<Caller> Primary<Caller> {
         intent.fork_timeline <= self.node.writer.get_answered_timeline()
     }
 
-    /// Returns whether the newest record is the fork of a failover without a key, whose caller may not have got the result.
-    pub(super) fn needs_retry_deadline(&self) -> bool {
+    /// Returns whether the newest record is the fork of a failover without a key, whose caller may not have got the result,
+    /// or whether a stored deadline is obsolete because the retry has been answered.
+    pub(super) fn needs_retry_deadline_update(&self) -> bool {
         let intent = self.node.replica.get_application().and_then(|current| current.writer_state.failovers.last());
         intent.is_some_and(|intent| {
-            get_fork(intent) == self.node.writer.get_version()
-                && intent.key_hash.is_none()
-                && !self.is_failover_answered(intent)
+            if self.is_failover_answered(intent) {
+                return intent.retry_deadline_us.is_some();
+            }
+            get_fork(intent) == self.node.writer.get_version() && intent.key_hash.is_none()
         })
     }
 
-    /// Returns the current application, with the deadline if `needs_retry_deadline` holds.
+    /// Returns the current application, with the deadline set or removed if `needs_retry_deadline_update` holds.
     pub(super) fn copy_application_with_retry_deadline(&self, environment: &dyn Environment) -> Application {
         let mut application =
             Application::clone(self.node.replica.get_application().expect("an application is deployed"));
-        if let Some(intent) = application.writer_state.failovers.last_mut().filter(|_| self.needs_retry_deadline()) {
-            intent.retry_deadline_us = Some(environment.get_unix_time_us() + RETRY_WINDOW.as_micros() as u64);
+        if let Some(intent) =
+            application.writer_state.failovers.last_mut().filter(|_| self.needs_retry_deadline_update())
+        {
+            let deadline_us = environment.get_unix_time_us() + RETRY_WINDOW.as_micros() as u64;
+            intent.retry_deadline_us = (!self.is_failover_answered(intent)).then_some(deadline_us);
         }
         application
     }

@@ -31,7 +31,7 @@ impl<Caller> Primary<Caller> {
         self.needs_position_gap()
             && (self.queue.requests.front().is_some_and(|queued| may_add_record(&queued.request))
                 || self.is_directory_due()
-                || self.needs_retry_deadline()
+                || self.needs_retry_deadline_update()
                 || self.get_active().is_advance_requested
                 || self.node.writer.is_later_version_awaited()
                 || self.node.replica.has_clock_readers()

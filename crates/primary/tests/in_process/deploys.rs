@@ -174,6 +174,21 @@ fn keep_a_deploy_when_a_primary_starts_with_older_files_that_no_writer_has_loade
 }
 
 #[test]
+#[should_panic(expected = "N262: an older edit of the standby supersedes the newest one")]
+fn deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one() {
+    let mut cluster = Cluster::start(13);
+    restart_standby(&mut cluster, "second");
+    let primary_index = cluster.wait_for_active();
+    cluster.config.application = create_application(SCHEMA_SQL, "third");
+    cluster.config.standby_delay = Duration::from_secs(2);
+    cluster.restart_primary(primary_index);
+    assert_eq!(get_query_name(&mut cluster), "second");
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restart_primary(1 - primary_index);
+    assert_eq!(get_query_name(&mut cluster), "third", "N262: an older edit of the standby supersedes the newest one");
+}
+
+#[test]
 fn remove_a_guard_only_through_the_api() {
     let create_source = |annotation: &str| ApplicationSource {
         queries_sql: format!(

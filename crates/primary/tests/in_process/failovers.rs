@@ -171,3 +171,17 @@ fn discard_commits_once_for_a_keyless_failover_whose_response_is_lost() {
     let [lost_response, response] = [(); 2].map(|()| cluster.execute_request(Request::Failover { lag: 1 }));
     assert_eq!(response, lost_response, "L6: a retry without a key discards again after a lost status 200");
 }
+
+#[test]
+fn expect_no_further_retry_after_an_answered_one_and_a_restart() {
+    let mut cluster = Cluster::start(8);
+    (1..=4).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+    cluster.primaries.iter_mut().for_each(|primary| primary.set_caller_check(|_| false));
+    cluster.execute_request(Request::Failover { lag: 1 }).unwrap();
+    cluster.primaries.iter_mut().for_each(|primary| primary.set_caller_check(|_| true));
+    assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }), Ok(Version::new(2, 3)));
+    cluster.commit_operations(&[]).unwrap();
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.restart_primaries();
+    assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }).map(|fork| fork.timeline > 2), Ok(true));
+}
