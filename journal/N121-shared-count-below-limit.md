@@ -12,4 +12,5 @@ rows that the record adds or removes. It then computes the views at the end of t
 
 **Test.** `bound_the_work_of_a_record_whose_changes_of_a_shared_count_are_absorbed` in `dataflow`.
 
-**Cost.** A record that crosses the threshold just before its end pays for one more evaluation.
+**Cost.** A record that crosses the threshold just before its end pays for one more evaluation. The first version of the fix
+caused [N240](N240-outdated-estimate.md).

@@ -28,6 +28,8 @@ struct Binding {
     reference_count: u32,
     /// The number of rows that the scope's scans and joins yield for this binding, plus its computed bytes as rows.
     row_count: u32,
+    /// The number of rows that its scans yield to aggregates that do not store them.
+    uncounted_row_count: isize,
 }
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ pub(crate) struct Bindings {
     unreferenced: Vec<(ScopeId, Slot)>,
     errors: BTreeMap<(ScopeId, Slot), BTreeMap<ViewError, i64>>,
     total_row_count: usize,
+    total_uncounted_row_count: isize,
     /// The (scan, binding) pairs whose page may hold too few or too many rows. May list a binding that has no page.
     unsettled_pages: BTreeSet<(usize, Slot)>,
     /// The work for each binding since `start_metering`. Otherwise `None`, so that ordinary records pay nothing for it.
@@ -59,6 +62,7 @@ impl Bindings {
             unreferenced: Vec::new(),
             errors: BTreeMap::new(),
             total_row_count: 0,
+            total_uncounted_row_count: 0,
             unsettled_pages: BTreeSet::new(),
             metered_work: None,
         }
@@ -146,6 +150,7 @@ impl Bindings {
             let is_unreferenced = binding.reference_count == 0;
             if let Some(values) = binding.values.take_if(|_| is_unreferenced) {
                 self.total_row_count -= std::mem::take(&mut binding.row_count) as usize;
+                self.total_uncounted_row_count -= std::mem::take(&mut binding.uncounted_row_count);
                 scope.index.remove(hasher.hash_bytes(values.get_values().as_bytes()) as u32, slot);
                 scope.slots.free_slot(slot);
                 self.errors.remove(&(scope_id, slot));
@@ -157,7 +162,9 @@ impl Bindings {
 
     /// Resets the row count and the errors of a binding whose operator state is removed.
     pub fn clear_binding(&mut self, scope: ScopeId, slot: Slot) {
-        self.total_row_count -= std::mem::take(&mut self.scopes[scope].bindings[slot as usize].row_count) as usize;
+        let binding = &mut self.scopes[scope].bindings[slot as usize];
+        self.total_row_count -= std::mem::take(&mut binding.row_count) as usize;
+        self.total_uncounted_row_count -= std::mem::take(&mut binding.uncounted_row_count);
         self.errors.remove(&(scope, slot));
     }
 
@@ -180,6 +187,12 @@ impl Bindings {
             self.total_row_count = self.total_row_count.wrapping_add_signed(difference as isize);
             self.add_work(scope, slot, || difference.unsigned_abs() as usize);
         }
+    }
+
+    #[inline]
+    pub fn add_uncounted_rows(&mut self, scope: ScopeId, slot: Slot, difference: i32) {
+        self.scopes[scope].bindings[slot as usize].uncounted_row_count += difference as isize;
+        self.total_uncounted_row_count += difference as isize;
     }
 
     #[inline]
@@ -207,6 +220,11 @@ impl Bindings {
 
     pub fn get_total_row_count(&self) -> usize {
         self.total_row_count
+    }
+
+    /// Returns the number of rows that a new evaluation of all bindings would process, whether or not it stores them.
+    pub fn get_evaluated_row_count(&self) -> usize {
+        self.total_row_count.saturating_add_signed(self.total_uncounted_row_count)
     }
 
     pub fn mark_page_unsettled(&mut self, scan: usize, binding: Slot) {

@@ -93,8 +93,16 @@ pub(crate) struct ViewRestarts {
     pub pending_bindings: Vec<Slot>,
     /// Whether their evaluation has started. From then on, a view beyond the limit fails.
     pub has_started: bool,
+    /// Whether all views are restarted, so that `step_work` measures their evaluation.
+    pub includes_all_views: bool,
     /// The circuit's total at the start of the task.
     initial_row_count: usize,
+    /// [`Bindings::get_evaluated_row_count`] at the start of the task.
+    initial_evaluated_row_count: usize,
+    /// The rows that lookups have counted. Computed at most once per task, before a restart.
+    lookup_row_count: Option<usize>,
+    /// The changes that scans have emitted for the task's updates. A lookup is excluded, since it can repeat its left rows.
+    scanned_change_count: usize,
     /// The work of the steps since the task or its running commit started. Unlike feeding, a restart ends that work.
     pub step_work: usize,
 }
@@ -198,8 +206,11 @@ impl Circuit {
     #[inline]
     pub fn acquire_queues(&mut self, resources: &mut Resources) {
         self.task_work = 0;
-        self.restarts =
-            ViewRestarts { initial_row_count: self.bindings.get_total_row_count(), ..ViewRestarts::default() };
+        self.restarts = ViewRestarts {
+            initial_row_count: self.bindings.get_total_row_count(),
+            initial_evaluated_row_count: self.bindings.get_evaluated_row_count(),
+            ..ViewRestarts::default()
+        };
         self.queues = resources.spare_queues.pop().unwrap_or_default();
         if self.queues.len() <= self.program.steps.len() {
             self.queues.resize_with(self.program.steps.len() + 1, Queue::default);
@@ -308,13 +319,23 @@ impl Circuit {
     }
 
     /// Returns whether the running record has cost several times `hydration_work`, the estimate for computing all views
-    /// again, beyond one pass over the rows that it added or removed. A `LIMIT` or an aggregate can hide that from the output.
+    /// again, beyond one pass of its changes through the steps. A `LIMIT` or an aggregate can hide that from the output.
     #[inline]
-    pub fn has_repetitive_work(&self, hydration_work: usize) -> bool {
-        let ViewRestarts { initial_row_count, step_work, .. } = self.restarts;
-        let pass_work = initial_row_count.abs_diff(self.bindings.get_total_row_count()) * self.program.steps.len();
-        let work_max = hydration_work.max(initial_row_count).saturating_add(self.program.output.limits.shared_work_max);
-        step_work.saturating_sub(pass_work) / EVALUATIONS_PER_RECORD_MAX > work_max
+    pub fn has_repetitive_work(&mut self, hydration_work: usize) -> bool {
+        let ViewRestarts { initial_row_count, initial_evaluated_row_count, scanned_change_count, step_work, .. } =
+            self.restarts;
+        let change_count = initial_row_count.abs_diff(self.bindings.get_total_row_count()).max(scanned_change_count);
+        let pass_work = change_count * self.program.steps.len();
+        let repeated_work = step_work.saturating_sub(pass_work) / EVALUATIONS_PER_RECORD_MAX;
+        let excess_work = repeated_work.saturating_sub(self.program.output.limits.shared_work_max);
+        let sum_key_counts = || {
+            let joins = self.delta_joins.iter().zip(&self.program.delta_joins);
+            joins.map(|(join, definition)| join.sum_key_counts(definition)).sum()
+        };
+        // `hydration_work` is too low if the inputs have grown since it was measured.
+        excess_work > hydration_work.max(initial_evaluated_row_count)
+            && excess_work
+                > initial_evaluated_row_count + *self.restarts.lookup_row_count.get_or_insert_with(sum_key_counts)
     }
 
     /// Returns whether a call of `advance` that did no work has left steps that wait for the rows of a stored input.
@@ -371,6 +392,7 @@ impl Circuit {
                         StepKind::Scan(scan) => {
                             let scan = &mut self.scans[scan];
                             updates.for_each(|update| work += scan.apply_update(update, context));
+                            self.restarts.scanned_change_count += output.len() - previous_length;
                             queue.may_have_deferred_output = scan.has_reads();
                         }
                         StepKind::DeltaJoin(join) => {

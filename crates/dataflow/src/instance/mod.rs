@@ -265,7 +265,7 @@ impl Instance {
             self.next_restarted_binding = None;
         }
         runner.resources.shared_residency.is_hydrating.set(task.kind == TaskKind::Hydration);
-        let outcome = advance_circuit(target, runner, &self.costs, is_delaying);
+        let outcome = advance_circuit(target, runner, &mut self.costs, is_delaying);
         runner.resources.shared_residency.is_hydrating.set(false);
         outcome?;
         while let Some(start_index) = self.commit_output_start.take()
@@ -284,7 +284,7 @@ impl Instance {
             if !target.circuit.require_time(runner.resources) {
                 return Err(Outcome::AwaitingRows);
             }
-            advance_circuit(target, runner, &self.costs, false)?;
+            advance_circuit(target, runner, &mut self.costs, false)?;
         }
         if !self.writer.write_results(target, runner) {
             return Err(Outcome::OutOfFuel);
@@ -381,7 +381,7 @@ impl Instance {
 fn advance_circuit(
     target: &mut ResultTarget<'_>,
     runner: &mut Runner<'_, '_>,
-    costs: &CostModel,
+    costs: &mut CostModel,
     is_delaying: bool,
 ) -> Result<(), Outcome> {
     let slice_work = target.circuit.program.output.limits.shared_work_max.div_ceil(HYDRATION_SLICE_DIVISOR);
@@ -418,6 +418,9 @@ fn advance_circuit(
         }
         if !target.circuit.has_work() {
             if target.circuit.restarts.pending_bindings.is_empty() {
+                if std::mem::take(&mut target.circuit.restarts.includes_all_views) {
+                    costs.replace_hydrations(target.circuit.restarts.step_work, target.views.get_count());
+                }
                 return Ok(());
             }
             restart_oversized_views(target);

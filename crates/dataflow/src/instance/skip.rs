@@ -22,7 +22,7 @@ use crate::tuple::{RowChange, copy_tuple};
 /// What hydrations and records have cost.
 #[derive(Default)]
 pub(super) struct CostModel {
-    /// Since the last skip, which measures all views anew.
+    /// Since the last skip or restart of all views, which measures them anew.
     hydration_work: usize,
     hydrated_view_count: usize,
     /// Since the instance last caught up.
@@ -152,6 +152,7 @@ pub(super) fn restart_views(
 pub(super) fn schedule_all_restarts(ResultTarget { circuit, views, .. }: &mut ResultTarget<'_>) {
     circuit.restarts.pending_bindings.clear();
     circuit.restarts.step_work = 0;
+    circuit.restarts.includes_all_views = true;
     views.restart_views(|binding| circuit.schedule_restart(binding));
 }
 

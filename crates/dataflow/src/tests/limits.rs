@@ -418,3 +418,81 @@ fn free_the_window_partitions_of_one_view_in_steps() {
     project.run();
     assert_eq!(project.list_first_column(view), [1]);
 }
+
+/// Returns the work of `apply_record` for a view that was opened before small records inserted `issue_count` issues.
+fn measure_work_after_growth(sql: &str, issue_count: i64, apply_record: impl Fn(&mut Project)) -> u64 {
+    let mut project = Project::new(sql, 0);
+    project.open_view(&[1]);
+    project.run();
+    for first_id in (0..issue_count).step_by(1000) {
+        project.change_issues(first_id..first_id + 1000, true);
+        project.run();
+    }
+    apply_record(&mut project);
+    project.run()
+}
+
+#[test]
+fn update_an_aggregate_incrementally_after_its_table_has_grown() {
+    let branches = (0..8).map(|it| format!("SELECT priority + {it} AS value FROM issues WHERE project_id = :project"));
+    let sql = format!("SELECT sum(value * 2) FROM ({}) f GROUP BY value", Vec::from_iter(branches).join(" UNION ALL "));
+    for is_put in [true, false] {
+        let ids = if is_put { 100_000..105_000 } else { 0..5000 };
+        let [small, large] = [6000, 30_000].map(|issue_count| {
+            measure_work_after_growth(&sql, issue_count, |project| project.change_issues(ids.clone(), is_put))
+        });
+        assert_eq!(small, large, "is_put: {is_put}");
+    }
+}
+
+#[test]
+fn evaluate_only_the_new_subqueries_after_their_table_has_grown() {
+    let sql = "SELECT (SELECT sum(i.priority + c.id) FROM issues i WHERE i.project_id = :project) FROM comments c";
+    let mut project = Project::new(sql, 0);
+    let insert_comments = |project: &mut Project, ids: std::ops::Range<i64>| {
+        let rows = ids.map(|id| (id, Some(livejoin_data::encode_row([id.into(), 1.into(), 1.into()]))));
+        project.apply_record("comments", rows);
+        project.run()
+    };
+    project.open_view(&[1]);
+    project.run();
+    insert_comments(&mut project, 0..200);
+    for first_id in (0..2000).step_by(50) {
+        project.change_issues(first_id..first_id + 50, true);
+        project.run();
+    }
+    let subquery_work = insert_comments(&mut project, 200..201);
+    let work = insert_comments(&mut project, 201..241);
+    assert!(work < 50 * subquery_work, "{work} for 40 subqueries, {subquery_work} for one");
+}
+
+/// Returns a query in which 20 rows show the number of issues that satisfy `condition`.
+fn format_shared_count_query(condition: &str) -> String {
+    let count = format!("(SELECT count(*) FROM issues WHERE project_id = :project AND {condition})");
+    format!("SELECT max(id + {count}) FROM (SELECT id FROM issues WHERE project_id = :project ORDER BY id LIMIT 20) i")
+}
+
+#[test]
+fn update_a_count_lookup_incrementally_after_its_table_has_grown() {
+    let [small, large] = [100_000, 200_000].map(|issue_count| {
+        let insert_issues = |project: &mut Project| project.change_issues(300_000..304_000, true);
+        measure_work_after_growth(&format_shared_count_query("true"), issue_count, insert_issues)
+    });
+    assert_eq!(small, large);
+}
+
+#[test]
+fn correct_the_estimate_after_a_restart_that_read_many_filtered_rows() {
+    let [small, large] = [100_000, 200_000].map(|issue_count| {
+        measure_work_after_growth(
+            &format_shared_count_query("greatest(id, priority) >= 300000"),
+            issue_count,
+            |project| {
+                project.change_issues(300_000..304_000, true);
+                project.run();
+                project.change_issues(304_000..308_000, true);
+            },
+        )
+    });
+    assert_eq!(small, large);
+}

@@ -168,6 +168,12 @@ impl LookupIndex {
         }
     }
 
+    /// Returns one left row for each hash of a watched key.
+    pub(super) fn iter_first_slots(&self) -> impl Iterator<Item = Slot> {
+        let slots = (0..).zip(&self.hashes);
+        slots.filter_map(|(slot, &hash)| self.slots.get_first(hash?).filter(|&first| first == slot))
+    }
+
     /// Remembers `count` until the input moves past `cursor`, unless it is small.
     #[inline]
     pub(super) fn release_count<'a>(&mut self, count: i64, cursor: Cursor, get_key: impl FnOnce() -> Option<&'a [u8]>) {

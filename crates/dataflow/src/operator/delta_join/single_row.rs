@@ -89,6 +89,19 @@ impl DeltaJoin {
         });
     }
 
+    /// Returns the sum of the counts of the distinct keys, which a new evaluation would read again. Visits all left rows.
+    #[cold]
+    pub fn sum_key_counts(&self, definition: &DeltaJoinDefinition) -> usize {
+        let mut total = 0;
+        for (lookup_index, lookup) in definition.lookups.iter().enumerate() {
+            if let LookupKind::Count { .. } = lookup.kind {
+                let get_count = |slot| decode_count(&self.rows.get_sources(slot)[definition.left.width + lookup_index]);
+                total += self.indexes[lookup_index].iter_first_slots().map(get_count).sum::<i64>();
+            }
+        }
+        total as usize
+    }
+
     /// Returns the count of `key` at `cursor`, if another left row has it or has just released it.
     #[inline]
     pub(super) fn find_known_count(

@@ -227,6 +227,8 @@ impl ScanDefinition {
     pub(super) fn count_rows(&self, binding: Slot, difference: i32, context: &mut Context<'_>) {
         if self.are_rows_counted {
             context.bindings.add_row_count(context.scope, binding, difference);
+        } else {
+            context.bindings.add_uncounted_rows(context.scope, binding, difference);
         }
     }
 }
