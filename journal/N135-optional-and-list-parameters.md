@@ -8,10 +8,17 @@ A member of one project read another.
 **Cause.** The check knew only `IS NULL` and `coalesce` of the bare parameter, and only arrays as lists.
 
 **Fix.** It evaluates each operand of a condition with NULL for the parameter. One that is then true for every row makes the parameter optional.
-Text that `string_to_array` splits is a list, and so is jsonb that `@>`, `<@` or `?` searches.
+Text that `string_to_array` splits is a list, and so is jsonb that `@>`, `<@` or `?` searches. That refused too much:
+see [N241](N241-correct-guards-refused.md).
 
-**Limits.** The check still does not find every way around a guard, such as `project_id = CASE WHEN :p > 0 THEN :p ELSE project_id END`.
+A guard that selects only the `count` of an outer join or of a subquery has a row also for 0. It is refused if a parameter or claim affects
+nothing but that count.
 
-**Test.** `refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies` in `sql`.
+**Limits.** The check still does not find every way around a guard, such as `project_id = CASE WHEN :p > 0 THEN :p ELSE project_id END`,
+or a count below several outer joins. `SELECT is_admin, id FROM users WHERE id = :jwt_sub` is accepted and admits every user: its plan
+is that of the correct guard `SELECT * FROM members WHERE ...`.
+
+**Tests.** `refuse_a_guard_whose_parameter_decides_only_the_selected_count` and
+`refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies` in `sql`.
 
 **Cost.** A correct guard on a jsonb list needs `with :parameter`.

@@ -5,8 +5,8 @@ use sqlparser::tokenizer::Location;
 
 use crate::array_effects::can_element_remove_rows;
 use crate::error::{Result, bail, format_suggestion};
-use crate::guard_rows::{always_has_row, may_return_false};
-use crate::parameter_uses::{is_list, is_optional};
+use crate::guard_rows::{always_has_row, may_return_false, may_return_zero_count};
+use crate::parameter_uses::{is_empty_for_null, is_list, is_optional, reads_all_elements};
 use crate::plan::{JoinKind, Node, Operator, Variable};
 use crate::query::{Parameter, Query};
 
@@ -23,6 +23,13 @@ pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[Stri
         bail!(
             location,
             "guard query \"{guard_name}\" selects a boolean, but any row allows access, also one that is false; put its \
+             condition in WHERE, and select 1"
+        );
+    }
+    if may_return_zero_count(&guard.plan) {
+        bail!(
+            location,
+            "guard query \"{guard_name}\" selects a count, but any row allows access, also one that is 0; put its \
              condition in WHERE, and select 1"
         );
     }
@@ -46,18 +53,14 @@ pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[Stri
             Some(Parameter { data_type: own_type, .. }) if !is_parsed_alike(own_type, data_type) => {
                 bail!(location, "parameter \"{name}\" has type {own_type} here, but {data_type} in the guard")
             }
-            Some(_) if !is_declared && is_one_element_sufficient(guard, name) => bail!(
+            Some(_) if !is_declared && is_one_element_sufficient(guarded, guard, name) => bail!(
                 location,
                 "guard query \"{guard_name}\" may pass if one element of \"{name}\" matches, but query \"{}\" reads all \
                  of them; require every element, as with \"HAVING count(DISTINCT ...) = cardinality(:{name})\", or \
                  write {declaration} if one is enough",
                 guarded.name
             ),
-            Some(_)
-                if !is_declared
-                    && tests_for_null(guarded, name)
-                    && (tests_for_null(guard, name) || can_test_absence(&guard.plan.root)) =>
-            {
+            Some(_) if !is_declared && tests_for_null(guarded, name) && may_pass_for_null(guard, name) => {
                 bail!(
                     location,
                     "guard query \"{guard_name}\" may pass if \"{name}\" is NULL, and query \"{}\" then omits its \
@@ -79,16 +82,23 @@ fn is_parsed_alike(left: &DataType, right: &DataType) -> bool {
     left == right || left.is_integer() && right.is_integer() || is_unbounded_string(left) && is_unbounded_string(right)
 }
 
-/// Returns whether the parameter `name` is a list, and no condition of `guard` fails because of one more element.
-fn is_one_element_sufficient(guard: &Query, name: &str) -> bool {
+/// Returns whether the parameter `name` is a list in both queries, and one more element fails no condition of `guard`.
+fn is_one_element_sufficient(guarded: &Query, guard: &Query, name: &str) -> bool {
     let parameter = get_parameter_variable(guard, name);
-    (matches!(guard.plan.get_type(parameter), DataType::Array(_)) || is_list(&guard.plan.root, parameter))
+    let is_encoded_list = is_list(&guard.plan.root, parameter)
+        && reads_all_elements(&guarded.plan.root, get_parameter_variable(guarded, name));
+    (matches!(guard.plan.get_type(parameter), DataType::Array(_)) || is_encoded_list)
         && !can_element_remove_rows(&guard.plan.root, parameter)
 }
 
 fn get_parameter_variable(query: &Query, name: &str) -> Variable {
     let index = query.parameters.iter().position(|parameter| parameter.name == name).expect("the parameter exists");
     query.plan.parameters[index]
+}
+
+fn may_pass_for_null(guard: &Query, name: &str) -> bool {
+    (tests_for_null(guard, name) || can_test_absence(&guard.plan.root))
+        && !is_empty_for_null(&guard.plan.root, get_parameter_variable(guard, name))
 }
 
 fn can_test_absence(node: &Node) -> bool {
@@ -99,5 +109,5 @@ fn can_test_absence(node: &Node) -> bool {
 }
 
 fn tests_for_null(query: &Query, name: &str) -> bool {
-    is_optional(&query.plan.root, get_parameter_variable(query, name))
+    is_optional(&query.plan, get_parameter_variable(query, name))
 }

@@ -2,7 +2,7 @@
 
 use livejoin_data::{AggregateFunction, Comparison, DataType, Function};
 
-use crate::plan::{JoinKind, Node, Operator, Plan, Scalar, Variable};
+use crate::plan::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable};
 use crate::relation::VariableSet;
 use crate::scalar::{self, ScalarExt};
 
@@ -18,6 +18,43 @@ pub(crate) fn may_return_false(plan: &Plan) -> bool {
     let may_be_false =
         |column: &Variable| *plan.get_type(*column) == DataType::Boolean && !facts.is_column_true(*column);
     !plan.output.is_empty() && plan.output.iter().all(may_be_false)
+}
+
+/// Returns whether `plan` selects only a count that may be 0, and a parameter or claim affects nothing but that count.
+pub(crate) fn may_return_zero_count(plan: &Plan) -> bool {
+    let is_selected_count =
+        |aggregate: &Aggregate| aggregate.function == AggregateFunction::Count && plan.output == [aggregate.output];
+    let reads_own_parameter = |right: &Node, left: &Node| {
+        plan.parameters.iter().any(|parameter| right.bindings.contains(parameter) && !left.bindings.contains(parameter))
+    };
+    let counts_optional_rows = |count: &Aggregate, rows: &Node| {
+        let Operator::Join { kind: JoinKind::Left, left, right } = &skip_projections(rows).operator else {
+            return false;
+        };
+        let argument = count.argument.as_ref().and_then(Scalar::as_variable);
+        argument.is_some_and(|column| right.columns.contains(&column)) && reads_own_parameter(right, left)
+    };
+    match &skip_projections(&plan.root).operator {
+        Operator::Reduce { input, aggregates, .. } => {
+            aggregates.iter().any(|count| is_selected_count(count) && counts_optional_rows(count, input))
+        }
+        // A scalar subquery has this form, and so has the aggregate of a group with one row.
+        Operator::Join { left, right, .. }
+            if let Operator::Reduce { group_key, aggregates, .. } = &skip_projections(right).operator
+                && let Some(count) = aggregates.iter().find(|count| is_selected_count(count)) =>
+        {
+            group_key.is_empty() && (reads_own_parameter(right, left) || counts_optional_rows(count, left))
+        }
+        _ => false,
+    }
+}
+
+/// Returns the first node that does more than compute columns or keep the first rows.
+fn skip_projections(node: &Node) -> &Node {
+    match &node.operator {
+        Operator::Map { input, .. } | Operator::TopK { input, offset: None, .. } => skip_projections(input),
+        _ => node,
+    }
 }
 
 /// What holds in every row of the analyzed nodes.

@@ -2,32 +2,93 @@
 
 use std::cell::Cell;
 
-use livejoin_data::{Bump, Datum, Function};
+use livejoin_data::{Bump, DataType, Datum, Function};
 
-use crate::plan::{Node, Operator, Scalar, Variable};
+use crate::plan::{JoinKind, Node, Operator, Plan, Scalar, Variable};
 use crate::relation::VariableSet;
 use crate::scalar::{self, ScalarExt};
 
-/// Returns whether the plan tests `parameter` for NULL, or has a condition on it that NULL satisfies for every row.
-pub(crate) fn is_optional(node: &Node, parameter: Variable) -> bool {
-    // The gate of a subquery only decides whether it is evaluated.
-    let is_gate = matches!(&node.operator, Operator::Filter { input, .. } if input.operator == Operator::SingleRow);
-    let is_null_test = |function: &Function, arguments: &[Scalar]| matches!((function, arguments), (Function::IsNull | Function::Coalesce, [tested, ..]) if reads_only(tested, parameter));
-    let is_optional_in =
-        |scalar| has_call(scalar, &is_null_test) || !is_gate && is_decided_by_null(scalar, parameter, true);
-    list_scalars(node).into_iter().any(is_optional_in)
-        || node.list_inputs().into_iter().any(|input| is_optional(input, parameter))
+/// Returns whether `plan` tests `parameter` for NULL, or has a condition on it that NULL satisfies for every row.
+pub(crate) fn is_optional(plan: &Plan, parameter: Variable) -> bool {
+    let is_null_test = |function: &Function, arguments: &[Scalar]| {
+        matches!(function, Function::IsNull | Function::Coalesce) && reads_only(&arguments[0], parameter)
+    };
+    let is_read = |column: &Variable| has_scalar(&plan.root, &|scalar| scalar.list_variables().contains(column));
+    let output_only_columns = plan.output.iter().copied().filter(|column| !is_read(column)).collect();
+    has_scalar(&plan.root, &|scalar| has_call(scalar, &is_null_test))
+        || has_condition_satisfied_by_null(&plan.root, parameter, &output_only_columns)
+}
+
+fn has_condition_satisfied_by_null(node: &Node, parameter: Variable, output_only_columns: &VariableSet) -> bool {
+    if is_empty_for_null(node, parameter) {
+        return false;
+    }
+    let conditions = match &node.operator {
+        // The gate of a subquery only decides whether it is evaluated.
+        Operator::Filter { input, .. } if input.operator == Operator::SingleRow => Vec::new(),
+        Operator::Reduce { input, .. } if is_empty_for_null(input, parameter) => Vec::new(),
+        Operator::Map { columns, .. } => {
+            columns.iter().filter(|(column, _)| !output_only_columns.contains(column)).map(|(_, value)| value).collect()
+        }
+        _ => list_scalars(node),
+    };
+    conditions.into_iter().any(|condition| is_decided_by_null(condition, parameter, true))
+        || node
+            .list_inputs()
+            .into_iter()
+            .any(|input| has_condition_satisfied_by_null(input, parameter, output_only_columns))
+}
+
+/// Returns true only if `node` has no row if `parameter` is NULL.
+pub(crate) fn is_empty_for_null(node: &Node, parameter: Variable) -> bool {
+    let is_null = |value: &Scalar| value.is_null_propagating(&VariableSet::from([parameter]));
+    let is_empty = |input: &Node| is_empty_for_null(input, parameter);
+    match &node.operator {
+        Operator::Scan(scan) => {
+            scan.key.iter().any(|(_, value)| is_null(value))
+                || scan.filter.as_ref().is_some_and(|filter| rejects_null(filter, parameter))
+        }
+        Operator::Elements { array, .. } => is_null(array),
+        Operator::Filter { input, predicate } => rejects_null(predicate, parameter) || is_empty(input),
+        Operator::Join { kind: JoinKind::Left, left, .. } => is_empty(left),
+        Operator::Reduce { input, group_key, .. } => !group_key.is_empty() && is_empty(input),
+        Operator::UnionAll { branches, .. } => branches.iter().all(|(branch, _)| is_empty(branch)),
+        Operator::Recursion(recursion) => is_empty(&recursion.base),
+        _ => node.list_inputs().into_iter().any(is_empty),
+    }
+}
+
+fn rejects_null(predicate: &Scalar, parameter: Variable) -> bool {
+    let predicate = scalar::strip_is_true(predicate);
+    match predicate.as_call() {
+        Some((Function::And, operands)) => operands.iter().any(|operand| rejects_null(operand, parameter)),
+        _ => predicate.is_null_rejecting(&VariableSet::from([parameter])),
+    }
 }
 
 /// Returns whether the plan splits the text `parameter`, or searches the elements of the jsonb `parameter`.
 pub(crate) fn is_list(node: &Node, parameter: Variable) -> bool {
-    let reads_elements = |function: &Function, arguments: &[Scalar]| {
-        find_list_argument(function).is_some_and(|index| {
-            reads_only(&arguments[index], parameter) && arguments[index].data_type.get_element_type().is_none()
-        })
-    };
-    list_scalars(node).into_iter().any(|scalar| has_call(scalar, &reads_elements))
-        || node.list_inputs().into_iter().any(|input| is_list(input, parameter))
+    has_scalar(node, &|scalar| has_call(scalar, &|function, arguments| is_list_call(function, arguments, parameter)))
+}
+
+/// Like [`is_list`], but ignores a use that reads one element, counts the elements, or searches for a constant.
+pub(crate) fn reads_all_elements(node: &Node, parameter: Variable) -> bool {
+    has_scalar(node, &|scalar| matches_elements(scalar, parameter))
+}
+
+fn matches_elements(scalar: &Scalar, parameter: Variable) -> bool {
+    let Some((function, arguments)) = scalar.as_call() else { return false };
+    if is_list_call(function, arguments, parameter) {
+        return scalar.data_type != DataType::Boolean || arguments.iter().all(|it| it.as_literal().is_none());
+    }
+    !matches!(function.get_name(), "[]" | "cardinality" | "array_length")
+        && arguments.iter().any(|argument| matches_elements(argument, parameter))
+}
+
+fn is_list_call(function: &Function, arguments: &[Scalar], parameter: Variable) -> bool {
+    find_list_argument(function).is_some_and(|index| {
+        reads_only(&arguments[index], parameter) && arguments[index].data_type.get_element_type().is_none()
+    })
 }
 
 /// Returns the index of the argument of `function` that is a list.
@@ -37,6 +98,11 @@ fn find_list_argument(function: &Function) -> Option<usize> {
         "<@" => Some(1),
         _ => None,
     }
+}
+
+fn has_scalar(node: &Node, is_match: &impl Fn(&Scalar) -> bool) -> bool {
+    list_scalars(node).into_iter().any(is_match)
+        || node.list_inputs().into_iter().any(|input| has_scalar(input, is_match))
 }
 
 fn list_scalars(node: &Node) -> Vec<&Scalar> {

@@ -212,3 +212,97 @@ fn refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies() {
         compile_condition(condition).unwrap_or_else(|error| panic!("{condition}: {error}"));
     }
 }
+
+/// Returns the error message, if the application is refused.
+fn find_guard_error(guard: &str, query: &str) -> Option<String> {
+    let schema_sql = format!(
+        "{SCHEMA}; CREATE TABLE issues (id int PRIMARY KEY, project_id int, origin_id int, path text, labels jsonb);
+         CREATE TABLE projects (id int PRIMARY KEY, owner_id text, is_public boolean)"
+    );
+    let queries_sql = format!("-- name: result\n-- allow: guard\n{query};\n-- name: guard\n{guard}");
+    let source = ApplicationSource { schema_sql, queries_sql, config_toml: None };
+    Application::compile(&source, None).err().map(|error| error.message)
+}
+
+#[test]
+fn accept_a_condition_that_null_satisfies_if_null_selects_no_additional_row() {
+    let is_owner = "EXISTS (SELECT FROM projects WHERE id = :id AND owner_id = :jwt_sub)";
+    let guard = format!("SELECT 1 WHERE :jwt_is_admin OR {is_owner}");
+    let find_error = |query: &str| find_guard_error(&guard, &query.replace("$moved", "(origin_id = :id) IS NOT TRUE"));
+    for query in [
+        "SELECT id, NOT coalesce(origin_id = :id, false) AS is_moved FROM issues WHERE project_id = :id",
+        "SELECT id FROM issues WHERE project_id = :id AND $moved",
+        "SELECT id FROM issues WHERE (project_id = :id OR id = :id) AND $moved AND path::int > 0",
+        "SELECT count(*) FILTER (WHERE $moved) FROM issues WHERE project_id = :id",
+        "SELECT i.id FROM projects p LEFT JOIN issues i ON project_id = p.id AND $moved WHERE p.id = :id",
+        "SELECT id FROM issues WHERE project_id = :id AND $moved UNION ALL SELECT 0",
+        "SELECT id FROM issues WHERE project_id IN (SELECT id FROM projects WHERE id = :id) AND $moved",
+        "SELECT id FROM issues WHERE EXISTS (SELECT FROM projects p WHERE p.id = :id AND owner_id < path) AND $moved",
+        "SELECT id, $moved AS is_moved FROM issues WHERE project_id = :id OR path = 'public'",
+    ] {
+        assert_eq!(find_error(query), None, "{query}");
+    }
+    for query in [
+        "SELECT id FROM issues WHERE project_id = :id OR $moved",
+        "SELECT count(*) FILTER (WHERE $moved) FROM issues",
+        "SELECT id FROM issues WHERE NOT EXISTS (SELECT WHERE :id::int IS NOT NULL AND project_id <> :id)",
+        "SELECT i.id FROM issues i LEFT JOIN projects p ON p.id = :id WHERE $moved",
+        "SELECT id FROM issues WHERE project_id = :id UNION ALL SELECT id FROM issues WHERE $moved",
+        "SELECT id FROM issues WHERE NOT EXISTS (SELECT FROM projects WHERE id = :id) AND $moved",
+        "SELECT id, total FROM issues, (SELECT count(*) AS total FROM projects WHERE id = :id) p WHERE $moved",
+        "SELECT * FROM (SELECT id, $moved AS is_moved FROM issues ORDER BY 2, 1 LIMIT 9) i WHERE is_moved",
+    ] {
+        assert!(find_error(query).is_some_and(|message| message.contains("is NULL")), "{query}");
+    }
+    let strict_guard = format!("SELECT 1 FROM projects WHERE id = :id AND (is_public OR EXISTS (SELECT {MEMBERS}))");
+    assert_eq!(find_guard_error(&strict_guard, "SELECT id FROM issues WHERE coalesce(project_id = :id, true)"), None);
+}
+
+#[test]
+fn accept_a_guard_on_a_part_of_a_value_unless_the_query_reads_the_value_as_a_list() {
+    let owns_path = "SELECT 1 WHERE (string_to_array(:value, '/'))[1] = :jwt_sub";
+    let owns_filter = "SELECT 1 WHERE :value::jsonb @> jsonb_build_object('owner', :jwt_sub::text)";
+    for (guard, condition, is_refused) in [
+        (owns_path, "path = :value", false),
+        (owns_path, "path = (string_to_array(:value, '/'))[1]", false),
+        (owns_path, "path = :value AND id = cardinality(string_to_array(:value, '/'))", false),
+        (owns_path, "path = ANY(string_to_array(:value, '/'))", true),
+        (owns_filter, "labels @> :value", false),
+        (owns_filter, "labels @> :value AND (:value ? 'archived' OR origin_id IS NULL)", false),
+        (owns_filter, "labels <@ :value", true),
+    ] {
+        let error = find_guard_error(guard, &format!("SELECT id FROM issues WHERE {condition}"));
+        assert_eq!(
+            error.as_ref().map(|it| it.contains("one element")),
+            is_refused.then_some(true),
+            "{condition}: {error:?}"
+        );
+    }
+}
+
+#[test]
+fn refuse_a_guard_whose_parameter_decides_only_the_selected_count() {
+    let find_error = |guard: &str| {
+        let join = "FROM members LEFT JOIN projects p ON p.id = :id AND owner_id = user_id WHERE user_id = :jwt_sub";
+        find_guard_error(&guard.replace("$join", join), "SELECT id FROM issues WHERE project_id = :id")
+    };
+    for guard in [
+        "SELECT count(p.id) $join GROUP BY user_id",
+        "SELECT count(p.id) $join OR is_admin GROUP BY is_admin",
+        "SELECT count(DISTINCT p.id) AS total $join GROUP BY is_admin LIMIT 1",
+        "SELECT count(user_id) FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id GROUP BY p.id",
+        "SELECT (SELECT count(*) FROM projects WHERE id = :id AND owner_id = user_id) FROM members WHERE user_id = :jwt_sub",
+    ] {
+        assert!(find_error(guard).is_some_and(|message| message.contains("selects a count")), "{guard}");
+    }
+    for guard in [
+        "SELECT count(p.id) $join GROUP BY user_id HAVING count(p.id) > 0",
+        "SELECT count(p.id) $join GROUP BY user_id HAVING bool_or(is_public)",
+        "SELECT count(p.id) $join AND (is_admin OR p.id IS NOT NULL) GROUP BY user_id",
+        "SELECT count(p.id) $join AND is_public GROUP BY user_id",
+        "SELECT count(i.id) FROM projects p LEFT JOIN issues i ON project_id = p.id
+         WHERE p.id = :id AND owner_id = :jwt_sub GROUP BY p.id",
+    ] {
+        assert_eq!(find_error(guard), None, "{guard}");
+    }
+}
