@@ -12,3 +12,19 @@ three times per commit, alternately. Every run verified 1.6M results, and none w
 
 The medians of the first and the last row are 5% and 6% higher, and the ranges overlap. The peak load, a single log server with its second
 fsync, and the PostgreSQL source were not measured.
+
+## Against the released commit
+
+The same command, machine type and method. `6a7a552` also has the engines' rows on disk, routings, and 128-bit row ids, so the
+difference is not that of the fixes alone.
+
+| | `76a3214` | `6a7a552` |
+| --- | --- | --- |
+| Cores of log, engines and gateways | 1.23, 1.12, 1.04 | 0.98, 0.98, 0.98 |
+| Peak memory of the engines, GiB | 1.40, 1.39, 1.39 | 2.14, 2.11, 2.12 |
+| Delivery p50, ms | 0.36, 0.42, 0.35 | 0.52, 0.58, 0.52 |
+| Delivery p99, ms | 6.4, 5.7, 5.3 | 5.7, 6.2, 6.3 |
+| Acknowledgement p99, ms | 7.9, 7.6, 7.3 | 7.2, 7.3, 6.4 |
+| Arrival to delivery p99, ms | 18.2, 16.3, 15.4 | 15.3, 16.6, 15.1 |
+| First result p99, ms | 5.1, 4.1, 4.0 | 7.3, 5.7, 4.5 |
+| Bytes of a tab's first results | 31,327 | 32,478 |
