@@ -13,10 +13,11 @@ treat that key specially.
 
 A request with that key in first position was then still refused as malformed. The primary, the gateway and `livejoin subscribe` now prefix
 the key before they parse a message, and the value loses the prefix when its type is known (`data/src/reserved_json_key.rs`). Writing `$` as
-`\u0024` does not help, since the library decodes escapes. A token's claims are parsed by the JWT library, which still refuses that key.
+`\u0024` does not help, since the library decodes escapes. The JWT library refused that key in a token's claims, so it now only verifies the token, and the
+gateway parses the verified payload like a request. `livejoin token` removes the prefix before it signs.
 
 **Tests.** `treat_the_private_key_of_the_json_library_as_any_other` in `differential`,
-`accept_the_private_key_of_the_json_library_in_values_and_parameters` and
+`accept_the_private_key_of_the_json_library_in_values_and_parameters`, `accept_the_private_key_of_the_json_library_in_a_claim` and
 `read_parameters_claims_and_stored_values_as_postgres_reads_their_text`.
 
-**Cost.** One more allocation per parsed object, and two substring searches per request and JSON value.
+**Cost.** One more allocation per parsed object, and two substring searches per request and JSON value. A token's payload is decoded once more.

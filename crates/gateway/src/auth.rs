@@ -6,12 +6,15 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
+use livejoin_data::escape_reserved_keys;
 use livejoin_protocol::client::error_code;
 use livejoin_sql::JsonObject;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use crate::ClientError;
@@ -226,9 +229,9 @@ impl Authenticator {
         let keys = named_keys.chain(&self.static_keys);
         let mut error = None;
         for key in keys.filter(|key| key.accepts_algorithm(header.alg)) {
-            match jsonwebtoken::decode(token, &key.decoding_key, &validation).map_err(convert_error) {
+            match jsonwebtoken::decode::<IgnoredAny>(token, &key.decoding_key, &validation).map_err(convert_error) {
                 Err(TokenError::InvalidSignature) => error = Some(TokenError::InvalidSignature),
-                result => return result.map(|token| (token.claims, KeyReference(Arc::downgrade(key)))),
+                result => return result.and_then(|_| Ok((parse_claims(token)?, KeyReference(Arc::downgrade(key))))),
             }
         }
         if self.is_key_set_pending && header.alg.family() != AlgorithmFamily::Hmac {
@@ -254,6 +257,16 @@ impl Authenticator {
         }
         validation
     }
+}
+
+/// Parses the payload of a verified `token`. The JWT library would fail on the JSON library's reserved key.
+fn parse_claims(token: &str) -> Result<JsonObject, TokenError> {
+    let parse_payload = |payload: &str| -> anyhow::Result<JsonObject> {
+        let json = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(payload)?)?;
+        Ok(serde_json::from_str(&escape_reserved_keys(&json))?)
+    };
+    let payload = token.rsplit('.').nth(1).expect("a verified token has a payload");
+    parse_payload(payload).map_err(|error| TokenError::Malformed(error.to_string()))
 }
 
 /// Skips keys of unknown types, encryption keys, and symmetric keys, which a published set must not hold.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use livejoin_gateway::{Authenticator, ClientError, KeyError, TokenError};
@@ -178,6 +179,19 @@ fn ignore_a_key_that_is_commented_out() {
         });
         assert_eq!(verdicts, [false, true], "{old_text}");
     }
+}
+
+#[test]
+fn accept_the_private_key_of_the_json_library_in_a_claim() {
+    let json = r#"{"$serde_json::private::RawValue":"1"}"#;
+    let parts = [r#"{"alg":"HS256"}"#, &format!(r#"{{"exp":2000,"profile":{json}}}"#)];
+    let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".");
+    let key = EncodingKey::from_secret(SECRET).unwrap();
+    let signature = jsonwebtoken::crypto::sign(message.as_bytes(), &key, Algorithm::HS256).unwrap();
+    let mut authenticator = Authenticator::default();
+    authenticator.add_secret(SECRET).unwrap();
+    let identity = authenticator.verify_token(&format!("{message}.{signature}"), NOW_S).unwrap();
+    assert_eq!(livejoin_data::unescape_reserved_keys(identity.claims["profile"].get()), json);
 }
 
 #[test]

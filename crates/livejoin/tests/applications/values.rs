@@ -146,19 +146,21 @@ SELECT id FROM notes;";
 #[tokio::test]
 async fn accept_the_private_key_of_the_json_library_in_values_and_parameters() {
     let json = r#"{ "$serde_json::private::RawValue": [{"\u0024serde_json::private::RawValue": "1"}]}"#;
-    let queries_sql = "-- name: main\nSELECT value, :value::json AS parameter FROM items ORDER BY id;";
+    let queries_sql =
+        "-- name: main\nSELECT value, :value::json AS parameter, :jwt_value::json AS claim FROM items ORDER BY id;";
     let cluster =
         start_cluster(&create_source("CREATE TABLE items (id int PRIMARY KEY, value json)", queries_sql)).await;
     let insert = format!(r#"{{"op": "insert", "table": "items", "row": {{"id": 1, "value": {json}}}}}"#);
     cluster.post_to_primary("/v1/transactions", format!(r#"{{"operations": [{insert}]}}"#)).await.unwrap();
     let load = format!(r#"{{"table": "items", "columns": ["id", "value"], "rows": [[2, {json}]]}}"#);
     let version = json!(cluster.post_to_primary("/v1/load", load).await.unwrap());
-    let token = cluster.run_command(&["token"]);
+    let token = cluster.run_command(&["token", &format!("value={json}")]);
     let body = format!(r#"{{"query": "main", "params": {{"value": {json}}}, "minimum_version": {version}}}"#);
     let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url())).body(body);
     let one_shot_answer = request.bearer_auth(token.trim()).send().await.unwrap().text().await.unwrap();
-    let live_answer = cluster.run_command(&["subscribe", "main", &format!("value={json}"), "--count=1"]);
+    let live_answer =
+        cluster.run_command(&["subscribe", "main", &format!("value={json}"), "--token", token.trim(), "--count=1"]);
     for answer in [one_shot_answer, live_answer] {
-        assert!(answer.contains(&format!("[[{json},{json}],[{json},{json}]]")), "{answer}");
+        assert!(answer.contains(&format!("[[{json},{json},{json}],[{json},{json},{json}]]")), "{answer}");
     }
 }

@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::Context;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::{EncodingKey, Header};
+use livejoin_data::unescape_reserved_keys;
 use rand::Rng;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
@@ -43,7 +45,12 @@ pub fn sign_unparsed_claims(
 ) -> anyhow::Result<String> {
     let expires_at_s = jsonwebtoken::get_current_timestamp() + lifetime.as_secs();
     claims.entry("exp".to_owned()).or_insert(to_raw_value(&expires_at_s)?);
-    Ok(jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(secret.as_bytes())?)?)
+    // `jsonwebtoken::encode` would sign the escaped form of a reserved key.
+    let (header, claims_json) = (Header::default(), serde_json::to_string(&claims)?);
+    let parts = [serde_json::to_string(&header)?, unescape_reserved_keys(&claims_json).into_owned()];
+    let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".");
+    let key = EncodingKey::from_secret(secret.as_bytes())?;
+    Ok(format!("{message}.{}", jsonwebtoken::crypto::sign(message.as_bytes(), &key, header.alg)?))
 }
 
 /// Returns the delay before a reconnect: with full jitter, and doubled each time that all gateways have failed.
