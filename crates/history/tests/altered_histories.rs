@@ -471,3 +471,17 @@ fn refuse_invalid_nodes_of_a_fault() {
         assert!(parse_faults(&format!("1 2 {fields}")).is_err(), "{fields}");
     }
 }
+
+#[test]
+#[should_panic(expected = "F1: the fault of one log server excuses a failed one-shot query")]
+fn require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server() {
+    let build_altered_history = || {
+        let mut history = build_history();
+        history.get_entry("query")["event"]["query_answered"]["response"] =
+            json!({"status": 503, "body": {"error": {"code": "unavailable"}}});
+        history
+    };
+    assert_ne!(build_altered_history().list_violations(&[]), []);
+    let violations = build_altered_history().list_strict_violations("14 16 nodes=log@a");
+    assert_ne!(violations, [], "F1: the fault of one log server excuses a failed one-shot query");
+}

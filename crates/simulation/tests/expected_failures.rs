@@ -82,3 +82,40 @@ fn keep_unchanged_views_open_while_a_further_column_is_loaded() {
         "O1: a deploy that reads a further column ends the views of unchanged queries"
     );
 }
+
+/// Restarts all primaries, and returns the bytes that they load before one is ready.
+fn measure_cold_start_bytes(issue_count: i64) -> u64 {
+    let mut simulation = start_simulation(SimulationConfig::default(), 1, issue_count);
+    let initial_byte_count = simulation.get_traffic(Role::Log, Role::Primary).byte_count;
+    simulation.cluster.list_nodes(Role::Primary).for_each(|node| simulation.cluster.crash_process(node, false));
+    heal_faults(&mut simulation);
+    simulation.run_until_satisfied(|Simulation { cluster, .. }| {
+        cluster.list_nodes(Role::Primary).all(|node| !cluster.is_ready(node)).then(|| "no primary is ready".to_owned())
+    });
+    simulation.get_traffic(Role::Log, Role::Primary).byte_count - initial_byte_count
+}
+
+#[test]
+#[should_panic(expected = "K7: the work before the first commit of a cold start grows with the rows")]
+fn bound_the_rows_that_a_cold_start_loads_before_its_first_commit() {
+    let byte_counts = [100, 8000].map(measure_cold_start_bytes);
+    assert!(
+        byte_counts[1] <= 2 * byte_counts[0],
+        "K7: the work before the first commit of a cold start grows with the rows: {byte_counts:?} bytes"
+    );
+}
+
+#[test]
+#[should_panic(expected = "S12: engines load every empty input before they are ready")]
+fn bound_the_loads_of_an_empty_database_with_many_partitions() {
+    let input_counts = [100, 4000].map(|partition_count| {
+        let config = SimulationConfig { partition_count, tab_count: 0, ..Default::default() };
+        let mut simulation = Simulation::new(config, 1);
+        simulation.wait_until_ready();
+        simulation.cluster.engine_metrics.loaded_inputs.get()
+    });
+    assert!(
+        input_counts[1] <= 4 * input_counts[0],
+        "S12: engines load every empty input before they are ready: {input_counts:?} inputs"
+    );
+}

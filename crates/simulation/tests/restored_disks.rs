@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use livejoin_cluster::Role;
 use livejoin_primary::Request;
 use livejoin_simulation::{
     Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
@@ -98,4 +99,21 @@ fn reset_a_tab_at_a_higher_version_before_the_first_commit_after_a_restore() {
     simulation.run_for(Duration::from_secs(5));
     assert!(simulation.tabs[0].get_version() > lost_version);
     assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Rewind"]);
+}
+
+#[test]
+#[should_panic(expected = "N266: without a primary, a resume from a lost version gets a lower one")]
+fn lower_no_version_after_a_restore_while_no_primary_runs() {
+    let (mut simulation, mut injector) = start_simulation();
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    insert_issue(&mut simulation, -1);
+    let lost_version = simulation.tabs[0].get_version();
+    restore_disks(&mut simulation, &mut injector);
+    simulation.cluster.list_nodes(Role::Primary).for_each(|node| simulation.cluster.crash_process(node, false));
+    simulation.run_for(Duration::from_secs(20));
+    let version = simulation.tabs[0].get_version();
+    assert!(
+        version >= lost_version,
+        "N266: without a primary, a resume from a lost version gets a lower one: {version:?}"
+    );
 }

@@ -306,3 +306,24 @@ fn refuse_a_guard_whose_parameter_decides_only_the_selected_count() {
         assert_eq!(find_error(guard), None, "{guard}");
     }
 }
+
+#[test]
+#[should_panic(expected = "N84: a requirement that starts with \"access\" is taken for prose")]
+fn refuse_a_requirement_that_starts_with_access_and_has_no_colon() {
+    let annotation = format!(
+        "SELECT 1;\n-- name: members\nSELECT user_id {MEMBERS};\n-- name: second\n-- access members, see above"
+    );
+    assert_eq!(has_guard(&annotation), None, "N84: a requirement that starts with \"access\" is taken for prose");
+}
+
+/// With `:id = 0`, the owner of any project reads the issues of all.
+#[test]
+#[should_panic(expected = "N135: a guard is accepted although one parameter value disables its condition")]
+fn refuse_a_shared_condition_that_a_constant_disables() {
+    let build_condition = |column: &str| format!("{column} = CASE WHEN :id > 0 THEN :id ELSE {column} END");
+    let error = find_guard_error(
+        &format!("SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND {}", build_condition("id")),
+        &format!("SELECT id FROM issues WHERE {}", build_condition("project_id")),
+    );
+    assert!(error.is_some(), "N135: a guard is accepted although one parameter value disables its condition");
+}

@@ -37,3 +37,18 @@ fn fit_the_resets_for_one_rewound_row_into_the_delivery_limit() {
     let sent_bytes: usize = clients.iter().map(|&client| cluster.take_transcript(client).len()).sum();
     assert!(sent_bytes <= 2 * LINK_BYTES_PER_SECOND, "K4: whole resets exceed what the link carries in 2 s");
 }
+
+#[test]
+#[should_panic(expected = "K14: without suspension, one lagging view delays its whole connection")]
+fn update_a_current_view_beside_a_lagging_one_without_suspension() {
+    let mut cluster = Cluster::start();
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    let client = cluster.add_client(&[("items", 0), ("is_member", 0)]);
+    cluster.assert_current(client);
+    cluster.take_transcript(client);
+    cluster.log.set_waiting_table(Some(Table::Members));
+    cluster.commit_rows(Table::Items, 0, &[(1, [1, 1])]);
+    cluster.run_for_ms(2000);
+    let is_updated = cluster.take_transcript(client).contains(r#""type":"update""#);
+    assert!(is_updated, "K14: without suspension, one lagging view delays its whole connection");
+}

@@ -98,14 +98,15 @@ fn report_no_deploy_as_served_before_the_gateway_has_it() {
     }
 }
 
-#[test]
-fn resume_an_unchanged_query_across_a_deploy_that_copies_its_table() {
+/// Returns the result of a resume whose token precedes `missed_statements` and a deploy that copies the table.
+fn resume_across_copy(missed_statements: &[&str]) -> Value {
     const QUERY: &str = "SELECT count(*) AS row_count FROM items";
     let mut script = Script::start(&format!("{SCHEMA} ALTER TABLE items ADD title text;"), QUERY, &[]);
     let subscribe = |cluster: &Cluster, resume| {
         exchange_messages(cluster, &[create_subscribe_message(resume)], |response| response["type"] == "subscribed")
     };
     let first_response = subscribe(&script.cluster, Value::Null);
+    missed_statements.iter().for_each(|sql| script.check_followed(sql));
     let (directory, copy_count) = (script.cluster.get_path(""), script.cluster.count_copies());
     write_query(&directory, &format!("{QUERY};\n-- name: titles\nSELECT title FROM items"));
     assert!(create_command(&directory).args(["deploy", "--app=."]).status().unwrap().success());
@@ -114,6 +115,18 @@ fn resume_an_unchanged_query_across_a_deploy_that_copies_its_table() {
     assert!(script.cluster.count_copies() > copy_count);
 
     let resume = json!({"handle": first_response["results"][0]["handle"], "version": first_response["version"]});
-    let response = subscribe(&script.cluster, resume);
-    assert_eq!(response["results"][0]["resumed"], true, "{response}");
+    subscribe(&script.cluster, resume)["results"][0].take()
+}
+
+#[test]
+fn resume_an_unchanged_query_across_a_deploy_that_copies_its_table() {
+    let result = resume_across_copy(&[]);
+    assert_eq!(result["resumed"], true, "{result}");
+}
+
+#[test]
+#[should_panic(expected = "N151: a resume that has missed a change before the copy is reset")]
+fn resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table() {
+    let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"]);
+    assert_eq!(result["resumed"], true, "N151: a resume that has missed a change before the copy is reset: {result}");
 }

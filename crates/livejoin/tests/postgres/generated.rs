@@ -210,3 +210,21 @@ fn follow_the_update_of_a_stale_value_whose_large_input_the_log_lacks() {
     script.wait_until_settled(lsn);
     script.check_results();
 }
+
+#[test]
+#[should_panic(expected = "N22: an update of no input of a rounded value copies the table")]
+fn follow_an_update_of_no_input_after_a_stored_generated_column_is_widened() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, net numeric,
+            value numeric(10, 2) GENERATED ALWAYS AS (net * 0.19) STORED);
+        INSERT INTO items VALUES (1, 1, 9.99)";
+    let mut script = Script::start(schema_sql, "SELECT team_id, value::text FROM items ORDER BY id", &[]);
+    script.check_copied(&["ALTER TABLE items ALTER value TYPE numeric"]);
+    let copy_count = script.cluster.count_copies();
+    let lsn = script.commit_transaction("UPDATE items SET team_id = 2");
+    script.wait_until_settled(lsn);
+    assert_eq!(
+        script.cluster.count_copies(),
+        copy_count,
+        "N22: an update of no input of a rounded value copies the table"
+    );
+}

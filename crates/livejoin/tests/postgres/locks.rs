@@ -82,8 +82,8 @@ fn copy_no_row_with_a_known_expression_whose_inputs_were_renamed() {
     script.check_results();
 }
 
-#[test]
-fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
+/// Calls `check_delivery` while an idle transaction has run `savepoint_sql` in a savepoint, and an older one is active.
+fn check_beside_idle_savepoint(savepoint_sql: &str, check_delivery: impl FnOnce(&mut Script)) {
     let mut script = Script::start(SCHEMA, QUERY, &[]);
     let lock_holder = OpenTransaction::start(&script.database, "SELECT pg_advisory_xact_lock(1)");
     let mut older_client = script.database.server.connect();
@@ -95,11 +95,29 @@ fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
             > 0
     });
     script.check_followed("INSERT INTO items VALUES (1, 1)");
-    let _holder =
-        OpenTransaction::start(&script.database, "SAVEPOINT step; GRANT SELECT ON items TO PUBLIC; RELEASE step");
-    script.check_followed("INSERT INTO items VALUES (2, 1)");
+    let _holder = OpenTransaction::start(&script.database, &format!("SAVEPOINT step; {savepoint_sql}; RELEASE step"));
+    check_delivery(&mut script);
     lock_holder.commit();
     older_thread.join().unwrap().unwrap();
+}
+
+#[test]
+fn pass_an_idle_savepoint_while_an_older_write_transaction_is_active() {
+    check_beside_idle_savepoint("GRANT SELECT ON items TO PUBLIC", |script| {
+        script.check_followed("INSERT INTO items VALUES (2, 1)")
+    });
+}
+
+#[test]
+#[should_panic(expected = "N25: a table waits for an idle savepoint that has renamed its schema")]
+fn pass_an_idle_savepoint_that_renames_a_schema_while_an_older_write_transaction_is_active() {
+    check_beside_idle_savepoint("ALTER SCHEMA public RENAME TO renamed", |script| {
+        let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
+        assert!(
+            script.is_delivered_without_waiting(lsn),
+            "N25: a table waits for an idle savepoint that has renamed its schema"
+        );
+    });
 }
 
 /// `REINDEX` holds the copy back after it has locked the table, until a statement waits for that lock.
@@ -126,4 +144,25 @@ fn abandon_a_copy_of_large_rows_for_a_waiting_statement() {
     cluster.wait_for_log_message("the snapshot is complete");
     assert!(cluster.read_file("up.log").contains("the snapshot omits"), "the statement waited for the whole copy");
     cluster.wait_for_log_message("switching to the copy");
+}
+
+#[test]
+#[should_panic(expected = "H24: a reload of all tables waits for the lock on one")]
+fn reload_the_other_tables_while_one_is_locked() {
+    let database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), &build_queries(GROSS_QUERY), SMALL_CLUSTER);
+    let mut script = Script::attach(database, cluster, QUERY);
+    let mut holder = None;
+    script.cluster.kill_source(|| {
+        script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items, prices");
+        holder = Some(OpenTransaction::start(&script.database, "LOCK prices"));
+    });
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    let is_delivered = || script.recorder.get_rows() == script.expected_results[&lsn];
+    let waiter_count_sql = "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '2 seconds'";
+    script.cluster.wait_until("the commit is delivered or the source waits for a lock", || {
+        is_delivered() || query_integer(&mut script.client, waiter_count_sql) > 0
+    });
+    assert!(is_delivered(), "H24: a reload of all tables waits for the lock on one");
+    holder.unwrap().commit();
 }

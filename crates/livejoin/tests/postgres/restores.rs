@@ -49,8 +49,8 @@ pub fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Op
     })
 }
 
-#[test]
-fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
+/// Restores the disk, promotes a standby of it, and returns `query_rows_after_commit` for the commit that the restore lost.
+fn query_commit_lost_before_failover(configure_standby: fn(&TestPostgres)) -> Option<Value> {
     let mut database = Database::start(SCHEMA);
     let copy = create_disk_copy(&database);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
@@ -62,11 +62,25 @@ fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
         database.server.resume_on_port(database.port.get_address().port());
         insert_row(&database, 2, 4 << 20);
         let standby = create_disk_copy(&database);
+        configure_standby(&standby);
         promote_standby(&mut database, standby);
     });
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[2], [3]])));
-    let rows = query_rows_after_commit(&cluster, &lost_parameters);
-    assert_eq!(rows, None);
+    query_rows_after_commit(&cluster, &lost_parameters)
+}
+
+#[test]
+fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
+    assert_eq!(query_commit_lost_before_failover(|_| {}), None);
+}
+
+#[test]
+#[should_panic(expected = "N95: without a free WAL sender, a commit that a restore lost is confirmed")]
+fn report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender() {
+    let rows = query_commit_lost_before_failover(|standby| {
+        standby.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
+    });
+    assert_eq!(rows, None, "N95: without a free WAL sender, a commit that a restore lost is confirmed");
 }
 
 /// Commits row 1, copies the disk, and commits row 2 and `lost_padding_bytes` of WAL. `prepare_standby` gets the copy, and

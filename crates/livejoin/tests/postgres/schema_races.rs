@@ -10,6 +10,7 @@ use crate::cluster::{Cluster, SMALL_CLUSTER, has_process_state, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
 use crate::recorder::{query_result_version, sync_to_version};
 use crate::script::Script;
+use crate::snapshot_races::OpenTransaction;
 
 const SCHEMA: &str = "
     CREATE TYPE status AS ENUM ('open', 'done');
@@ -679,4 +680,71 @@ fn do_not_copy_for_changes_of_other_tables_and_publications() {
         script.check_followed(&format!("{sql}; UPDATE items SET id = id + 1"));
     }
     script.check_results();
+}
+
+/// Commits `statements` between two catalog checks, and returns the number of copies that follow.
+fn count_copies_after(script: &mut Script, statements: &[&str]) -> usize {
+    let initial_count = script.cluster.count_copies();
+    let lsn = commit_between_checks(script, statements);
+    script.wait_until_settled(lsn);
+    script.cluster.count_copies() - initial_count
+}
+
+#[test]
+#[should_panic(expected = "K19: a second TRUNCATE copies the table")]
+fn follow_two_truncations_without_a_copy() {
+    let mut script = start_unpartitioned_script("CREATE PUBLICATION livejoin FOR ALL TABLES");
+    let statements = ["TRUNCATE items; INSERT INTO items VALUES (5, 1, 'open')"; 2];
+    assert_eq!(count_copies_after(&mut script, &statements), 0, "K19: a second TRUNCATE copies the table");
+}
+
+#[test]
+#[should_panic(expected = "Q: a collation that is reverted between two checks is not noticed")]
+fn copy_after_a_collation_was_reverted_between_two_checks() {
+    let mut script = Script::start(UNPARTITIONED_SCHEMA, "SELECT id FROM items ORDER BY status LIMIT 1", &[]);
+    let statements = [
+        r#"ALTER TABLE items ALTER status TYPE text COLLATE "en-x-icu""#,
+        "INSERT INTO items VALUES (100, 1, 'Zero')",
+        r#"ALTER TABLE items ALTER status TYPE text COLLATE "default""#,
+    ];
+    let copy_count = count_copies_after(&mut script, &statements);
+    assert!(
+        copy_count + script.recorder.get_reset_count() > 0,
+        "Q: a collation that is reverted between two checks is not noticed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "A7: a vacuumed index entry hides that the table was shadowed again")]
+fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() {
+    const STATEMENTS: [&str; 3] = [
+        "CREATE TABLE postgres.items (LIKE public.items)",
+        "UPDATE public.items SET id = id + 1",
+        "DROP TABLE postgres.items",
+    ];
+    let mut script = start_unpartitioned_script("CREATE SCHEMA postgres");
+    // Keeps the first entries in the index after the slot has released them.
+    let snapshot_holder = OpenTransaction::start(&script.database, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    check_reverted_change(&mut script, &STATEMENTS.repeat(3));
+    // The view shows a `catalog_xmin` before it takes effect, so the slot must advance twice.
+    for _ in 0..2 {
+        let xid = query_integer(&mut script.client, "SELECT txid_current()");
+        let slot_count_sql =
+            format!("SELECT count(*) FROM pg_replication_slots WHERE catalog_xmin::text::bigint <= {xid}");
+        script.cluster.wait_until("the slot's catalog_xmin advances", || {
+            script.client.batch_execute("CHECKPOINT; SELECT pg_logical_emit_message(true, 'test', '')").unwrap();
+            query_integer(&mut script.client, &slot_count_sql) == 0
+        });
+    }
+    let (source, copy_count) = (pause_source(&mut script), script.cluster.count_copies());
+    snapshot_holder.commit();
+    // One `VACUUM` skips a page that another process has pinned.
+    (0..3).for_each(|_| script.database.execute("VACUUM (INDEX_CLEANUP on) pg_class"));
+    let [.., lsn] = STATEMENTS.map(|sql| script.commit_transaction(sql));
+    send_signal(&source, Signal::CONT);
+    script.wait_until_settled(lsn);
+    assert!(
+        script.cluster.count_copies() > copy_count,
+        "A7: a vacuumed index entry hides that the table was shadowed again"
+    );
 }

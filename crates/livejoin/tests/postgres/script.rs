@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use livejoin_progress::Version;
 use livejoin_test_postgres::postgres::Client;
 
-use crate::cluster::{Cluster, SMALL_CLUSTER};
+use crate::cluster::{Cluster, SMALL_CLUSTER, get_json};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, read_commit_lsns};
 use crate::recorder::{Recorder, Rows, sync_to_version, wait_for_result_position};
 
@@ -76,6 +76,17 @@ impl Script {
         self.cluster.wait_until("a reset arrives", || self.recorder.get_reset_count() > reset_count);
         self.wait_until_settled(lsn);
         assert_eq!(self.cluster.get_timeline(), timeline);
+    }
+
+    /// Waits until the subscription has the rows at `lsn`, and returns false if the source reports a waiting table first.
+    pub fn is_delivered_without_waiting(&self, lsn: u64) -> bool {
+        let source = self.cluster.wait_for_source("streaming");
+        let status_url = format!("{}/v1/node", source["http_url"].as_str().unwrap());
+        self.cluster.wait_for("the commit is delivered or a table waits", || {
+            let is_waiting = !get_json(&status_url)?["status"]["waiting_tables"].as_object()?.is_empty();
+            let is_delivered = self.recorder.get_rows() == self.expected_results[&lsn];
+            (is_delivered || is_waiting).then_some(is_delivered)
+        })
     }
 
     /// Waits until no table waits at or above `lsn`, and the subscription has had the resets that this implies.

@@ -1,5 +1,7 @@
 //! Migrations in two transactions, between which a query does not compile.
 
+use std::time::Duration;
+
 use crate::cluster::{Cluster, SMALL_CLUSTER, write_query};
 use crate::database::{Database, query_rows};
 use crate::recorder::Recorder;
@@ -64,4 +66,15 @@ fn fail_a_query_whose_table_stays_dropped_after_a_restart() {
     drop_notes_during_restart(&script);
     assert!(script.cluster.wait_for("the query fails", || notes.get_refusal()).contains("notes"));
     script.check_followed("INSERT INTO items VALUES (1, 1)");
+}
+
+#[test]
+#[should_panic(expected = "N34: a migration that outlasts the timeout ends its subscriptions")]
+fn keep_a_subscription_for_a_minute_between_drop_and_create() {
+    let (script, notes) = start_script(&[]);
+    script.database.execute("DROP TABLE notes");
+    for _ in 0..600 {
+        assert_eq!(notes.get_refusal(), None, "N34: a migration that outlasts the timeout ends its subscriptions");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }

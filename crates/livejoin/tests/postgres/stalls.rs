@@ -405,8 +405,8 @@ fn ignore_a_row_filter_until_a_deploy_reads_its_table() {
     assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
 }
 
-#[test]
-fn shut_down_postgres_while_the_source_is_paused() {
+/// Returns PostgreSQL's log.
+fn shut_down_postgres_beside_paused_source() -> String {
     let mut script = Script::start(&format!("{SCHEMA} ALTER ROLE postgres SET wal_sender_timeout = 0"), QUERY, &[]);
     script.check_followed("INSERT INTO items VALUES (1, 1)");
     let source = script.cluster.wait_for_source("streaming");
@@ -417,4 +417,32 @@ fn shut_down_postgres_while_the_source_is_paused() {
     script.database.server.run_program("pg_ctl", &["stop", "--mode=fast", "--no-wait"]);
     script.cluster.wait_until("PostgreSQL shuts down", || count_shutdowns() > initial_count);
     send_signal(&source, Signal::KILL);
+    script.database.server.read_log()
+}
+
+#[test]
+fn shut_down_postgres_while_the_source_is_paused() {
+    assert!(shut_down_postgres_beside_paused_source().contains("database system is shut down"));
+}
+
+#[test]
+#[should_panic(expected = "K17: a fast shutdown waits for the timeout of a paused source")]
+fn shut_down_postgres_before_a_paused_source_times_out() {
+    let has_timed_out = shut_down_postgres_beside_paused_source().contains("due to replication timeout");
+    assert!(!has_timed_out, "K17: a fast shutdown waits for the timeout of a paused source");
+}
+
+#[test]
+#[should_panic(expected = "N31: a row above the frame limit stops a query that excludes it")]
+fn deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit() {
+    let columns = Vec::from_iter((0..9).map(|index| format!("ADD body_{index} text"))).join(", ");
+    let schema_sql = format!("{SCHEMA} ALTER TABLE items {columns}");
+    let mut script = Script::start(&schema_sql, "SELECT * FROM items WHERE team_id = 1 ORDER BY id", &[]);
+    let values = ", repeat('x', 15000000)".repeat(9);
+    let lsn =
+        script.commit_transaction(&format!("INSERT INTO items VALUES (1, 2{values}); INSERT INTO items VALUES (2, 1)"));
+    assert!(
+        script.is_delivered_without_waiting(lsn),
+        "N31: a row above the frame limit stops a query that excludes it"
+    );
 }

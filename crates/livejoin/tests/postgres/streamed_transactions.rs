@@ -128,3 +128,24 @@ fn ignore_the_streamed_changes_of_a_transaction_that_a_crash_has_ended() {
         script.wait_until_settled(lsn);
     }
 }
+
+#[test]
+#[should_panic(expected = "N220: a table waits for an open transaction that has rolled back a large savepoint")]
+fn deliver_a_commit_beside_an_open_transaction_whose_staged_savepoint_was_rolled_back() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body text);
+        ALTER TABLE items ALTER body SET STORAGE EXTERNAL";
+    let query_sql = "SELECT id FROM items WHERE id <= 0 ORDER BY id";
+    let mut script = Script::start(schema_sql, query_sql, &["--primary-arg=--transaction-bytes-max=1024"]);
+    let mut importer = script.database.server.connect();
+    let sql = "BEGIN; SAVEPOINT import;
+        INSERT INTO items SELECT id, 1, repeat('x', 64000) FROM generate_series(1, 350) id";
+    importer.batch_execute(sql).unwrap();
+    let lsn = script.commit_transaction("SELECT pg_logical_emit_message(true, 'test', '')");
+    wait_for_result_position(&script.cluster, lsn);
+    importer.batch_execute("ROLLBACK TO import").unwrap();
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (0, 1)");
+    assert!(
+        script.is_delivered_without_waiting(lsn),
+        "N220: a table waits for an open transaction that has rolled back a large savepoint"
+    );
+}

@@ -133,3 +133,13 @@ fn rebuild_a_non_voter_with_lost_records_after_the_leader_has_trimmed_their_inde
     cluster.wait_for_commits(20);
     cluster.wait_until_ready();
 }
+
+#[test]
+#[should_panic(expected = "N102: with six servers, non-voters with lost records do not rejoin")]
+fn rejoin_with_non_voters_whose_shard_no_voter_has() {
+    let (mut cluster, copies) = commit_after_copying_voters(1, 6);
+    let status = restore_voters(&mut cluster, &copies);
+    cluster.run_for(10_000);
+    let have_rejoined = cluster.list_statuses().iter().all(|other| other["version"] == status["version"]);
+    assert!(have_rejoined, "N102: with six servers, non-voters with lost records do not rejoin");
+}

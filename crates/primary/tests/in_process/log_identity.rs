@@ -102,3 +102,28 @@ fn use_the_new_address_of_a_server_if_the_primaries_restart_before_the_log_serve
     cluster.is_server_paused[0] = true;
     cluster.commit_operations(&crate::stalls::create_large_operations()).unwrap();
 }
+
+/// A restore takes its position from the clock, so a forked log with a small position stands for one whose clock is behind.
+#[test]
+#[should_panic(expected = "N71: a running reader ignores a single restored server with a low timeline and position")]
+fn follow_a_single_server_on_the_same_timeline_whose_clock_was_behind() {
+    let mut cluster = Cluster::start(1);
+    cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let active_index = cluster.wait_for_active();
+    let get_log_id = |cluster: &Cluster| {
+        cluster.primaries[1 - active_index].get_replica().get_followed_state().map(|state| state.log_id)
+    };
+    let original_log_id = get_log_id(&cluster).unwrap();
+    cluster.config.log_servers.truncate(1);
+    cluster.replace_server(0);
+    cluster.is_server_paused = [false, true, true];
+    cluster.restart_primary(active_index);
+    cluster.execute_request(Request::Rewind { timeline: 1, position: 0 }).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    assert_ne!(
+        get_log_id(&cluster),
+        Some(original_log_id),
+        "N71: a running reader ignores a single restored server with a low timeline and position"
+    );
+}
