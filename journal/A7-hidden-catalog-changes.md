@@ -21,3 +21,5 @@ same two checks cancels a new one.
 **Cost.** One small scan per catalog check. Creating a preceding schema in a long transaction copies the tables needlessly.
 
 `copy_a_briefly_shadowed_table_if_the_source_has_no_statistics` and `refuse_a_role_that_cannot_turn_statistics_on` test the setting.
+
+**Expected failure** for what remains: `copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed`.

@@ -18,3 +18,5 @@ asserts that the old check accepts the altered history. [The runs](fault-schedul
 fault of one excuses all its tabs.
 
 **Cost.** None in the service.
+
+**Expected failure** for what remains: `require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server`.

@@ -10,3 +10,5 @@ waited. Those now come from the checkpoint: see [N96](N96-lock-and-migration.md)
 **Tests.** `reconnect_while_a_table_with_an_unread_generated_column_is_locked` and `reconnect_while_a_table_with_a_read_generated_column_is_locked`.
 
 **Cost and limits.** A catalog read also reads `pg_locks`. A reload still waits for the lock, as does the first session after an upgrade.
+
+**Expected failure** for what remains: `reload_the_other_tables_while_one_is_locked`.

@@ -13,3 +13,5 @@ results, so its connection has to wait. It is told with `stale`.
 `hold_the_whole_connection_of_a_client_without_suspension`.
 
 **Cost.** A suspended result shows an older commit than the others.
+
+**Expected failure** for what remains: `update_a_current_view_beside_a_lagging_one_without_suspension`.

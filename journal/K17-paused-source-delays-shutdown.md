@@ -11,3 +11,5 @@ process can end the wait sooner.
 **Test.** `shut_down_postgres_while_the_source_is_paused`.
 
 **Cost and limits.** The shutdown still waits up to 15 s. A source that is paused for longer reconnects.
+
+**Expected failure** for what remains: `shut_down_postgres_before_a_paused_source_times_out`.

@@ -11,3 +11,5 @@ The slot stays while the catalog cannot be read.
 **Test.** `follow_a_single_rewrite_or_change_of_owner_without_a_copy` and `copy_after_a_change_that_its_own_transaction_reverts`.
 
 **Cost and limits.** One query per catalog read. A second rewrite before `catalog_xmin` has passed the first is still copied.
+
+**Expected failure** for what remains: `follow_two_truncations_without_a_copy`.

@@ -25,3 +25,5 @@ and an operator must supply a copy.
 **Tests.** In `accepted_losses`: `rejoin_with_non_voters_that_have_lost_records`, and the three after it.
 
 **Cost.** One election if the option is passed to a voter of a running log. The retained files take disk space until an operator removes them.
+
+**Expected failure** for what remains: `rejoin_with_non_voters_whose_shard_no_voter_has`.

@@ -22,3 +22,5 @@ is that of the correct guard `SELECT * FROM members WHERE ...`.
 `refuse_a_shared_condition_that_null_or_one_element_of_a_list_satisfies` in `sql`.
 
 **Cost.** A correct guard on a jsonb list needs `with :parameter`.
+
+**Expected failure** for what remains: `refuse_a_shared_condition_that_a_constant_disables`.

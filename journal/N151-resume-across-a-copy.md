@@ -11,3 +11,5 @@ A difference is exact from any result with the handle's checksum.
 **Test.** `deploy_history::resume_an_unchanged_query_across_a_deploy_that_copies_its_table` in `crates/livejoin/tests/postgres`.
 
 **Cost and limit.** One more evaluation before such a reset. A tab that has missed a change from before the switch is still reset.
+
+**Expected failure** for what remains: `resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table`.

@@ -17,3 +17,5 @@ value on PostgreSQL 15. A review found that the second fix missed an omitted TOA
 
 **Cost and limits.** Each ambiguous update costs a copy and a reset, until `SET input = input` has run on all rows. A role without `SELECT` on the
 generated column gets no check.
+
+**Expected failure** for what remains: `follow_an_update_of_no_input_after_a_stored_generated_column_is_widened`.

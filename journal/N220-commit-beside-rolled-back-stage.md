@@ -11,3 +11,5 @@ While a staged transaction stayed open after an unreported rollback, another one
 
 **Cost and limits.** One query per batch while a streamed transaction with savepoints is open. As after a reported rollback, the table waits until that
 transaction ends, and is then copied.
+
+**Expected failure** for what remains: `deliver_a_commit_beside_an_open_transaction_whose_staged_savepoint_was_rolled_back`.

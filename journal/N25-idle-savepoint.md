@@ -16,3 +16,5 @@ now counts as the parent.
 
 **Cost and limits.** `pg_locks` is read while such a savepoint is open. A savepoint that renames a schema or an enum label, or changes the publication,
 still waits for older active writers.
+
+**Expected failure** for what remains: `pass_an_idle_savepoint_that_renames_a_schema_while_an_older_write_transaction_is_active`.

@@ -7,6 +7,6 @@ deployed release 2, which stayed in use. `livejoin deploy` corrects that.
 
 **Cause.** A writer does not deploy its directory if anything was deployed since its start, even files that were read before it.
 
-**Fix.** None was tried, for lack of time. It needs an order of the writers' starts.
+**Fix.** None was tried. It needs an order of the writers' starts.
 
 **Test.** `deploys::deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one` is the expected failure.

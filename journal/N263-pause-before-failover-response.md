@@ -9,4 +9,4 @@
 **Fix.** None was tried. The report and the response cannot be atomic. Reporting after the write would make that window ignore an intended
 failover instead, which is safer, but the step down would have to wait for the HTTP thread. An `Idempotency-Key` has no such window.
 
-**Test.** `failovers::discard_commits_once_for_a_keyless_failover_whose_response_is_lost` is the expected failure, as for L6.
+**Test.** `failovers::discard_commits_once_for_a_keyless_failover_whose_primary_pauses_before_the_response` is the expected failure.

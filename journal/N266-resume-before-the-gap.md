@@ -12,3 +12,5 @@ a default restore failed if forks had passed the clock. It now takes the backup'
 **Test.** `reset_a_tab_at_a_higher_version_before_the_first_commit_after_a_restore`.
 
 **Cost.** Without an active primary, a token above the head is answered after 10 s, and still with `unknown_history`.
+
+**Expected failure** for what remains: `lower_no_version_after_a_restore_while_no_primary_runs`.

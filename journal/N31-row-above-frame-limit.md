@@ -14,3 +14,5 @@ A snapshot omits such a table, and one with an unreadable value in a lookup colu
 **Tests.** `stop_only_the_table_of_a_row_above_the_frame_limit` and `omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot`.
 
 **Cost and limits.** All queries of the table wait. The margin refuses rows of 120 to 128 MiB, which could fit a frame.
+
+**Expected failure** for what remains: `deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit`.

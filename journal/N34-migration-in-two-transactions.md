@@ -15,3 +15,5 @@ tables of the broken queries as waiting. The delay is `--migration-timeout`, so 
 
 **Cost and limits.** A query that stays invalid fails after the timeout, and the other queries of its tables wait as long. After a reconnect or
 during a deploy, the other tables or columns that only it reads are copied again.
+
+**Expected failure** for what remains: `keep_a_subscription_for_a_minute_between_drop_and_create`.

@@ -18,3 +18,5 @@ its majority for over 10 s. A majority of the engines: it cannot tell that all h
 
 **Cost.** During an outage each gateway requests up to five reports per second from every other. An only gateway that loses the engines but
 not the log stays ready. A healthy gateway still closes if half of the gateways fail during such an outage, which it cannot tell from a partition.
+
+**Expected failure** for what remains: `keep_a_gateway_ready_while_all_engines_and_the_other_gateway_are_down`.

@@ -20,3 +20,5 @@ a log that was only rewound has small positions. The test is `follow_a_single_se
 
 **Cost.** Two fields in the link protocol. If the timeline is not higher and the clock of the restore is also wrong, the log looks like that of an
 earlier restore, which must not be followed. The engines then need a restart.
+
+**Expected failure** for what remains: `follow_a_single_server_on_the_same_timeline_whose_clock_was_behind`.

@@ -17,3 +17,5 @@ its clause, or if the named query reads a claim. Only `access` without a colon i
 **Tests.** `sql/tests/guards.rs`.
 
 **Cost.** The recognition remains a heuristic. Prose such as `-- Requires issues, users` must be reworded if a query is named `issues`.
+
+**Expected failure** for what remains: `refuse_a_requirement_that_starts_with_access_and_has_no_colon`.

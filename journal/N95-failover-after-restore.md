@@ -20,3 +20,5 @@ refused physical replication, which would have made each failover of a managed s
 earlier commit is `rewound`.
 
 **Limits.** A server that refuses physical replication, or has no free WAL sender, is trusted as before.
+
+**Expected failure** for what remains: `report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender`.

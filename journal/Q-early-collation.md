@@ -10,3 +10,5 @@ Versions from before `ALTER ... COLLATE` had the new order.
 **Test.** `apply_a_collation_to_no_earlier_version`.
 
 **Cost and limits.** A collation that is changed and changed back between two catalog checks is not noticed.
+
+**Expected failure** for what remains: `copy_after_a_collation_was_reverted_between_two_checks`.

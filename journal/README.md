@@ -87,6 +87,7 @@ One entry per key decision, with what was tried and what failed. Start with [pro
 - [Searches and hot partitions](searches.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [Checking the guarantees from outside](promise-check.md)
+- [The fault schedules on one machine](fault-schedules-on-one-machine.md)
 - [Reviewing the code](code-review.md)
 
 ## Bugs
@@ -134,7 +135,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A13 | fixed | [a commit of a lost timeline is confirmed](A13-lost-timeline.md) |
 | A14 | fixed | [a gateway returns to the log that a restore replaced](A14-gateway-returns-to-lost-log.md) |
 | A15 | fixed | [a primary of the replaced log stays active](A15-primary-of-lost-log.md) |
-| A16 | **open** | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
+| A16 | **partly fixed** | [an unannounced restore of several disks reuses versions](A16-restored-disks.md) |
 | A17 | **partly fixed** | [a restore starts a timeline below one that clients have seen](A17-restore-lowers-versions.md) |
 | A18 | fixed | [primaries serve an empty database after an interrupted restore](A18-restore-interrupted-in-verification.md) |
 | A19 | fixed | [an idempotency key expires before its commit](A19-key-expires-before-commit.md) |
@@ -201,39 +202,39 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | O15 | fixed | [`check` misses a revoked `EXECUTE`](O15-function-privileges.md) |
 | O16 | fixed | [an unusable token gets the wrong answer](O16-unusable-resume-token.md) |
 | O17 | **partly fixed** | [a revocation within one record is missed](O17-revocation-within-a-record.md) |
-| O18 | **partly fixed** | [a deploy replaced every unchanged row object](O18-rows-after-a-deploy.md) |
+| O18 | fixed | [a deploy replaced every unchanged row object](O18-rows-after-a-deploy.md) |
 | C1 | fixed | [a port was released before its node bound it](C1-released-ports.md) |
 | C2 | fixed | [a query right after its deploy was unknown](C2-query-after-deploy.md) |
 | C3 | fixed | [two tests of schema changes failed now and then](C3-schema-change-tests.md) |
 | C4 | fixed | [sources depose each other in a reload test](C4-sources-depose-each-other-in-a-test.md) |
-| C5 | **open** | [an engine machine is lost at peak](../README.md#known-issues) |
+| C5 | **partly fixed** | [the loss of an engine delays tabs on healthy engines](C5-takeover-delays-healthy-engines.md) |
 | K1 | **partly fixed** | [a silent gateway's tabs stayed live for 50 s](K1-silent-gateway.md) |
-| K2 | **open** | [a rolling restart of engines under load](../README.md#known-issues) |
-| K3 | **open** | [one engine fails beside a healthy replica; rarely, no fault at all](../README.md#known-issues) |
-| K4 | **open** | [a rewind, with many clients that take resets as whole results](../README.md#known-issues) |
-| K5 | **open** | [a rolling restart of gateways that are 90% full; all tabs reconnect over a slow network](../README.md#known-issues) |
-| K6 | **open** | [a standby that is behind takes over](../README.md#known-issues) |
-| K7 | **open** | [a cold start](../README.md#known-issues) |
-| K8 | **open** | [two replicas of one log shard lag by 32 MiB](../README.md#known-issues) |
-| K9 | **open** | [a query changes back during a resume](../README.md#known-issues) |
+| K2 | fixed | [drains time out in a rolling restart of engines](K2-drain-timeout.md) |
+| K3 | **partly fixed** | [one engine fails beside a healthy replica](K3-failure-beside-a-healthy-replica.md) |
+| K4 | **open** | [whole resets miss the 2 s limit on a slow link](K4-whole-resets.md) |
+| K5 | **partly fixed** | [tabs waited during a rolling restart of full gateways](K5-full-gateways.md) |
+| K6 | fixed | [a standby that is behind takes over](K6-lagging-standby.md) |
+| K7 | **open** | [a cold start takes longer than its limit at peak](K7-cold-start.md) |
+| K8 | **open** | [two lagging replicas of one shard stop all commits](K8-two-lagging-replicas.md) |
+| K9 | fixed | [a query that is deployed during a resume gets a reset](K9-deploy-during-a-past-read.md) |
 | K10 | fixed | [an impostor can ask for the password in clear text](K10-cleartext-password.md) |
-| K11 | **open** | [a non-loopback address without a certificate; a password in `up --postgres URL`; the demo](../README.md#known-issues) |
+| K11 | **partly fixed** | [tokens without TLS, secrets in the process list, and demo controls without a login](K11-exposed-secrets.md) |
 | K12 | **open** | [a stopped source keeps WAL until the disk is full](K12-unlimited-slot.md) |
 | K13 | fixed | [one-shot queries and reconnects have no rate limit](K13-admission-rate.md) |
 | K14 | **partly fixed** | [one lagging view holds its connection](K14-lagging-view.md) |
-| K15 | **open** | [a large rewind, sort or release of a view; many large fetch answers](../README.md#known-issues) |
-| K16 | **open** | [many engines join at once](../README.md#known-issues) |
-| K17 | **open** | [a source is paused](../README.md#known-issues) |
-| K18 | **open** | [rows with the same 64-bit id are merged](K18-row-id-collision.md) |
-| K19 | **open** | [a change of owner; `TRUNCATE` or `VACUUM FULL` under `FOR ALL TABLES`](../README.md#known-issues) |
-| F1 | **open** | [any fault, in the history check](../README.md#known-issues) |
-| F2 | **open** | [a gateway dies, in the history check](../README.md#known-issues) |
+| K15 | fixed | [fetch answers counted toward no limit of a gateway](K15-fetch-answers.md); [freeing views stalled an engine](K15-freeing-views.md) |
+| K16 | fixed | [engines that join together load a multiple of their share](K16-many-joining-engines.md) |
+| K17 | **partly fixed** | [a paused source delays PostgreSQL's fast shutdown](K17-paused-source-delays-shutdown.md) |
+| K18 | fixed | [rows with the same 64-bit id were merged](K18-row-id-collision.md) |
+| K19 | **partly fixed** | [a change of owner or a `TRUNCATE` copies the table](K19-owner-and-rewrite.md) |
+| F1 | **partly fixed** | [any fault suspended the 2 s limit of all tabs](F1-faults-excused-healthy-tabs.md) |
+| F2 | fixed | [the recorder left a dead gateway sooner than the real client](F2-recorder-left-gateways-early.md) |
 | F3 | **partly fixed** | [the simulation accepted two records with one version](F3-two-records-with-one-version.md) |
-| F4 | **open** | [an error in PostgreSQL alone, or in some plans in livejoin alone; years above 200,000; punctuated intervals](../README.md#known-issues) |
+| F4 | **partly fixed** | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
 | F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
-| F6 | **open** | [rewinds and restored disks, in the benchmark](../README.md#known-issues) |
-| S12 | **open** | [a cold start with 200 tables of 10,000 partitions](../README.md#known-issues) |
-| M4 | **open** | [an engine exits under a data segment limit of 1 GiB](M4-data-segment-limit.md) |
+| F6 | fixed | [no regular run had whole resets or an unsynced restored disk](F6-whole-resets-and-unsynced-disks.md) |
+| S12 | **open** | [a cold start with 200 tables of 10,000 partitions](S12-many-inputs.md) |
+| M4 | fixed | [an engine exits under a data segment limit of 1 GiB](M4-data-segment-limit.md) |
 | N1 | fixed | [an engine never recovered from the removal of its directory](N1-removed-engine-directory.md) |
 | N2 | fixed | [a small transaction made a recursive view explode](N2-recursion-within-transaction.md) |
 | N3 | fixed | [`first_value` copied its value outside every limit](N3-window-value-copies.md) |
@@ -245,30 +246,30 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N24 | fixed | [an overload that affects one query stops all](N24-overload-stops-all-queries.md) |
 | N25 | **partly fixed** | [an idle transaction with a savepoint stalls a table](N25-idle-savepoint.md) |
 | N26 | fixed | [a pending deploy keeps a migrated table waiting](N26-deploy-blocks-other-copy.md) |
-| N27 | **partly fixed** | [the test for overloads waits for a lock](N27-overload-test-waits-for-lock.md) |
+| N27 | fixed | [the test for overloads waits for a lock](N27-overload-test-waits-for-lock.md) |
 | N28 | fixed | [a deploy fails with "already member of publication"](N28-table-published-twice.md) |
 | N29 | fixed | [a migration in an earlier schema stalls all tables](N29-name-probe.md) |
-| N30 | **partly fixed** | [a wider primary key is copied](N30-wider-primary-key.md) |
+| N30 | fixed | [a wider primary key is copied](N30-wider-primary-key.md) |
 | N31 | **partly fixed** | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
-| N32 | **open** | [a column is dropped that only the replaced queries in `--app` read](../README.md#known-issues) |
+| N32 | fixed | [a standby checks queries that a deploy has replaced](N32-standby-checks-replaced-queries.md) |
 | N33 | fixed | [a collation in an inaccessible schema stops all queries](N33-inaccessible-collation.md) |
 | N34 | **partly fixed** | [a migration in two transactions ends subscriptions](N34-migration-in-two-transactions.md) |
 | N40 | fixed | [a deploy of another fan-out route hangs every primary](N40-deploy-spins-primaries.md) |
-| N41 | **partly fixed** | [the routed copies of one transaction exceed the log's buffer](N41-copies-exceed-log-buffer.md) |
+| N41 | fixed | [the routed copies of one transaction exceed the log's buffer](N41-copies-exceed-log-buffer.md) |
 | N42 | fixed | [a move of large rows costs the primary its lease](N42-large-rows-lose-lease.md) |
 | N43 | fixed | [a refused rewind withdraws routings](N43-refused-rewind-withdraws-routings.md) |
 | N44 | fixed | [the switch to or from a routing resets with `query_changed`](N44-routing-switch-resets.md) |
 | N45 | fixed | [a deployed column definition reset no query](N45-deployed-constraint.md) |
-| N46 | **open** | [a healthy gateway closes its connections during other nodes' faults](N46-cut-off-gateway-disconnects.md) |
+| N46 | **partly fixed** | [a healthy gateway closes its connections during other nodes' faults](N46-cut-off-gateway-disconnects.md) |
 | N60 | fixed | [a first result was below the previous connection's version](N60-removed-resume.md) |
 | N61 | fixed | [waitForVersion confirmed a commit below a fork that the client had seen](N61-wait-below-seen-fork.md) |
 | N62 | documented cost | [an outdated guard withholds unguarded queries](N62-outdated-guard-withholds-queries.md) |
 | N63 | fixed | [obsolete sync requests withheld every subscribe](N63-obsolete-syncs.md) |
 | N70 | fixed | [primaries served an empty database after a restore that could not open its file](N70-restore-of-unreadable-header.md) |
 | N71 | **partly fixed** | [running engines ignore a log that was restored to one server](N71-restore-to-one-server.md) |
-| N72 | **partly fixed** | [a restore onto a used timeline number confirms a lost commit](N72-reused-timeline.md) |
+| N72 | fixed | [a restore onto a used timeline number confirms a lost commit](N72-reused-timeline.md) |
 | N73 | fixed | [a blocked primary keeps its lease while clients retry](N73-blocked-primary-keeps-lease.md) |
-| N74 | **partly fixed** | [stalled uploads delay complete requests above 256 KiB](N74-stalled-uploads-delay-long-bodies.md) |
+| N74 | fixed | [stalled uploads delay complete requests above 256 KiB](N74-stalled-uploads-delay-long-bodies.md) |
 | N75 | fixed | [the backoff of a blocked primary delays a healthy standby](N75-backoff-delays-takeover.md) |
 | N80 | **partly fixed** | [a cast below `OR` or `NOT` quoted another tenant's value](N80-nested-condition-error.md) |
 | N81 | fixed | [a failing query without a table is never answered](H14-failure-without-a-table.md), with H14 |
@@ -277,57 +278,129 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N84 | **partly fixed** | [further malformed guard annotations were ignored](N84-annotation-forms.md) |
 | N85 | fixed | [`FILTER` typed a parameter before the aggregate's argument](N85-filter-parameter-type.md) |
 | N90 | fixed | [an expression index prevents every copy](N90-index-function.md) |
-| N91 | **open** | [after a source restarts, a row is updated whose generated column has a TOASTed input](../README.md#known-issues) |
+| N91 | **open** | [after a takeover, an update of no input copies the table](N91-takeover-copies-generated-column.md) |
 | N92 | fixed | [the source's copies starve its own probe](N92-copies-starve-the-probe.md) |
 | N93 | fixed | [a discarded version confirms a missing write](N93-discarded-version-was-passed.md) |
 | N94 | fixed | [an upgrade keeps A4's wrong values](N94-upgrade-keeps-wrong-intervals.md) |
-| N95 | **open** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
-| N96 | **open** | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
+| N95 | **partly fixed** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
+| N96 | fixed | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
-| N101 | **partly fixed** | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
+| N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
 | N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
-| N103 | **open** | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
-| N104 | **open** | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
-| N120 | **open** | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
-| N121 | **open** | [a shared count below a `LIMIT` makes a bulk insert quadratic](N121-shared-count-below-limit.md) |
-| N122 | **open** | [a resume across a routing's completion is reset](N122-resume-across-a-routing.md) |
+| N103 | fixed | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
+| N104 | fixed | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
+| N120 | fixed | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
+| N121 | fixed | [a shared count below a `LIMIT` made a bulk insert quadratic](N121-shared-count-below-limit.md) |
+| N122 | fixed | [a resume across a routing's completion is reset](N122-resume-across-a-routing.md) |
+| N130 | fixed | [a query that the gateway refused for its limit was never requested again](N130-lower-subscription-limit.md) |
+| N131 | fixed | [a version in `describe` entered shared fetches](N131-late-describe.md) |
+| N132 | fixed | [the resume of a lagging query blocked every new query](N132-lagging-resume.md) |
+| N133 | fixed | [Firefox reconnected a minute after a long outage](N133-firefox-backoff.md) |
+| N134 | fixed | [a `subscribe` on a saturated link was never answered](N134-slow-link-starves-subscribe.md) |
+| N135 | **partly fixed** | [`check` accepted guards that NULL or one list element satisfied](N135-optional-and-list-parameters.md) |
+| N136 | fixed | [`fetchRows` lacked a commit that the client had confirmed](N136-fetch-rows-goes-back.md) |
+| N137 | fixed | [a restarted gateway refused valid tokens](N137-pending-key-set.md) |
+| N138 | fixed | [`loadMore` replaced every loaded row and key](N138-load-more-replaces-rows.md) |
+| N139 | fixed | [an unusable resume token lifted the bound of `describe`](N139-unusable-token-lifts-bound.md) |
+| N140 | fixed | [an invalid `Date` of another frame became NULL](N140-invalid-date-of-another-realm.md) |
+| N141 | fixed | [large results never loaded with the `ws` package](N141-ws-message-limit.md) |
+| N142 | fixed | [a parameter with a reserved JSON key ended all subscriptions](Q-reserved-json-key.md) |
+| N143 | fixed | [a split resume kept healthy queries stale](N132-lagging-resume.md), with N132 |
+| N150 | fixed | [a new table took the rows of a table in another schema](N150-table-of-another-schema.md) |
+| N151 | **partly fixed** | [a deploy that copies a table resets unchanged queries](N151-resume-across-a-copy.md) |
+| N152 | fixed | [surviving commits got `rewound` after a second restore](N152-second-restore.md) |
+| N153 | fixed | [abandoning a restore lowered versions](N153-abandoned-restore.md) |
+| N154 | fixed | [a simulated primary took over a PostgreSQL log](N154-primary-on-postgres-log.md) |
+| N155 | fixed | [a deploy of thousands of queries blocked every engine](N155-many-indexes.md) |
+| N156 | documented cost | [the upgrade resets unchanged queries](N156-upgrade-resets.md) |
+| N157 | fixed | [`status --check` failed after the deploy that it asked for](N157-directory-error-outlasts-deploy.md) |
+| N158 | **partly fixed** | [a restore failed if the empty log servers had `--accept-data-loss`](N158-restore-with-accepted-loss.md) |
+| N170 | fixed | [a rolled-back savepoint is applied](N170-unreported-rollback.md) |
+| N171 | fixed | [a reconnect drops the rows of an open transaction](N171-segments-before-the-anchor.md) |
+| N172 | fixed | [a proxy that blocks one connection stops the source](N172-blocked-connection.md) |
+| N173 | fixed | [a load waits for good for a disk that answers no read](N173-hung-disk-reads.md) |
+| N174 | fixed | [an insert behind an open delete is lost](N174-insert-behind-open-delete.md) |
+| N175 | fixed | [`current` preceded the rows](N175-current-before-rows.md) |
+| N176 | fixed | [overlapping migrations share one timeout](N176-shared-migration-timeout.md) |
+| N190 | fixed | [the demo's panel takes the focus from a field that is being typed in](N190-late-focus-in-the-demo.md) |
+| N200 | **partly fixed** | [a tab tried the other gateways of a lost machine](N200-gateways-of-a-lost-machine.md) |
+| N220 | **partly fixed** | [commits are applied against rolled-back rows](N220-commit-beside-rolled-back-stage.md) |
+| N221 | fixed | [the WAL proof passes a promotion](N221-proof-passes-promotion.md) |
+| N222 | fixed | [a commit without surviving rows becomes the anchor](N222-rolled-back-anchor.md) |
+| N223 | fixed | [a transaction that a crash has ended stalls its table](N223-crashed-transaction.md) |
+| N240 | fixed | [each large commit recomputed aggregates whose table had grown](N240-outdated-estimate.md) |
+| N241 | fixed | [`check` refused correct guards](N241-correct-guards-refused.md) |
+| N242 | fixed | [directories of `5d05f6e` were reported as corrupt](N242-format-3.md) |
+| N260 | fixed | [a retried failover discarded one commit too few](N260-failover-across-a-gap.md) |
+| N261 | fixed | [after a restart, a rewind above the head succeeded](N261-rewind-above-the-head.md) |
+| N262 | **open** | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
+| N263 | **open** | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
+| N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
+| N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
+| N266 | **partly fixed** | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
 
 ### Without a number
 
 | State | Bug |
 | --- | --- |
+| fixed | [`fetchRows` ignored its signal while the token function hung](Q-abort-during-token-request.md) |
 | fixed | [`varchar(5)[]` lost its length](Q-array-type-modifiers.md) |
-| fixed | [A bad sector over the last frames passed for a torn write](Q-bad-sector-as-torn-write.md) |
+| fixed | [Q: a bad sector over the last frames passed for a torn write](Q-bad-sector-as-torn-write.md) |
+| fixed | [A commented-out key in a PEM file stopped the gateway](Q-commented-out-key.md) |
+| **partly fixed** | [A lagging source applies a new collation too early](Q-early-collation.md) |
+| fixed | [One early expiry shortened the refresh interval for good](Q-early-expiry-shortens-refresh.md) |
+| fixed | [A failed `refreshToken()` discarded a valid token](Q-failed-refresh-discards-token.md) |
 | fixed | [A subscription ends with the failure of another version](Q-failure-of-another-version.md) |
+| fixed | [A row filter on an unread table stops all queries at the next reconnect](Q-filter-on-unread-table.md) |
 | fixed | [A failover can leave stale rows in a fan-out routing](Q-inherited-fan-out-overflow.md) |
 | fixed | [An interval with a fractional day after its time differed](Q-interval-fraction-after-time.md) |
+| fixed | [A snapshot has a commit that PostgreSQL's sessions do not see](Q-invisible-commit-in-snapshot.md) |
 | fixed | [JSON with 101 levels was accepted](Q-json-depth.md) |
 | fixed | [`current_role` could read a column](Q-keywords-read-as-names.md) |
+| fixed | [A copy of rows above 4 MiB does not give way to DDL](Q-large-rows-block-ddl.md) |
 | fixed | [Names were not truncated to 63 bytes](Q-long-names.md) |
+| **open** | [With 5,000 tables, each new column stops deliveries](Q-many-tables.md) |
+| fixed | [A primary whose list of log servers lacked the leader never became active](Q-partial-server-list.md) |
 | fixed | [Two results differed from PostgreSQL 18](Q-postgres-18-results.md) |
-| **partly fixed** | [A renamed enum takes effect only at the next reconnect](Q-renamed-enum-type.md) |
+| fixed | [A new query gets 404 right after `livejoin deploy`](Q-query-unknown-after-deploy.md) |
+| fixed | [A `tstzrange` declared as `text` was shown in UTC](Q-range-text-in-utc.md) |
+| fixed | [A renamed enum takes effect only at the next reconnect](Q-renamed-enum-type.md) |
 | fixed | [A deploy accepts reordered enum labels](Q-reordered-enum-labels.md) |
 | fixed | [A large first result is merged for ever](Q-repeated-merges.md) |
 | fixed | [A repeated `livejoin rewind` discards newer commits](Q-repeated-rewind-command.md) |
 | **partly fixed** | [A JSON key that the library reserves crashed engines](Q-reserved-json-key.md) |
+| **open** | [Frequent restarts keep the horizon still](Q-restarts-stop-the-horizon.md) |
+| fixed | [A restore from a pipe reported a truncated file](Q-restore-from-pipe.md) |
+| fixed | [A resume from a lost timeline was never answered](Q-resume-from-lost-timeline.md) |
+| fixed | [A shard copy times out on a slow link](Q-slow-shard-copy.md) |
+| fixed | [Spaces in a list of addresses made a log server hang](Q-spaces-in-lists.md) |
 | fixed | [A late refusal gives 409 for a rewind that commits](Q-stale-fork-refusal.md) |
+| **partly fixed** | [`status --check` passes with a dead standby or engine](Q-status-misses-dead-nodes.md) |
+| fixed | [`livejoin subscribe` showed old rows as current](Q-subscribe-hides-staleness.md) |
 | fixed | [Two subscripts of a `jsonb[]` read inside its element](Q-subscripts-of-jsonb-array.md) |
 | fixed | [Keys and claims that were misread](Q-token-options.md) |
 | fixed | [Unaliased casts got other column names](Q-unaliased-column-names.md) |
+| fixed | [Small updates of a row with a large TOAST value never commit](Q-unchanged-toast-values.md) |
+| fixed | [The scans of a subquery held keys that no limit counted](Q-uncounted-scan-keys.md) |
 | fixed | [`u&"a"` was read as `u & "a"`](Q-unicode-identifier.md) |
 | fixed | [The parts of an abandoned transaction stopped all commits](abandoned-parts-fill-the-buffer.md) |
 | fixed | [A leader that received nothing delayed commits by 0.7 s](deaf-leader-delays-commits.md) |
 | fixed | [A feed sent records beyond the range of their batch](feed-records-beyond-their-range.md) |
 | fixed | [A restart listed parts as missing that its own snapshots covered](restart-misses-merged-parts.md) |
-| **open** | A row filter on an unread table causes its reload only at the next reconnect |
+| no longer occurs | `backup` failed at 8 Mbit/s on `76a3214`. It succeeds at 3 Mbit/s on `5d05f6e` |
+| no longer occurs | `jsonb @>` on two arrays of 15,000 elements took 7.8 s. It delays another tenant by at most 0.16 s |
+| refuted | `status --check` fails during an address change: it passes after each restart in the documented order |
+| refuted | `useVersion` misses a change after React's `Activity` shows it again: a test passes without a fix |
 | refuted by reading | Two clusters with one slot name give wrong rows: each reloads instead |
 | refuted by reading | The rename of `secrets.env` has no directory sync |
 | refuted | A refused edit leaves its new guard undeployed: a refused deploy must change nothing, and is reported |
 | not reproduced | A reset on a silent log stalls: the slowest of 985 took 47 ms |
 
-Seen once on `76a3214` or suspected, and not examined since:
+Seen once or suspected, and not examined since:
 
-- Frequent restarts keep the log's horizon still. Hung disk reads have no timeout. A snapshot that a proxy altered reached the client.
-- An engine answered nothing for 20 s after a pause of 2 s. `jsonb @>` on two arrays of 15,000 elements took 7.8 s.
-- With 5,000 tables, each new column costs 5 s. Small updates of rows with large TOAST values cost the source its lease.
-- `status --check` passes with a dead standby and a dead engine, and fails during an address change. `backup` fails at 8 Mbit/s.
+- On `76a3214`, a snapshot that a proxy altered reached the client, and an engine answered nothing for 20 s after a pause of 2 s.
+- A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
+- [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.
+- The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
+- A link that needs over 1 s for one batch of chunks [may repeat a large result](H5-large-result-on-slow-link.md).
+- [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
