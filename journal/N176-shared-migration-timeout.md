@@ -9,4 +9,4 @@ A table that was missing for 3.5 s lost its subscriptions.
 
 **Test.** `give_each_of_two_overlapping_migrations_the_whole_timeout`.
 
-**Cost and limits.** The earlier query fails as late as the newest.
+**Cost and limits.** The earlier query fails as late as the newest, [up to a limit](N281-periodic-swap-postpones-refusal.md).

@@ -151,7 +151,7 @@ export class LiveClient {
   /** Gets a new token now, for example after the user's claims changed. Queries are bound again with its claims. */
   async refreshToken(): Promise<void> {
     this.#tokens.requestRefresh();
-    await this.#connection?.refreshToken();
+    await (this.#connection?.refreshToken() ?? this.#tokens.getToken());
   }
 
   /** Returns the version of all results that have rows, except suspended ones. */

@@ -283,6 +283,11 @@ describe("tokens", () => {
     expect(messages.flatMap((message) => ("token" in message ? message.token : []))).toEqual([firstToken, nextToken]);
   });
 
+  test("refreshToken rejects without a connection too", async () => {
+    const { client } = createFakeClient(() => Promise.reject(new Error("offline")));
+    await expect(client.refreshToken()).rejects.toMatchObject({ code: "token_failed" });
+  });
+
   test("fetchRows is aborted while the token function hangs", async () => {
     const { client } = createFakeClient(() => new Promise(() => undefined));
     const [controller, handleRejection] = [new AbortController(), vi.fn()];

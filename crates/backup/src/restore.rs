@@ -11,7 +11,7 @@
 //! - A gap precedes the application's record, so no version is reused even if the lost log had the same timeline.
 //! - The log has a new identity, so every resume token is answered by a reset.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
@@ -22,7 +22,7 @@ use livejoin_progress::{PositionGap, Version};
 use livejoin_protocol::Message;
 use livejoin_protocol::record::LogState;
 use livejoin_protocol::writer::get_restart_number;
-use livejoin_runtime::ClientOptions;
+use livejoin_runtime::{ClientOptions, wait_for_termination};
 use livejoin_sql::Application;
 use livejoin_writer::{LogWriter, WriterConfig, WriterEvent};
 
@@ -57,19 +57,27 @@ pub async fn run_restore(options: RestoreOptions) -> anyhow::Result<()> {
     let state = run_job(&options.client, StateJob(create_reader(&options.client))).await?;
     require_empty_log(&state)?;
 
-    let mut writer = LogWriter::new(WriterConfig {
-        name: format!("restore-{:016x}", rand::random::<u64>()),
-        log_servers: options.client.log_servers.clone(),
-        commit_interval: COMMIT_INTERVAL,
-        buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
-    });
-    writer.set_candidate(true);
-    let mut job = RestoreJob { writer, initial_state: state, backup: None };
-    let backup_version = Backup::open_file(&options).map(|backup| job.backup.insert(backup).version);
+    // Opening a pipe copies all of it, so the log is marked first.
+    if options.input.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        run_job(&options.client, RestoreJob::new(&options.client, state.clone())).await?;
+    }
+    let mut job = RestoreJob::new(&options.client, state);
+    let backup_version = open_backup(&options).await.map(|backup| job.backup.insert(backup).version);
     let version = run_job(&options.client, job).await?;
     let backup_version = backup_version?;
     println!("Restored version {backup_version} as {version} in {:.1?}.", started_at.elapsed());
     Ok(())
+}
+
+/// Uses a thread of its own, since the runtime would wait for a blocking task after a signal.
+async fn open_backup(options: &RestoreOptions) -> anyhow::Result<Backup> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let (path, timeline) = (options.input.clone(), options.timeline);
+    std::thread::spawn(move || _ = sender.send(Backup::open_file(&path, timeline)));
+    tokio::select! {
+        backup = receiver => backup?,
+        () = wait_for_termination()? => bail!("interrupted by a signal"),
+    }
 }
 
 /// With a correct clock, the Unix time exceeds every earlier timeline, also after an earlier restore. A gateway that has
@@ -105,6 +113,19 @@ struct RestoreJob {
     backup: Option<Backup>,
 }
 
+impl RestoreJob {
+    fn new(options: &ClientOptions, initial_state: LogState) -> Self {
+        let mut writer = LogWriter::new(WriterConfig {
+            name: format!("restore-{:016x}", rand::random::<u64>()),
+            log_servers: options.log_servers.clone(),
+            commit_interval: COMMIT_INTERVAL,
+            buffer_bytes_max: UNCOMMITTED_BYTES_MAX,
+        });
+        writer.set_candidate(true);
+        Self { writer, initial_state, backup: None }
+    }
+}
+
 /// The part of a backup that remains to be verified and written.
 struct Backup {
     version: Version,
@@ -117,10 +138,10 @@ struct Backup {
 }
 
 impl Backup {
-    fn open_file(options: &RestoreOptions) -> anyhow::Result<Self> {
-        let describe_file = || format!("cannot use the backup {}", options.input.display());
-        let ([file, unverified_file], header) = BackupReader::open_twice(&options.input).with_context(describe_file)?;
-        let fork = Version::new(choose_timeline(options.timeline, header.version)?, header.version.position);
+    fn open_file(path: &Path, timeline: Option<u32>) -> anyhow::Result<Self> {
+        let describe_file = || format!("cannot use the backup {}", path.display());
+        let ([file, unverified_file], header) = BackupReader::open_twice(path).with_context(describe_file)?;
+        let fork = Version::new(choose_timeline(timeline, header.version)?, header.version.position);
         Ok(Self {
             version: header.version,
             unverified_file: Some(unverified_file),

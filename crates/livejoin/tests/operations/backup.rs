@@ -1,6 +1,7 @@
 //! Backup and restore.
 
 use std::cell::Cell;
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, Node};
@@ -12,6 +13,7 @@ use livejoin_writer::{LogWriter, WriterConfig};
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 
 use crate::cluster::{Cluster, QUERIES, SECRET, wait_until};
 use crate::run_test;
@@ -204,6 +206,19 @@ fn refuse_a_log_whose_restore_could_not_open_the_backup() {
         let mut cluster = Cluster::start_cluster(&[]).await;
         let error = cluster.run_command("restore --input=missing").await.unwrap_err();
         assert!(error.contains("cannot use the backup missing"), "{error}");
+        check_primary_refuses_log(&mut cluster).await;
+    });
+}
+
+#[test]
+fn refuse_a_log_whose_restore_was_killed_while_it_read_a_pipe() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&[]).await;
+        let mut restore = cluster.create_command("restore --input=/dev/stdin").stdin(Stdio::piped()).spawn().unwrap();
+        // This exceeds the pipe's buffer, so it returns only once the restore reads.
+        let mut input = restore.stdin.take().unwrap();
+        input.write_all(&vec![0; 4 << 20]).await.unwrap();
+        restore.kill().await.unwrap();
         check_primary_refuses_log(&mut cluster).await;
     });
 }
