@@ -2,10 +2,12 @@
 
 use livejoin_data::{InputId, PartitionId};
 use livejoin_sql::Application;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_command, write_query};
-use crate::database::Database;
+use crate::database::{Database, query_flush_lsn};
+use crate::recorder::{create_subscribe_message, exchange_messages, wait_for_result_position};
 use crate::script::Script;
 use crate::stored_rows::read_application;
 
@@ -147,4 +149,49 @@ fn deploy_a_query_only_once_its_routings_are_complete() {
     assert_eq!(application.get_schema().routings.len(), routing_ids.len() + 2);
     script.check_followed("UPDATE projects SET team_id = 3 - team_id");
     script.check_results();
+}
+
+#[test]
+#[should_panic(expected = "N283: the copy of an unrelated table resets a resume across a routing's completion")]
+fn resume_across_the_completion_of_a_routing_and_the_copy_of_an_unrelated_table() {
+    const COUNT_QUERY: &str =
+        "SELECT count(*) AS row_count FROM watchers w JOIN comments c USING (issue_id) WHERE w.user_id = :jwt_sub";
+    let build_insert = |ids: &str| format!("INSERT INTO comments SELECT id, id % 2000 FROM generate_series({ids}) id");
+    let database = Database::start(&format!(
+        "CREATE TABLE comments (id integer PRIMARY KEY, issue_id integer);
+         CREATE TABLE labels (id integer PRIMARY KEY);
+         CREATE TABLE watchers (id integer PRIMARY KEY, issue_id integer, user_id integer);
+         INSERT INTO watchers SELECT id, id, id FROM generate_series(1, 2000) id; {}",
+        build_insert("1, 49000")
+    ));
+    let directory = TempDir::new().unwrap();
+    write_query(directory.path(), COUNT_QUERY);
+    std::fs::write(directory.path().join("livejoin.toml"), "[partitioning]\ncount = 4\n").unwrap();
+    let cluster = Cluster::spawn(directory, &database.server.get_url(), SMALL_CLUSTER);
+    cluster.wait_for_manifest();
+    let subscribe = |resume| {
+        exchange_messages(&cluster, &[create_subscribe_message(resume)], |response| response["type"] == "subscribed")
+    };
+    wait_for_result_position(&cluster, 0);
+    let first_response = subscribe(Value::Null);
+    let reads_routing = || {
+        let application =
+            cluster.wait_for("the application is read", || read_application(&cluster.get_client_options()));
+        let inputs = application.get_query("result").unwrap().get_inputs(PartitionId(0));
+        inputs.iter().any(|input| matches!(input, InputId::Stream(_)))
+    };
+    assert!(!reads_routing());
+    database.execute(&build_insert("49001, 53000"));
+    cluster.wait_until("the query reads a routing", reads_routing);
+    write_query(&cluster.get_path(""), &format!("{COUNT_QUERY};\n-- name: added\nSELECT id FROM labels"));
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+    let deploy_lsn = query_flush_lsn(&mut database.server.connect());
+    database.execute("INSERT INTO labels VALUES (1)");
+    wait_for_result_position(&cluster, deploy_lsn + 1);
+    let response =
+        subscribe(json!({"handle": first_response["results"][0]["handle"], "version": first_response["version"]}));
+    assert_eq!(
+        response["results"][0]["resumed"], true,
+        "N283: the copy of an unrelated table resets a resume across a routing's completion: {response}"
+    );
 }

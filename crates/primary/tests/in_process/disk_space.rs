@@ -48,3 +48,29 @@ fn keep_committing_while_the_retained_changes_of_one_stream_take_half_of_the_dis
         cluster.run_for(Duration::from_millis(20));
     }
 }
+
+#[test]
+#[should_panic(expected = "N103, N265: commits do not continue if a stream leaves no space for its merge")]
+fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
+    const ROW_COUNT: u64 = 62;
+    let mut cluster = Cluster::start(2);
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(120 << 20)));
+    let title = Alphanumeric.sample_string(&mut cluster.random, 1_000_000);
+    let mut commit_with_retry = |operations: &[_]| {
+        cluster.commit_operations(operations).or_else(|_| {
+            // Exceeds the retention.
+            cluster.run_for(Duration::from_secs(400));
+            cluster.commit_operations(&[])
+        })
+    };
+    for id in 0..ROW_COUNT {
+        commit_with_retry(&[create_insert(id, 1), create_update(id, json!({"title": title}))]).unwrap();
+    }
+    for priority in 1..120 {
+        let outcome = commit_with_retry(&[create_update(0, json!({"priority": priority}))]);
+        assert!(
+            outcome.is_ok(),
+            "N103, N265: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
+        );
+    }
+}

@@ -329,6 +329,22 @@ mod tests {
         commit_record(&mut history, (1, 3), Variant::default());
     }
 
+    #[test]
+    #[should_panic(expected = "F3: two records may have one version after a rewind")]
+    fn refuse_a_record_that_issues_a_lost_version_after_a_rewind() {
+        let mut history = History::default();
+        commit_record(&mut history, (1, 2), Variant::default());
+        let restored_chain = history.chain.clone();
+        let rewind_and_commit = |history: &mut History, fork_position| {
+            commit_record(history, (2, fork_position), Variant::default());
+            commit_record(history, (2, 3), Variant::default());
+        };
+        rewind_and_commit(&mut history, 1);
+        history.restore_chain(restored_chain);
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| rewind_and_commit(&mut history, 2)));
+        assert!(outcome.is_err(), "F3: two records may have one version after a rewind");
+    }
+
     /// Moves an empty board, without a reset, to a version that names a lost record and a new one.
     fn check_ambiguous_transition(lost_variant: Variant, new_variant: Variant) {
         let mut history = History::default();
