@@ -15,3 +15,5 @@ justifies `rewound` only for a version that it lost, and a reload only if the se
 Requiring a lost commit there failed 3 of 200 seeds, on versions that a source issues above the switch point while it reloads.
 
 **Tests.** The random schedules, and `refuse_rewound_for_a_skipped_timeline_without_a_restore`.
+
+**Expected failure** for what remains: `refuse_a_record_that_issues_a_lost_version_after_a_rewind`.

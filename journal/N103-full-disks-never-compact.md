@@ -27,3 +27,5 @@ None changes what a rewrite keeps, or when a commit is acknowledged.
 **Test.** `full_disks::continue_when_the_live_rows_on_full_disks_exceed_the_reserve`, and `low_disk_space` in `crates/simulation`, which adds other faults.
 
 **Cost.** Commits stop earlier on a nearly full disk. A bulk load of one stream that reaches three quarters of the disk waits for one retention period.
+
+**Expected failure** for what remains: `continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks`.

@@ -23,4 +23,5 @@ is that of the correct guard `SELECT * FROM members WHERE ...`.
 
 **Cost.** A correct guard on a jsonb list needs `with :parameter`.
 
-**Expected failure** for what remains: `refuse_a_shared_condition_that_a_constant_disables`.
+**Expected failures** for what remains: `refuse_a_shared_condition_that_a_constant_disables` and
+`refuse_a_guard_that_selects_its_condition_beside_another_column`.

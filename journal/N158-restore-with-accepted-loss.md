@@ -12,3 +12,6 @@ is already high enough. With a lower `--timeline`, the fork can still end the ep
 **Test.** `restore_into_empty_log_servers_that_accept_data_loss` among the operations tests.
 
 **Cost.** None.
+
+**Expected failure** for what remains: `restore_to_a_low_timeline_into_log_servers_that_accept_data_loss`. It depends on timing, so it
+accepts a success too. 11 of 12 such restores failed.

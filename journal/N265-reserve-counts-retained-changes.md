@@ -14,3 +14,5 @@ In the reproduction no commit waits 2 s any longer, but the three servers still 
 
 **Cost.** The reserve is now an estimate. If a stream's rows grow by more than about a quarter of the disk, and overwrites fill the rest, all within
 one retention period, its merge does not fit and the disk must be enlarged.
+
+**Expected failure** for what remains: `continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks`.

@@ -287,7 +287,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
 | N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
 | N102 | **partly fixed** | [non-voters kept the lost history after an accepted loss](N102-non-voters-with-lost-records.md) |
-| N103 | fixed | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
+| N103 | **partly fixed** | [full disks never compact once the live rows exceed the reserve](N103-full-disks-never-compact.md) |
 | N104 | fixed | [one transaction that does not fit on the disks blocks all commits](N104-record-larger-than-free-space.md) |
 | N120 | fixed | [a quiet log keeps deleted rows on disk](N120-quiet-log-keeps-disk-space.md) |
 | N121 | fixed | [a shared count below a `LIMIT` made a bulk insert quadratic](N121-shared-count-below-limit.md) |
@@ -338,6 +338,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
 | N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | **partly fixed** | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
+| N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
+| N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
+| N282 | fixed | [`refreshToken` hid a failure of the token function](N282-refresh-without-connection.md) |
+| N283 | **open** | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 
 ### Without a number
 
@@ -368,7 +372,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [A deploy accepts reordered enum labels](Q-reordered-enum-labels.md) |
 | fixed | [A large first result is merged for ever](Q-repeated-merges.md) |
 | fixed | [A repeated `livejoin rewind` discards newer commits](Q-repeated-rewind-command.md) |
-| **partly fixed** | [A JSON key that the library reserves crashed engines](Q-reserved-json-key.md) |
+| fixed | [A JSON key that the library reserves crashed engines](Q-reserved-json-key.md) |
 | **open** | [Frequent restarts keep the horizon still](Q-restarts-stop-the-horizon.md) |
 | fixed | [A restore from a pipe reported a truncated file](Q-restore-from-pipe.md) |
 | fixed | [A resume from a lost timeline was never answered](Q-resume-from-lost-timeline.md) |
@@ -404,3 +408,7 @@ Seen once or suspected, and not examined since:
 - The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
 - A link that needs over 1 s for one batch of chunks [may repeat a large result](H5-large-result-on-slow-link.md).
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
+- Connected tabs got `query_changed` for unchanged queries in 13 of 227 deploys that copied a table beside a `TRUNCATE`. Some look like [N151](N151-resume-across-a-copy.md).
+- `livejoin up` may leave [a secret in its arguments](K11-exposed-secrets.md) if an `--engine-arg` stands between `--primary-arg=--admin-token` and its value.
+- Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
+  gives an error for infinite intervals.

@@ -12,7 +12,7 @@ spec:
       # Service links would define variables with the prefix LIVEJOIN_.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      # A node drains for at most 20 s.
+      # A node drains for up to 20 s, and an engine for as long as it makes progress.
       terminationGracePeriodSeconds: 180
       securityContext:
         runAsNonRoot: true

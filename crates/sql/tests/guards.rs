@@ -327,3 +327,10 @@ fn refuse_a_shared_condition_that_a_constant_disables() {
     );
     assert!(error.is_some(), "N135: a guard is accepted although one parameter value disables its condition");
 }
+
+#[test]
+#[should_panic(expected = "N135: a guard is accepted although it only selects its condition")]
+fn refuse_a_guard_that_selects_its_condition_beside_another_column() {
+    let is_refused = compile_guarded("-- allow: is_member", "SELECT is_admin, user_id $members").is_err();
+    assert!(is_refused, "N135: a guard is accepted although it only selects its condition");
+}

@@ -174,15 +174,11 @@ fn resume_across_the_completion_of_a_routing_and_the_copy_of_an_unrelated_table(
     };
     wait_for_result_position(&cluster, 0);
     let first_response = subscribe(Value::Null);
-    let reads_routing = || {
-        let application =
-            cluster.wait_for("the application is read", || read_application(&cluster.get_client_options()));
-        let inputs = application.get_query("result").unwrap().get_inputs(PartitionId(0));
-        inputs.iter().any(|input| matches!(input, InputId::Stream(_)))
-    };
-    assert!(!reads_routing());
+    let application = cluster.wait_for("the application is read", || read_application(&cluster.get_client_options()));
+    let inputs = application.get_query("result").unwrap().get_inputs(PartitionId(0));
+    assert!(inputs.iter().any(|input| matches!(input, InputId::Table(_))), "{inputs:?}");
     database.execute(&build_insert("49001, 53000"));
-    cluster.wait_until("the query reads a routing", reads_routing);
+    wait_until_routed(&cluster);
     write_query(&cluster.get_path(""), &format!("{COUNT_QUERY};\n-- name: added\nSELECT id FROM labels"));
     assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
     let deploy_lsn = query_flush_lsn(&mut database.server.connect());
