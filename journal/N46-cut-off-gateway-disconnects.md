@@ -8,8 +8,8 @@
 loss of all engines, or of one during an outage of the log, looks the same from its links.
 
 **Fix.** Closing helps only if another gateway does better. So a gateway without a current engine requests the other gateways' reports. If
-it is among a majority of them and none is current, it keeps its clients. An only gateway has to reach a majority of the log servers
-instead. Each such round restarts the 2.5 s, so the gateway that recovers first does not make the others close. Results stay marked as stale.
+none is current, and it reaches a majority of them or of the log servers, it keeps its clients. At first only a single gateway asked the log
+servers. Four of nine random histories still failed, and in the one with logs, a partition had the engines and the other gateway. Each such round restarts the 2.5 s, so the gateway that recovers first does not make the others close. Results stay marked as stale.
 
 **Rejected by reasoning.** A majority of the member list: gossip probes two nodes per second, so an isolated node of a large cluster keeps
 its majority for over 10 s. A majority of the engines: it cannot tell that all have failed.
@@ -17,6 +17,6 @@ its majority for over 10 s. A majority of the engines: it cannot tell that all h
 **Test.** `procedures::keep_connections_while_no_gateway_reaches_an_engine` in `crates/livejoin/tests/operations`.
 
 **Cost.** During an outage each gateway requests up to five reports per second from every other. An only gateway that loses the engines but
-not the log stays ready. A healthy gateway still closes if half of the gateways fail during such an outage, which it cannot tell from a partition.
+not the log stays ready. A healthy gateway still closes if half of the gateways and most log servers fail during such an outage, which it cannot tell from a partition.
 
-**Expected failure** for what remains: `keep_a_gateway_ready_while_all_engines_and_the_other_gateway_are_down`.
+**Expected failure** for what remains: `keep_a_gateway_ready_while_most_nodes_of_every_role_are_down`.

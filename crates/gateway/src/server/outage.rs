@@ -25,14 +25,15 @@ pub(super) async fn detect_shared_outages(gateway: LocalHandle<Gateway<SocketTra
     }
 }
 
-/// Returns whether this gateway is among a majority of gateways of which none is current. An only gateway has to reach a
-/// majority of the log servers instead.
+/// Returns whether this gateway reaches no current gateway, although it reaches a majority of the gateways or log servers.
 async fn is_outage_shared(peers: &Peers) -> bool {
     let reports = peers.request_reports(Role::Gateway, REPORT_TIMEOUT).await;
-    if reports.is_empty() {
-        let reports = peers.request_reports(Role::Log, REPORT_TIMEOUT).await;
-        return 2 * reports.iter().flatten().count() > reports.len();
+    if reports.iter().flatten().any(|report| report.is_log_followed()) {
+        return false;
     }
-    let has_majority = 2 * (reports.iter().flatten().count() + 1) > reports.len() + 1;
-    has_majority && !reports.iter().flatten().any(|report| report.is_log_followed())
+    if !reports.is_empty() && 2 * (reports.iter().flatten().count() + 1) > reports.len() + 1 {
+        return true;
+    }
+    let reports = peers.request_reports(Role::Log, REPORT_TIMEOUT).await;
+    2 * reports.iter().flatten().count() > reports.len()
 }

@@ -40,20 +40,18 @@ fn increase_the_timeline_in_a_restore_without_a_running_gateway() {
 }
 
 #[test]
-#[should_panic(
-    expected = "N46: a healthy gateway counts as cut off while all engines and half of the gateways are down"
-)]
-fn keep_a_gateway_ready_while_all_engines_and_the_other_gateway_are_down() {
+#[should_panic(expected = "N46: a healthy gateway counts as cut off while most nodes of every role are down")]
+fn keep_a_gateway_ready_while_most_nodes_of_every_role_are_down() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&[&NODES[..], &["gateway-1"]].concat()).await;
-        for node in ["engine-0", "gateway-1"] {
+        for node in ["engine-0", "gateway-1", "log-0", "log-1"] {
             cluster.stop_node(node, Signal::KILL).await;
         }
         for _ in 0..600 {
             assert_eq!(
                 cluster.get_json("gateway-0", "/v1/node").await["is_ready"],
                 true,
-                "N46: a healthy gateway counts as cut off while all engines and half of the gateways are down"
+                "N46: a healthy gateway counts as cut off while most nodes of every role are down"
             );
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

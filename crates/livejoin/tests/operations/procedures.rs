@@ -67,17 +67,24 @@ fn replace_every_log_server_without_losing_a_commit() {
 fn keep_connections_while_no_gateway_reaches_an_engine() {
     /// Exceeds the time after which a gateway counts as cut off.
     const OUTAGE_DURATION: Duration = Duration::from_secs(4);
-    for gateways in [&["gateway-0"][..], &["gateway-0", "gateway-1"]] {
+    let cases: [[&[&str]; 3]; 3] = [
+        [&["gateway-0"], &["engine-0"], &["log-0", "log-1"]],
+        [&["gateway-0", "gateway-1"], &["engine-0", "gateway-1"], &["log-0", "log-1"]],
+        [&["gateway-0", "gateway-1"], &["engine-0", "log-0", "log-1"], &["gateway-1"]],
+    ];
+    for [gateways, outage_nodes, isolation_nodes] in cases {
         run_test(async {
             let mut cluster = Cluster::start_cluster(&[&["primary-0", "engine-0"], gateways].concat()).await;
             let mut traffic = Traffic::start_traffic(&cluster).await;
-            cluster.stop_node("engine-0", Signal::KILL).await;
+            for name in outage_nodes {
+                cluster.stop_node(name, Signal::KILL).await;
+            }
             tokio::time::sleep(OUTAGE_DURATION).await;
             // A starved machine can delay the reports, after which the gateway is cut off until their next round.
             let is_ready =
                 async |cluster: &Cluster| cluster.get_json("gateway-0", "/v1/node").await["is_ready"] == true;
             wait_until("the gateway serves clients", async || is_ready(&cluster).await).await;
-            for name in if gateways.len() == 1 { &["log-0", "log-1"] } else { &gateways[1..] } {
+            for name in isolation_nodes {
                 cluster.stop_node(name, Signal::KILL).await;
             }
             wait_until("the gateway is cut off", async || !is_ready(&cluster).await).await;
