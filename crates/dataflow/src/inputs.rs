@@ -1,15 +1,17 @@
 //! The set of arrangements: loading, updates, layouts and compaction.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use livejoin_data::{Change, InputId, PartitionId};
 use livejoin_progress::Version;
 use rustc_hash::FxHashMap;
 
-use crate::arrangement::{Arrangement, ChangeBatch, History, Layout, RecordId, Residency};
+use crate::arrangement::{Arrangement, ChangeBatch, Layout, RecordId, Residency};
 use crate::circuit::Resources;
 use crate::collections::{Slot, prefetch_value};
 use crate::compaction::Compactor;
+use crate::empty_input::EmptyInput;
 use crate::program::{InputKind, Program};
 use crate::storage::UnmergedChanges;
 use crate::tuple::Source;
@@ -19,6 +21,8 @@ use crate::{DataflowError, Limits};
 pub(crate) struct Inputs {
     /// Keys into [`Resources::arrangements`].
     arrangements: FxHashMap<InputId, usize>,
+    /// The loaded inputs that get an arrangement at their first use.
+    empty_inputs: BTreeMap<InputId, EmptyInput>,
     layouts: FxHashMap<InputKind, Arc<Layout>>,
     /// The inputs whose indexes still follow an earlier application.
     unindexed_inputs: Vec<InputId>,
@@ -44,14 +48,40 @@ impl Inputs {
         self.arrangements.get(&input).copied()
     }
 
+    /// As `find_arrangement`, and creates the arrangement of an empty input.
+    #[inline]
+    pub fn ensure_arrangement(&mut self, input: InputId, resources: &mut Resources) -> Option<usize> {
+        self.find_arrangement(input).or_else(|| self.expand_empty_input(input, resources))
+    }
+
+    #[cold]
+    fn expand_empty_input(&mut self, input: InputId, resources: &mut Resources) -> Option<usize> {
+        let arrangement = self.empty_inputs.remove(&input)?.into_arrangement(input, &self.get_layout(input), resources);
+        let arrangement = resources.arrangements.insert(arrangement);
+        self.arrangements.insert(input, arrangement);
+        Some(arrangement)
+    }
+
+    /// Panics unless `input` is loading or loaded.
+    pub fn get_loaded_layout(&self, input: InputId, resources: &Resources) -> Arc<Layout> {
+        match self.find_arrangement(input) {
+            Some(arrangement) => resources.arrangements[arrangement].get_layout().clone(),
+            None => self.empty_inputs[&input].layout.clone(),
+        }
+    }
+
+    pub fn get_input_count(&self) -> usize {
+        self.arrangements.len() + self.empty_inputs.len()
+    }
+
     pub fn get_history_bytes(&self) -> usize {
         self.history_bytes
     }
 
     pub fn list_stale_inputs(&self, resources: &Resources) -> Vec<InputId> {
-        let stale_inputs = self.arrangements.iter().filter(|&(&input, &arrangement)| {
-            !resources.arrangements[arrangement].get_layout().has_columns_of(&self.get_layout(input))
-        });
+        let layouts = self.arrangements.iter().map(|(input, &it)| (input, resources.arrangements[it].get_layout()));
+        let layouts = layouts.chain(self.empty_inputs.iter().map(|(input, it)| (input, &it.layout)));
+        let stale_inputs = layouts.filter(|&(&input, layout)| !layout.has_columns_of(&self.get_layout(input)));
         let mut stale_inputs: Vec<_> = stale_inputs.map(|(&input, _)| input).collect();
         stale_inputs.sort_unstable();
         stale_inputs
@@ -59,10 +89,10 @@ impl Inputs {
 
     /// Returns the arrangement of each input of `program`, if they are all loaded and hold the columns that it reads.
     pub fn resolve_inputs(
-        &self,
+        &mut self,
         program: &Program,
         partition: PartitionId,
-        resources: &Resources,
+        resources: &mut Resources,
     ) -> Result<Vec<usize>, DataflowError> {
         let arrangements = program.inputs.iter().map(|definition| {
             let input = definition.kind.get_input(partition);
@@ -81,11 +111,20 @@ impl Inputs {
 
     pub fn finish_load(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
         let arrangement = self.ensure_loading(input, resources);
-        resources.arrangements[arrangement].newest_version = Some(version);
-        resources.arrangements[arrangement].history = History::new(version, oldest_position);
+        if matches!(input, InputId::Stream(_)) && resources.arrangements[arrangement].get_row_count() == 0 {
+            self.arrangements.remove(&input);
+            let layout = resources.arrangements.remove(arrangement).get_layout().clone();
+            self.empty_inputs.insert(input, EmptyInput { layout, version, oldest_position, is_base_complete: None });
+        } else {
+            resources.arrangements[arrangement].finish_load(version, oldest_position);
+        }
     }
 
     pub fn attach_base(&mut self, input: InputId, is_complete: bool, resources: &mut Resources) {
+        if let Some(empty_input) = self.empty_inputs.get_mut(&input) {
+            empty_input.is_base_complete = Some(is_complete);
+            return;
+        }
         let (arrangement, _) = self.find_loaded(input, resources).expect("a base is attached to a loaded input");
         let arrangement = &mut resources.arrangements[arrangement];
         assert!(
@@ -96,13 +135,15 @@ impl Inputs {
     }
 
     pub fn start_merge(&mut self, input: InputId, resources: &mut Resources) -> Option<UnmergedChanges> {
-        resources.arrangements[self.find_arrangement(input)?].start_merge()
+        let arrangement = self.ensure_arrangement(input, resources)?;
+        resources.arrangements[arrangement].start_merge()
     }
 
     /// Discards about `update_count` of the oldest updates of `input`. Returns whether its history is empty.
     pub fn compact_input(&mut self, input: InputId, update_count: usize, resources: &mut Resources) -> bool {
         self.apply_staged_changes(resources);
-        let arrangement = &mut resources.arrangements[self.arrangements[&input]];
+        let arrangement = self.ensure_arrangement(input, resources).expect("the input is loaded");
+        let arrangement = &mut resources.arrangements[arrangement];
         if let Some(version) = arrangement.history.find_version_of_prefix(update_count) {
             self.history_bytes -= self.compactor.compact_arrangement(arrangement, version);
         }
@@ -110,25 +151,28 @@ impl Inputs {
     }
 
     pub fn skip_changes(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
-        let arrangement = &mut resources.arrangements[self.arrangements[&input]];
+        let arrangement = self.ensure_arrangement(input, resources).expect("the input is loaded");
+        let arrangement = &mut resources.arrangements[arrangement];
         assert!(
             arrangement.history.get_first_record_version().is_none() && arrangement.readers.is_empty(),
             "input {input:?} is in use"
         );
         let empty_arrangement = arrangement.create_empty_copy();
         self.discarded_rows.push(std::mem::replace(arrangement, empty_arrangement).into_rows());
-        self.finish_load(input, version, oldest_position, resources);
+        arrangement.finish_load(version, oldest_position);
         self.attach_base(input, false, resources);
     }
 
     pub fn finish_merge(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
-        let residency = self.find_arrangement(input).and_then(|it| resources.arrangements[it].residency.as_mut());
+        let residency =
+            self.ensure_arrangement(input, resources).and_then(|it| resources.arrangements[it].residency.as_mut());
         residency.expect("only a stored input is merged").finish_merge();
     }
 
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
+        self.empty_inputs.remove(&input);
         if let Some(arrangement) = self.arrangements.remove(&input) {
             let arrangement = resources.arrangements.remove(arrangement);
             self.history_bytes -= arrangement.history.get_retained_bytes();
@@ -155,7 +199,7 @@ impl Inputs {
     /// Makes `version` the newest one of `input`, and returns its arrangement.
     #[inline]
     pub fn start_record(
-        &self,
+        &mut self,
         input: InputId,
         version: Version,
         resources: &mut Resources,
@@ -257,8 +301,12 @@ impl Inputs {
 
     /// Returns the arrangement of a loaded input, and its newest version.
     #[inline]
-    pub fn find_loaded(&self, input: InputId, resources: &Resources) -> Result<(usize, Version), DataflowError> {
-        let arrangement = self.find_arrangement(input);
+    pub fn find_loaded(
+        &mut self,
+        input: InputId,
+        resources: &mut Resources,
+    ) -> Result<(usize, Version), DataflowError> {
+        let arrangement = self.ensure_arrangement(input, resources);
         let newest_version = arrangement.and_then(|arrangement| {
             prefetch_value(&resources.arrangements[arrangement]);
             resources.arrangements[arrangement].newest_version

@@ -24,6 +24,7 @@ mod collections;
 mod compaction;
 mod dataflow;
 mod delta;
+mod empty_input;
 mod error;
 mod evaluation;
 mod eviction;

@@ -99,6 +99,11 @@ impl Arrangement {
         &self.layout
     }
 
+    pub fn finish_load(&mut self, version: Version, oldest_position: u64) {
+        self.newest_version = Some(version);
+        self.history = History::new(version, oldest_position);
+    }
+
     /// Makes this a stored input, with no row that differs from its base.
     pub fn attach_base(&mut self, residency: Residency) {
         residency.shared.row_bytes.update(|bytes| bytes + self.row_bytes);

@@ -47,6 +47,8 @@ pub struct PendingPlan {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
     pub input_count: usize,
+    /// A stream without rows in memory has no arrangement until its first change or reader.
+    pub arrangement_count: usize,
     pub row_count: usize,
     /// The newest rows and their indexes, without the allocator's overhead.
     pub arrangement_bytes: usize,
@@ -205,7 +207,7 @@ impl Dataflow {
         version: Version,
         changes: impl IntoIterator<Item = Change<'a>>,
     ) -> Result<(), DataflowError> {
-        let (arrangement, newest_version) = self.inputs.find_loaded(input, &self.resources)?;
+        let (arrangement, newest_version) = self.inputs.find_loaded(input, &mut self.resources)?;
         assert_eq!(version, newest_version, "only the newest record of input {input:?} can be extended");
         self.stage_changes(arrangement, RecordId { version, previous }, changes.into_iter());
         if input == CLOCK_INPUT {
@@ -386,7 +388,8 @@ impl Dataflow {
         let arrangements = || self.resources.arrangements.iter().map(|(_, arrangement)| arrangement);
         let instances = self.instances.iter().map(|(_, instance)| instance);
         Statistics {
-            input_count: self.resources.arrangements.len(),
+            input_count: self.inputs.get_input_count(),
+            arrangement_count: self.resources.arrangements.len(),
             row_count: arrangements().map(|arrangement| arrangement.get_row_count()).sum(),
             arrangement_bytes: arrangements().map(|arrangement| arrangement.get_allocated_bytes()).sum(),
             history_bytes: self.get_history_bytes(),
@@ -429,7 +432,7 @@ impl Dataflow {
     fn create_circuit(&mut self, plan: PlanId, instance: Option<Slot>) -> Result<Circuit, DataflowError> {
         let PlanId { fingerprint, partition } = plan;
         let program = self.programs.get(&fingerprint).ok_or(DataflowError::UnknownQuery { fingerprint })?;
-        let arrangements = self.inputs.resolve_inputs(program, partition, &self.resources)?;
+        let arrangements = self.inputs.resolve_inputs(program, partition, &mut self.resources)?;
         Ok(Circuit::new(program.clone(), &arrangements, instance, &mut self.resources))
     }
 

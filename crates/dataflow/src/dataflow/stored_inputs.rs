@@ -14,7 +14,7 @@ impl Dataflow {
 
     /// Returns the layout with which `input` was loaded. Its changes need only those columns.
     pub fn get_loaded_layout(&self, input: InputId) -> StoredLayout {
-        let layout = self.resources.arrangements[self.get_arrangement_number(input)].get_layout().clone();
+        let layout = self.inputs.get_loaded_layout(input, &self.resources);
         StoredLayout { layout, hasher: self.resources.hasher }
     }
 
@@ -50,7 +50,8 @@ impl Dataflow {
     }
 
     pub fn get_unmerged_bytes(&self, input: InputId) -> usize {
-        let residency = self.resources.arrangements[self.get_arrangement_number(input)].residency.as_ref();
+        let residency =
+            self.inputs.find_arrangement(input).and_then(|it| self.resources.arrangements[it].residency.as_ref());
         residency.map_or(0, |residency| residency.get_unmerged_bytes())
     }
 
@@ -82,7 +83,8 @@ impl Dataflow {
     /// requests. Unanswered requests are made again.
     pub fn finish_merge(&mut self, input: InputId) {
         self.inputs.finish_merge(input, &mut self.resources);
-        self.wake_waiting_instances(self.get_arrangement_number(input));
+        let arrangement = self.get_arrangement_number(input);
+        self.wake_waiting_instances(arrangement);
     }
 
     /// Returns the bytes of the newest rows of stored inputs in memory, without their indexes, in O(1).
@@ -97,8 +99,10 @@ impl Dataflow {
         self.evictor.evict_rows(&self.instances, &mut self.resources, fuel)
     }
 
-    fn get_arrangement_number(&self, input: InputId) -> usize {
-        self.inputs.find_arrangement(input).unwrap_or_else(|| panic!("input {input:?} is not loaded"))
+    fn get_arrangement_number(&mut self, input: InputId) -> usize {
+        self.inputs
+            .ensure_arrangement(input, &mut self.resources)
+            .unwrap_or_else(|| panic!("input {input:?} is not loaded"))
     }
 
     fn wake_waiting_instances(&mut self, arrangement: usize) {

@@ -1,5 +1,6 @@
 //! Sharing of views, deploys, reloads and rewinds.
 
+use livejoin_data::{InputId, PartitionId, StreamId};
 use livejoin_progress::{Frontier, Version};
 
 use super::database::get_record_version;
@@ -28,6 +29,30 @@ fn share_a_view_between_equal_parameters() {
     let views =
         ["project=1", "project=1", "project=2"].map(|it| fixture.subscribe("statuses", &format!("team=1 {it}")));
     assert!(views[0] == views[1] && views[0] != views[2]);
+}
+
+#[test]
+fn create_no_arrangement_for_an_empty_stream_before_its_first_use() {
+    let mut fixture = Fixture::new(compile_application(STATUSES), Limits::default());
+    let table = fixture.application.get_schema().find_table("issues").unwrap().id;
+    let inputs: Vec<_> = (0..1000).map(|it| InputId::Stream(StreamId { table, partition: PartitionId(it) })).collect();
+    for &input in &inputs {
+        fixture.dataflow.finish_load(input, get_record_version(1), 0);
+        fixture.dataflow.attach_base(input, true);
+    }
+    let count_inputs = |fixture: &Fixture| {
+        let statistics = fixture.dataflow.get_statistics();
+        (statistics.input_count, statistics.arrangement_count)
+    };
+    assert_eq!(count_inputs(&fixture), (1000, 0));
+
+    // It keeps the version and the columns of its load.
+    let result = fixture.dataflow.apply_changes(inputs[1], get_record_version(0), get_record_version(1), []);
+    assert!(matches!(result, Err(DataflowError::UpdateBelowFrontier { .. })));
+    fixture.drop_input(inputs[0]);
+    deploy_queries(&mut fixture, "-- name: titles\nSELECT id, title FROM issues WHERE team_id = :team;");
+    assert_eq!(fixture.dataflow.list_stale_inputs(), inputs[1..]);
+    assert_eq!(count_inputs(&fixture), (999, 1));
 }
 
 #[test]
