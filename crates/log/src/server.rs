@@ -392,8 +392,15 @@ impl LogServer {
         writers.request_dropped_parts(replica);
         writers.answer_partial_requests(environment, replica);
         writers.update_leadership(environment, replica);
-        let horizon =
-            self.retention.find_horizon(replica.get_state(), replica.config.retention, environment.get_time());
+        let (retention, now) = (replica.config.retention, environment.get_time());
+        self.retention.ensure_started(&replica.storage.retention_progress, retention, now);
+        let horizon = self.retention.find_horizon(replica.get_state(), retention, now);
+        // A server that has not joined may yet refuse its directory, and must then leave it unchanged.
+        if self.recovery.is_none()
+            && let Some(progress) = self.retention.take_due_progress(retention, now)
+        {
+            replica.storage.save_retention_progress(progress);
+        }
         horizon.into_iter().for_each(|horizon| writers.advance_horizon(replica, horizon));
         if let Some(tick_count) = &mut self.drain_tick_count {
             let is_transferring = replica.consensus.is_leader() && replica.consensus.transfer_leadership();

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use livejoin_progress::EpochHistory;
 use livejoin_protocol::part_batch::PartBatch;
-use livejoin_protocol::record::PartId;
+use livejoin_protocol::record::{PartId, RecordPoint};
 use livejoin_protocol::replication::{Gap, LogEntry, VoterRegistry};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,16 @@ pub enum Event {
     /// Deletes all pending parts, which no record can name any longer.
     PendingPartsAbandoned,
     Registry(VoterRegistry),
+    RetentionProgress(RetentionProgress),
+}
+
+/// The state of the server's `Retention`, relative to the time of the event.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionProgress {
+    /// Applied records above the horizon, oldest first, each with a lower bound of its age.
+    pub ages: Vec<(RecordPoint, Duration)>,
+    /// The index of each held record, with the remaining duration of the hold.
+    pub holds: Vec<(u64, Duration)>,
 }
 
 pub fn format_journal_file_name(number: u64) -> String {

@@ -39,7 +39,7 @@ pub use frame::encode_value;
 pub use history::StreamHistory;
 use identity::Identity;
 use journal::Journal;
-pub use journal::{Event, Sequence};
+pub use journal::{Event, RetentionProgress, Sequence};
 use livejoin_data::StreamId;
 use livejoin_protocol::record::{LogId, PartId, REPLICA_COUNT};
 use livejoin_protocol::replication::{Gap, VoterProcess, VoterRegistry};
@@ -77,6 +77,8 @@ pub struct Storage {
     pub predecessors: [VoterProcess; REPLICA_COUNT],
     /// The journal event of the newest change of `registry`.
     registry_sequence: Sequence,
+    /// The newest in the journal.
+    pub retention_progress: RetentionProgress,
     blocks: BlockIndex,
     next_file_number: u64,
     /// Random for each start, so that no two snapshots of a stream get the same id.
@@ -145,6 +147,7 @@ fn apply_event(log: &mut RecordLog, parts: &mut PartStore, config: &LogConfig, e
         | Event::FileEnded
         | Event::Registry(_)
         | Event::Format3Registry(_)
+        | Event::RetentionProgress(_)
         | Event::Stopped(_) => {}
     }
 }
@@ -181,6 +184,7 @@ impl Storage {
             identity: None,
             registry: VoterRegistry::default(),
             registry_sequence: 0,
+            retention_progress: RetentionProgress::default(),
             clean_stop: None,
             predecessors: Default::default(),
             blocks,
@@ -452,6 +456,13 @@ impl Storage {
         });
     }
 
+    pub fn save_retention_progress(&mut self, progress: RetentionProgress) {
+        if progress != self.retention_progress {
+            self.journal.append_event(Event::RetentionProgress(progress.clone()));
+            self.retention_progress = progress;
+        }
+    }
+
     /// Takes the results of completed jobs. Returns whether a compaction was among them.
     pub fn finish_jobs(&mut self, log: &mut RecordLog, now: Instant) -> Result<bool, LogError> {
         self.quarantine.finish_renaming()?;
@@ -549,6 +560,10 @@ impl Storage {
                 if is_flush_due_by_size { self.config.flush_bytes } else { self.config.get_first_flush_bytes() };
             self.first_unflushed_index = None;
             let journal_number = self.journal.start_last_write(&*self.disk, now);
+            // The checkpoint omits it, so the flush waits until the new journal file has it.
+            if !self.retention_progress.ages.is_empty() {
+                self.journal.append_event(Event::RetentionProgress(self.retention_progress.clone()));
+            }
             self.prepared_flush = Some((self.journal.queued_sequence, self.prepare_flush(log, journal_number)));
         } else if self.journal.is_write_due() {
             self.journal.start_write(&*self.disk, now);

@@ -15,7 +15,8 @@ use super::data_file::{DATA_FILE_PREFIX, DataFile};
 use super::frame::{decode_frame, encode_frame_into, has_later_frame};
 use super::identity::Identity;
 use super::journal::{
-    Event, JOURNAL_FILE_PREFIX, Journal, compute_journal_seed, format_journal_file_name, remove_spare_file,
+    Event, JOURNAL_FILE_PREFIX, Journal, RetentionProgress, compute_journal_seed, format_journal_file_name,
+    remove_spare_file,
 };
 use super::parts::{PartStore, get_first_id_after};
 use super::quarantine::{Quarantine, QuarantineGeneration, is_directory_new};
@@ -38,6 +39,7 @@ struct Replay<'a> {
     last_file_number: u64,
     registry: VoterRegistry,
     clean_stop: Option<CleanStop>,
+    retention_progress: RetentionProgress,
     salt: u64,
     /// The end of the replayed frames, and their size.
     end: JournalPosition,
@@ -77,6 +79,7 @@ pub fn open_storage(
         data_file_numbers: data_file_numbers.into_iter().collect(),
         registry: checkpoint.registry,
         clean_stop: None,
+        retention_progress: RetentionProgress::default(),
         salt,
         end: JournalPosition { file_number: checkpoint.journal_number, offset: 0 },
         replayed_bytes: 0,
@@ -85,13 +88,21 @@ pub fn open_storage(
     let journal = replay.replay_journal(checkpoint.is_converted)?;
     let (blocks, lost_numbers) = replay.read_data_files()?;
     replay.discard_unused_data_files(&lost_numbers)?;
-    let Replay { mut log, parts, last_file_number, registry, clean_stop, .. } = replay;
+    let Replay { mut log, parts, last_file_number, registry, clean_stop, retention_progress, .. } = replay;
     remove_files(file_system, SCRATCH_FILE_PREFIX, |_| true)?;
 
     let (quarantine, identity) = (Quarantine::read_state(file_system)?, Identity::read_file(file_system)?);
     let storage = Storage::new(disk, config, metrics, journal, parts, blocks, last_file_number + 1)?;
-    let mut storage =
-        Storage { quarantine, identity, clean_stop, registry, flushed_entry_index, incarnation: new_salt, ..storage };
+    let mut storage = Storage {
+        quarantine,
+        identity,
+        clean_stop,
+        registry,
+        retention_progress,
+        flushed_entry_index,
+        incarnation: new_salt,
+        ..storage
+    };
     let through_index = log.get_state().head.index;
     if !lost_numbers.is_empty() {
         for shard in config.list_stored_shards() {
@@ -277,6 +288,7 @@ impl Replay<'_> {
             }
             Event::Registry(registry) => self.registry = registry,
             Event::Format3Registry(registry) => self.registry = registry.into(),
+            Event::RetentionProgress(progress) => self.retention_progress = progress,
             Event::Stopped(clean_stop) => self.clean_stop = Some(clean_stop),
             event => apply_event(&mut self.log, &mut self.parts, self.config, event),
         }

@@ -210,7 +210,6 @@ fn keep_a_shard_when_more_records_are_proposed_than_a_snapshot_holds() {
 }
 
 #[test]
-#[should_panic(expected = "Q: frequent restarts keep the horizon still")]
 fn advance_the_horizon_although_no_process_outlives_the_retention() {
     let mut cluster = Cluster::start_with_config(1, 1, |config| config.retention = std::time::Duration::from_secs(4));
     for _ in 0..5 {
@@ -220,7 +219,27 @@ fn advance_the_horizon_although_no_process_outlives_the_retention() {
     }
     assert!(cluster.model.get_head().index > 100);
     let oldest_position = &cluster.list_statuses()[0]["oldest_retained_version"][1];
-    assert_ne!(*oldest_position, 0, "Q: frequent restarts keep the horizon still");
+    assert_ne!(*oldest_position, 0, "frequent restarts keep the horizon still");
+}
+
+#[test]
+fn retain_every_record_for_the_whole_retention_across_restarts() {
+    const RETENTION_LIFETIME_COUNT: usize = 3;
+    for server_count in [1, 3] {
+        let retention = std::time::Duration::from_secs(3 * RETENTION_LIFETIME_COUNT as u64);
+        let mut cluster = Cluster::start_with_config(1, server_count, move |config| config.retention = retention);
+        let (mut start_positions, mut oldest_position) = (Vec::new(), 0);
+        for _ in 0..10 {
+            start_positions.push(cluster.model.get_head().version.position);
+            cluster.run_for(3000);
+            oldest_position = cluster.list_statuses()[0]["oldest_retained_version"][1].as_u64().unwrap();
+            assert!(oldest_position <= start_positions[start_positions.len().saturating_sub(RETENTION_LIFETIME_COUNT)]);
+            (0..server_count).for_each(|server| cluster.crash_server(server));
+            (0..server_count).for_each(|server| cluster.start_server(server).unwrap());
+        }
+        assert!(oldest_position > start_positions[1], "the horizon stays at {oldest_position}: {start_positions:?}");
+        cluster.verify_convergence();
+    }
 }
 
 #[test]
