@@ -233,7 +233,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | F4 | **partly fixed** | [the comparison with PostgreSQL accepted too much](F4-strict-sql-comparison.md) |
 | F5 | fixed | [the simulation avoided the hard disk faults](F5-disk-faults-in-the-simulation.md) |
 | F6 | fixed | [no regular run had whole resets or an unsynced restored disk](F6-whole-resets-and-unsynced-disks.md) |
-| S12 | **open** | [a cold start with 200 tables of 10,000 partitions](S12-many-inputs.md) |
+| S12 | **partly fixed** | [a cold start with 200 tables of 10,000 partitions](S12-many-inputs.md) |
 | M4 | fixed | [an engine exits under a data segment limit of 1 GiB](M4-data-segment-limit.md) |
 | N1 | fixed | [an engine never recovered from the removal of its directory](N1-removed-engine-directory.md) |
 | N2 | fixed | [a small transaction made a recursive view explode](N2-recursion-within-transaction.md) |
@@ -373,7 +373,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [A large first result is merged for ever](Q-repeated-merges.md) |
 | fixed | [A repeated `livejoin rewind` discards newer commits](Q-repeated-rewind-command.md) |
 | fixed | [A JSON key that the library reserves crashed engines](Q-reserved-json-key.md) |
-| **open** | [Frequent restarts keep the horizon still](Q-restarts-stop-the-horizon.md) |
+| fixed | [Frequent restarts kept the horizon still](Q-restarts-stop-the-horizon.md) |
 | fixed | [A restore from a pipe reported a truncated file](Q-restore-from-pipe.md) |
 | fixed | [A resume from a lost timeline was never answered](Q-resume-from-lost-timeline.md) |
 | fixed | [A shard copy times out on a slow link](Q-slow-shard-copy.md) |
