@@ -341,7 +341,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
 | N282 | fixed | [`refreshToken` hid a failure of the token function](N282-refresh-without-connection.md) |
-| N283 | **open** | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
+| N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 
 ### Without a number
 

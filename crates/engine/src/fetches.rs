@@ -630,9 +630,7 @@ impl Resume {
             (false, false) => ResetReason::Expired,
         });
         // A routing may have lacked rows at the position, or only a column that another query reads.
-        let may_lack_routed_rows = is_before_copy
-            && self.position >= replica.application.get_schema().complete_position
-            && !fetch.avoids_later_routings;
+        let may_lack_routed_rows = is_before_copy && !fetch.avoids_later_routings && self.has_later_routing(replica);
         if known_checksum.is_some_and(|past| past.1 != self.handle.checksum) {
             return Ok((reset, None));
         }
@@ -654,6 +652,14 @@ impl Resume {
             return Ok((reset, None));
         }
         Ok((FetchKind::Resumed, Some(Delta::between(&rows, &replica.dataflow.get_result(self.view)))))
+    }
+
+    /// Returns whether the view reads a routing that was completed after `position`.
+    fn has_later_routing(&self, replica: &Replica) -> bool {
+        let schema = replica.application.get_schema();
+        let inputs = replica.views.queries[&self.plan.fingerprint].query.get_inputs(self.plan.partition);
+        let mut routings = inputs.into_iter().filter_map(|input| schema.get_routing(input.get_table()));
+        routings.any(|routing| routing.complete_position > self.position)
     }
 
     fn compute_past_result(

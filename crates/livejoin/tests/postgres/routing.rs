@@ -152,7 +152,6 @@ fn deploy_a_query_only_once_its_routings_are_complete() {
 }
 
 #[test]
-#[should_panic(expected = "N283: the copy of an unrelated table resets a resume across a routing's completion")]
 fn resume_across_the_completion_of_a_routing_and_the_copy_of_an_unrelated_table() {
     const COUNT_QUERY: &str =
         "SELECT count(*) AS row_count FROM watchers w JOIN comments c USING (issue_id) WHERE w.user_id = :jwt_sub";
@@ -186,8 +185,5 @@ fn resume_across_the_completion_of_a_routing_and_the_copy_of_an_unrelated_table(
     wait_for_result_position(&cluster, deploy_lsn + 1);
     let response =
         subscribe(json!({"handle": first_response["results"][0]["handle"], "version": first_response["version"]}));
-    assert_eq!(
-        response["results"][0]["resumed"], true,
-        "N283: the copy of an unrelated table resets a resume across a routing's completion: {response}"
-    );
+    assert_eq!(response["results"][0]["resumed"], true, "{response}");
 }
