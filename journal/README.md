@@ -342,6 +342,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
 | N282 | fixed | [`refreshToken` hid a failure of the token function](N282-refresh-without-connection.md) |
 | N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
+| N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
+| N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
 
 ### Without a number
 

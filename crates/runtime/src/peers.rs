@@ -42,6 +42,11 @@ impl Peers {
         self.nodes.retain(|_, (_, seen_at)| seen_at.elapsed() < RETENTION_PERIOD);
     }
 
+    /// Returns the number of other nodes with `role` in the current member list.
+    pub fn count_members(&self, role: Role) -> usize {
+        self.membership.list_other_nodes().into_iter().filter(|node| node.role == role).count()
+    }
+
     /// Returns one entry per other node with `role`: its report, or `None` if it has sent none within `timeout`.
     pub async fn request_reports(&self, role: Role, timeout: Duration) -> Vec<Option<NodeReport>> {
         let fetch_report = async |node: &Identity| {

@@ -71,18 +71,21 @@ pub(crate) fn is_list(node: &Node, parameter: Variable) -> bool {
     has_scalar(node, &|scalar| has_call(scalar, &|function, arguments| is_list_call(function, arguments, parameter)))
 }
 
-/// Like [`is_list`], but ignores a use that reads one element, counts the elements, or searches for a constant.
+/// Returns false only if each use compares the whole value, reads one element, counts them, or searches for a constant.
 pub(crate) fn reads_all_elements(node: &Node, parameter: Variable) -> bool {
     has_scalar(node, &|scalar| matches_elements(scalar, parameter))
 }
 
 fn matches_elements(scalar: &Scalar, parameter: Variable) -> bool {
     let Some((function, arguments)) = scalar.as_call() else { return false };
+    let is_parameter = |argument: &Scalar| argument.as_variable() == Some(parameter);
+    let is_comparison = matches!(function, Function::Compare(_)) || find_list_argument(function).is_some();
+    let is_transformed = !is_comparison && arguments.iter().any(is_parameter);
     if is_list_call(function, arguments, parameter) {
         return scalar.data_type != DataType::Boolean || arguments.iter().all(|it| it.as_literal().is_none());
     }
     !matches!(function.get_name(), "[]" | "cardinality" | "array_length")
-        && arguments.iter().any(|argument| matches_elements(argument, parameter))
+        && (is_transformed || arguments.iter().any(|argument| matches_elements(argument, parameter)))
 }
 
 fn is_list_call(function: &Function, arguments: &[Scalar], parameter: Variable) -> bool {

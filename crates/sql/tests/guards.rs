@@ -334,3 +334,12 @@ fn refuse_a_guard_that_selects_its_condition_beside_another_column() {
     let is_refused = compile_guarded("-- allow: is_member", "SELECT is_admin, user_id $members").is_err();
     assert!(is_refused, "N135: a guard is accepted although it only selects its condition");
 }
+
+#[test]
+fn refuse_a_one_element_guard_however_the_query_reads_the_list() {
+    let error = find_guard_error(
+        "SELECT 1 FROM projects WHERE owner_id = :jwt_sub AND id::text = ANY(string_to_array(:ids, ','))",
+        "SELECT id FROM issues WHERE project_id::text = ANY(('{' || :ids || '}')::text[])",
+    );
+    assert!(error.is_some());
+}
