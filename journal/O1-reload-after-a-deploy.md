@@ -14,3 +14,6 @@ No fix was built. Loading the new layout beside the old one needs two copies of 
 only when a fetch needs the column would move the delay to that fetch. Replicas that take turns need an order that engines do not share.
 
 **Test.** Expected to fail: `keep_unchanged_views_open_while_a_further_column_is_loaded` in `crates/simulation`.
+
+**Attempt, not merged.** Replicas reloaded one at a time, after their views had moved to the other one. At 5M rows, the slowest delivery fell
+from 10 s to 0.01 s. But in one seed of its simulation test, a tab was stale for 3.5 s when its views returned, and the cause was not found.
