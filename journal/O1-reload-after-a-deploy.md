@@ -10,7 +10,7 @@ and both replicas do so at once.
 **State.** The cause is only smaller. The script holds since `953ba5e` because its table is now routed, so each input has one of 256
 partitions. With `count = 1` and 5M rows, a commit took 10 s to reach the unchanged query, on a busy machine. Any large replicated table behaves like that.
 
-No fix was built. Loading the new layout beside the old one needs two copies of an input in the reader, the store and the dataflow. Reloading
+Loading the new layout beside the old one needs two copies of an input in the reader, the store and the dataflow. Reloading
 only when a fetch needs the column would move the delay to that fetch. Replicas that take turns need an order that engines do not share.
 
 **Test.** Expected to fail: `keep_unchanged_views_open_while_a_further_column_is_loaded` in `crates/simulation`.
