@@ -344,6 +344,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
+| N302 | **open** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 
 ### Without a number
 
