@@ -14,9 +14,12 @@ does not know the placement, so it excuses all tabs while two engine machines or
 **Tests.** `hold_a_tab_with_healthy_nodes_to_the_delivery_limit_during_a_fault` and the tests after it in `altered_histories.rs`. Each first
 asserts that the old check accepts the altered history. [The runs](fault-schedules-on-one-machine.md) are on their own page.
 
-**Limits.** Acknowledgements and one-shot queries are still excused by any fault. The benchmark's report does not distinguish gateways, so a
-fault of one excuses all its tabs.
+**Acknowledgements and one-shot queries** were at first still excused by any fault. Now only a log server's or a primary's fault excuses an
+acknowledgement, and a query is held to the rule of the tabs (`require_a_timely_acknowledgement_during_the_fault_of_an_engine_or_gateway`,
+`require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server`).
+
+**Limits.** Neither a one-shot query's event nor the benchmark's report names a gateway, so a fault of one excuses all of them.
 
 **Cost.** None in the service.
 
-**Expected failure** for what remains: `require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server`.
+**Expected failure** for what remains: `require_an_answer_to_a_one_shot_query_during_the_fault_of_another_gateway`.

@@ -473,7 +473,6 @@ fn refuse_invalid_nodes_of_a_fault() {
 }
 
 #[test]
-#[should_panic(expected = "F1: the fault of one log server excuses a failed one-shot query")]
 fn require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server() {
     let build_altered_history = || {
         let mut history = build_history();
@@ -482,6 +481,29 @@ fn require_an_answer_to_a_one_shot_query_during_the_fault_of_one_log_server() {
         history
     };
     assert_ne!(build_altered_history().list_violations(&[]), []);
-    let violations = build_altered_history().list_strict_violations("14 16 nodes=log@a");
-    assert_ne!(violations, [], "F1: the fault of one log server excuses a failed one-shot query");
+    assert_eq!(build_altered_history().list_strict_violations("14 16 nodes=log@a"), [Guarantee::Availability]);
+    assert_eq!(build_altered_history().list_strict_violations("14 16 nodes=log@a,log@b"), []);
+    assert_eq!(build_altered_history().list_strict_violations("14 16 nodes=gateway@a"), []);
+}
+
+#[test]
+#[should_panic(expected = "F1: the fault of another gateway excuses a failed one-shot query")]
+fn require_an_answer_to_a_one_shot_query_during_the_fault_of_another_gateway() {
+    let mut history = build_history();
+    history.get_entry("query")["event"]["query_answered"]["response"] =
+        json!({"status": 503, "body": {"error": {"code": "unavailable"}}});
+    let violations = history.list_strict_violations("14 16 nodes=gateway@b");
+    assert_ne!(violations, [], "F1: the fault of another gateway excuses a failed one-shot query");
+}
+
+#[test]
+fn require_a_timely_acknowledgement_during_the_fault_of_an_engine_or_gateway() {
+    for (nodes, expected) in
+        [("engine@a,gateway@a", vec![Guarantee::Availability]), ("log@a", vec![]), ("primary@a", vec![])]
+    {
+        let mut history = build_history();
+        history.add_commit("late retry", 45.0, 2, [1, 2], build_transfer(5));
+        history.get_entry("late retry")["time"] = json!(55.5);
+        assert_eq!(history.list_strict_violations(&format!("45 46 nodes={nodes}")), expected, "{nodes}");
+    }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::Deserialize;
 
 use super::deadlines::{DELIVERY_LIMIT, Deadlines, RECOVERY_LIMIT};
-use super::faults::{Fault, list_benchmark_tab_intervals};
+use super::faults::{Fault, list_benchmark_tab_intervals, list_writer_intervals};
 use super::report::{Guarantee, LateSecond, Report};
 
 /// The series rounds a latency up by at most this factor. A start time is computed without it, since the rounding of a
@@ -60,27 +60,30 @@ pub fn check_benchmark(
     report: &mut Report,
 ) {
     let tab_intervals: Vec<_> = faults.iter().map(Fault::get_benchmark_tab_interval).collect();
-    check_run(benchmark, recording_period, faults, &tab_intervals, report);
+    let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
+    check_run(benchmark, recording_period, faults, &writer_intervals, &tab_intervals, report);
 }
 
-/// As `check_benchmark`, but the tabs are excused only while a gateway is unhealthy or the redundancy is exceeded.
+/// As `check_benchmark`, but the tabs are excused only while a gateway is unhealthy or the redundancy is exceeded, and
+/// the writers only while a log server or a primary is unhealthy.
 pub fn check_benchmark_strictly(
     benchmark: &BenchmarkReport,
     recording_period: Range<f64>,
     faults: &[Fault],
     report: &mut Report,
 ) {
-    check_run(benchmark, recording_period, faults, &list_benchmark_tab_intervals(faults), report);
+    let tab_intervals = list_benchmark_tab_intervals(faults);
+    check_run(benchmark, recording_period, faults, &list_writer_intervals(faults), &tab_intervals, report);
 }
 
 fn check_run(
     benchmark: &BenchmarkReport,
     recording_period: Range<f64>,
     faults: &[Fault],
+    writer_intervals: &[(f64, f64)],
     tab_intervals: &[(f64, f64)],
     report: &mut Report,
 ) {
-    let writer_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
     let origin = recording_period.start;
     let window_start = benchmark.start_unix_time - origin;
     let window_end = window_start + benchmark.series.len() as f64;
@@ -94,7 +97,7 @@ fn check_run(
     check_totals(benchmark, window_end, report);
 
     let (writer_deadlines, tab_deadlines) =
-        (Deadlines::new(origin, &writer_intervals), Deadlines::new(origin, tab_intervals));
+        (Deadlines::new(origin, writer_intervals), Deadlines::new(origin, tab_intervals));
     for second in benchmark.series.iter().chain(&benchmark.drain_series) {
         check_second(second, window_start + second.time_s, &writer_deadlines, &tab_deadlines, report);
     }

@@ -67,6 +67,10 @@ impl Fault {
         self.targets.iter().flatten().filter(move |target| target.role == role).map(|target| target.host.as_str())
     }
 
+    fn hits_role(&self, role: Role) -> bool {
+        self.targets.is_none() || self.list_hosts(role).next().is_some()
+    }
+
     fn hits_gateway(&self, gateway_host: &str) -> bool {
         self.targets.is_none() || self.list_hosts(Role::Gateway).any(|host| host.eq_ignore_ascii_case(gateway_host))
     }
@@ -88,9 +92,20 @@ pub(super) fn list_gateway_intervals(faults: &[Fault], gateway_host: &str) -> Ve
 
 /// As `list_gateway_intervals`, for the benchmark, whose report does not distinguish the gateways.
 pub(super) fn list_benchmark_tab_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
-    let hits_any_gateway = |fault: &&Fault| fault.targets.is_none() || fault.list_hosts(Role::Gateway).next().is_some();
-    let intervals = faults.iter().filter(hits_any_gateway).map(Fault::get_benchmark_tab_interval);
-    intervals.chain(list_outage_intervals(faults)).collect()
+    let gateway_faults = faults.iter().filter(|fault| fault.hits_role(Role::Gateway));
+    gateway_faults.map(Fault::get_benchmark_tab_interval).chain(list_outage_intervals(faults)).collect()
+}
+
+/// As `list_gateway_intervals`, for one-shot queries, whose events do not name their gateway.
+pub(super) fn list_query_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
+    let gateway_faults = faults.iter().filter(|fault| fault.hits_role(Role::Gateway));
+    gateway_faults.map(Fault::get_interval).chain(list_outage_intervals(faults)).collect()
+}
+
+/// Returns the intervals of the `faults` that hit a node on the path of a commit.
+pub(super) fn list_writer_intervals(faults: &[Fault]) -> Vec<(f64, f64)> {
+    let writer_faults = faults.iter().filter(|fault| fault.hits_role(Role::Log) || fault.hits_role(Role::Primary));
+    writer_faults.map(Fault::get_interval).collect()
 }
 
 /// Returns the intervals in which `faults` exceed the redundancy of the log or the engines.

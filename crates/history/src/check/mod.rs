@@ -24,7 +24,7 @@ pub use self::benchmark::{BenchmarkReport, check_benchmark, check_benchmark_stri
 use self::commits::CommitLog;
 use self::deadlines::Deadlines;
 pub use self::faults::{Fault, parse_faults};
-use self::faults::{find_destruction_time, list_gateway_intervals};
+use self::faults::{find_destruction_time, list_gateway_intervals, list_query_intervals, list_writer_intervals};
 use self::oracle::Oracle;
 pub use self::report::{Guarantee, Report};
 use crate::event::{Entry, Event, FORMAT_VERSION};
@@ -40,9 +40,16 @@ struct Reference {
 }
 
 impl Reference {
-    fn build(entries: &[Entry], fault_intervals: &[(f64, f64)], report: &mut Report) -> Result<Self> {
-        let deadlines = Deadlines::new(get_recording_period(entries)?.start, fault_intervals);
-        let log = CommitLog::build(entries, &deadlines, report);
+    /// `writer_intervals` are those of `fault_intervals` that extend the deadlines of acknowledgements.
+    fn build(
+        entries: &[Entry],
+        fault_intervals: &[(f64, f64)],
+        writer_intervals: &[(f64, f64)],
+        report: &mut Report,
+    ) -> Result<Self> {
+        let start_unix_time = get_recording_period(entries)?.start;
+        let deadlines = Deadlines::new(start_unix_time, fault_intervals);
+        let log = CommitLog::build(entries, &Deadlines::new(start_unix_time, writer_intervals), report);
         let oracle = Oracle::build(entries, &log, report)?;
         Ok(Self { log, oracle, deadlines, gateway_deadlines: BTreeMap::new() })
     }
@@ -67,18 +74,18 @@ pub fn get_recording_period(entries: &[Entry]) -> Result<Range<f64>> {
 /// Checks `entries`. `fault_intervals` are pairs of Unix times; they extend deadlines, and excuse no wrong result.
 pub fn check_history(entries: &[Entry], fault_intervals: &[(f64, f64)]) -> Result<Report> {
     let mut report = Report::default();
-    let reference = Reference::build(entries, fault_intervals, &mut report)?;
+    let reference = Reference::build(entries, fault_intervals, fault_intervals, &mut report)?;
     tabs::check_tabs(entries, &reference, &mut report);
-    queries::check_queries(entries, &reference, &mut report);
+    queries::check_queries(entries, &reference, &reference.deadlines, &mut report);
     Ok(report)
 }
 
-/// As `check_history`, but a fault extends only the deadlines of tabs that it leaves without healthy nodes, and the
+/// As `check_history`, but a fault extends only the deadlines of requests that it leaves without healthy nodes, and the
 /// time that a tab takes to reconnect counts too.
 pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Report> {
     let mut report = Report::default();
     let fault_intervals: Vec<_> = faults.iter().map(Fault::get_interval).collect();
-    let mut reference = Reference::build(entries, &fault_intervals, &mut report)?;
+    let mut reference = Reference::build(entries, &fault_intervals, &list_writer_intervals(faults), &mut report)?;
     let start_unix_time = get_recording_period(entries)?.start;
     let mut destruction_times = BTreeMap::new();
     for entry in entries {
@@ -95,6 +102,7 @@ pub fn check_history_strictly(entries: &[Entry], faults: &[Fault]) -> Result<Rep
     }
     tabs::check_tabs(entries, &reference, &mut report);
     reconnects::check_reconnects(entries, &reference, &destruction_times, &mut report);
-    queries::check_queries(entries, &reference, &mut report);
+    let query_deadlines = Deadlines::new(start_unix_time, &list_query_intervals(faults));
+    queries::check_queries(entries, &reference, &query_deadlines, &mut report);
     Ok(report)
 }

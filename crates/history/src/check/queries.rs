@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
+use super::deadlines::Deadlines;
 use super::oracle::View;
 use super::rows::format_rows;
 use super::{Guarantee, Reference, Report};
@@ -41,12 +42,12 @@ impl Reference {
     }
 }
 
-pub fn check_queries(entries: &[Entry], reference: &Reference, report: &mut Report) {
+pub fn check_queries(entries: &[Entry], reference: &Reference, deadlines: &Deadlines, report: &mut Report) {
     let mut unread_team_ids: BTreeSet<i64> = crate::record::TEAM_IDS.collect();
     for entry in entries {
         let Event::QueryAnswered { sent_time, claims, request, response } = &entry.event else { continue };
         let outcome = if response.is_indeterminate() {
-            let is_healthy = reference.deadlines.get_deadline(*sent_time, entry.time - sent_time) <= entry.time + 1e-6;
+            let is_healthy = deadlines.get_deadline(*sent_time, entry.time - sent_time) <= entry.time + 1e-6;
             if is_healthy { Err((Guarantee::Availability, format!("{response:?}"))) } else { Ok(()) }
         } else if request["query"] == FINAL_QUERY {
             unread_team_ids.remove(&claims.team_id);
