@@ -14,6 +14,9 @@ other program. TLS is optional.
 The demo's API requires a random token, which is the fragment of the address that the demo prints. Files needed no change:
 `secrets.env` and backups have mode 0600, and the log's directory has 0700.
 
+The search for secrets at first expected the value directly after its option, and so missed
+`--gateway-arg=--jwt-secret --engine-arg=... --gateway-arg=SECRET`. It now follows each role's arguments separately.
+
 **Still open.**
 
 - An argument is visible for the milliseconds before the second `exec`, and in a wrapper such as `sudo`. No program can prevent that.

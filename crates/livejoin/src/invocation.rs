@@ -1,5 +1,6 @@
 //! Prepares the arguments and environment variables of this process for the parser.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -63,18 +64,26 @@ fn list_secret_indexes(parser: &clap::Command, arguments: &[OsString]) -> Vec<us
     let secret_names: Vec<&str> =
         options.filter(|option| option.is_hide_env_values_set()).filter_map(clap::Arg::get_long).collect();
     let mut indexes = Vec::new();
-    let mut is_secret_next = false;
+    // The option that passes the current argument on, or `None` for an argument of this process.
+    let mut recipient = None;
+    let mut recipients_awaiting_secret = BTreeSet::new();
     for (index, argument) in arguments.iter().enumerate() {
-        for part in argument.to_string_lossy().split('=') {
+        let argument = argument.to_string_lossy();
+        for part in argument.split('=') {
             match part.strip_prefix("--") {
-                Some(name) if name.ends_with("-arg") => {}
-                _ if std::mem::take(&mut is_secret_next) => {
+                Some(name) if name.ends_with("-arg") => recipient = Some(name.to_owned()),
+                _ if recipients_awaiting_secret.remove(&recipient) => {
                     indexes.push(index);
                     break;
                 }
-                Some(name) if secret_names.contains(&name) => is_secret_next = true,
+                Some(name) if secret_names.contains(&name) => {
+                    recipients_awaiting_secret.insert(recipient.clone());
+                }
                 _ => break,
             }
+        }
+        if !(argument.starts_with("--") && argument.ends_with("-arg")) {
+            recipient = None;
         }
     }
     indexes

@@ -211,7 +211,7 @@ fn hide_secret_arguments_from_the_process_list() {
     let project = Project::create();
     let cluster = project.start_cluster(&format!(
         "up --app . --port 0 --log-servers 1 --primaries 1 --engines 1 --primary-arg=--admin-token={secret} \
-         --gateway-arg --jwt-secret --gateway-arg {secret} --engine-arg=--admin-token --engine-arg={secret}"
+         --gateway-arg --jwt-secret --engine-arg=--admin-token --gateway-arg {secret} --engine-arg={secret}"
     ));
     for pid in project.list_nodes().iter().map(|node| node["pid"].to_string()).chain([cluster.0.id().to_string()]) {
         let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
