@@ -19,3 +19,8 @@ Years above 200,000 remain beyond the stated limit.
 `match_intervals_with_punctuation_between_their_fields` and `match_times_up_to_the_last_supported_year` in `data`.
 
 **Cost.** A few seconds of tests.
+
+**Expected failure** for what remains: `report_an_error_that_only_livejoin_raises_for_a_row_beyond_the_limit`.
+
+**A lead that showed no wrong value.** 8,000 intervals and 4,000 dates from random fields were compared with PostgreSQL 15. No text had a different
+value in the two. livejoin refuses some forms outside its manual, such as `20240229`, `1:02.5` and `P1Y1Y`, and accepts a few that PostgreSQL refuses, such as `P2d`.

@@ -173,3 +173,24 @@ fn ignore_an_invalid_value_between_two_fallible_subqueries_with_claims() {
     let outcome = std::panic::catch_unwind(|| check_statements(&[statement], &[condition], &transactions));
     assert!(outcome.is_ok(), "N80: a nested subquery fails on a row that a later subquery excludes");
 }
+
+#[test]
+#[should_panic(expected = "F4: the comparison accepts an error for a row that PostgreSQL does not evaluate")]
+fn report_an_error_that_only_livejoin_raises_for_a_row_beyond_the_limit() {
+    let template = "SELECT id FROM fields WHERE id = 1 UNION ALL SELECT 10 / $divisor FROM fields LIMIT 1";
+    let query = QueryCase {
+        sql: template.replace("$divisor", "(id - 3)"),
+        infallible_sql: Some(template.replace("$divisor", "nullif(id - 3, 0)")),
+        views: vec![Arguments::new()],
+        ..QueryCase::default()
+    };
+    let transactions = vec![vec![ROWS.to_owned()]];
+    let scenario =
+        Scenario { schema_sql: SCHEMA.to_owned(), transactions, queries: vec![query], ..Scenario::default() };
+    let report = run_scenario(&TestPostgres::start(), &scenario);
+    report.assert_no_failures();
+    assert_eq!(
+        report.livejoin_error_count, 0,
+        "F4: the comparison accepts an error for a row that PostgreSQL does not evaluate"
+    );
+}
