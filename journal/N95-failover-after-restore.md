@@ -11,14 +11,13 @@ history that it left is not the one that the log followed. The fixes of A10 and 
 commit that the log has seen, compares its id and time, and continues up to the switch point or the first restart. Only that much counts as
 surviving. The checkpoint keeps one commit per 16 MiB of WAL, since a lagging standby lacks the anchor. The log still forks at the switch point.
 
-Commit times alone were rejected: a restored copy can run beside the original. The first version counted every commit as lost if the server
-refused physical replication, which would have made each failover of a managed service report surviving commits as `rewound`.
+Commit times alone were rejected: a restored copy can run beside the original.
+
+The first fix trusted the switch point if the server refused physical replication or had no second WAL sender free. By reading, any failed
+connection counted as such a refusal too. Now nothing unproven is trusted, since `rewound` only states that a commit may be lost. The session closes its own
+replication connection during the proof, so one sender is enough. Reusing that connection was not tried.
 
 **Tests.** Those of `restores.rs` among the PostgreSQL tests.
 
-**Cost.** One further WAL sender during a failover. If the new primary has removed the WAL before the switch point, or never had it, every
-earlier commit is `rewound`.
-
-**Limits.** A server that refuses physical replication, or has no free WAL sender, is trusted as before.
-
-**Expected failure** for what remains: `report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender`.
+**Cost.** One further connection per failover. If the new primary has removed the WAL before the switch point, never had it, or refuses
+physical replication as some managed services do, every earlier commit is `rewound`.

@@ -1,11 +1,14 @@
 //! Failovers while no source runs, with and without an earlier restore of the primary's disk.
 
+use std::sync::{Arc, Mutex};
+
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token};
 use crate::database::{Database, query_status_parameters};
+use crate::url_target::start_rewriting_forwarder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -50,10 +53,14 @@ pub fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Op
 }
 
 /// Restores the disk, promotes a standby of it, and returns `query_rows_after_commit` for the commit that the restore lost.
-fn query_commit_lost_before_failover(configure_standby: fn(&TestPostgres)) -> Option<Value> {
+fn query_commit_lost_before_failover(
+    configure_standby: fn(&TestPostgres),
+    rewrite_bytes: fn(&mut [u8]),
+) -> Option<Value> {
     let mut database = Database::start(SCHEMA);
     let copy = create_disk_copy(&database);
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
     let lost_parameters = insert_row(&database, 1, 0);
     assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1]])));
     cluster.restart(QUERY, || {
@@ -71,16 +78,24 @@ fn query_commit_lost_before_failover(configure_standby: fn(&TestPostgres)) -> Op
 
 #[test]
 fn report_a_commit_that_a_restore_lost_before_a_failover_as_rewound() {
-    assert_eq!(query_commit_lost_before_failover(|_| {}), None);
+    assert_eq!(query_commit_lost_before_failover(|_| {}, |_| {}), None);
 }
 
 #[test]
-#[should_panic(expected = "N95: without a free WAL sender, a commit that a restore lost is confirmed")]
 fn report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender() {
-    let rows = query_commit_lost_before_failover(|standby| {
-        standby.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
-    });
-    assert_eq!(rows, None, "N95: without a free WAL sender, a commit that a restore lost is confirmed");
+    let limit_senders =
+        |standby: &TestPostgres| standby.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
+    assert_eq!(query_commit_lost_before_failover(limit_senders, |_| {}), None);
+}
+
+#[test]
+fn report_a_lost_commit_as_rewound_if_the_new_primary_refuses_physical_replication() {
+    let corrupt_command = |bytes: &mut [u8]| {
+        if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
+            bytes[index] = b'X';
+        }
+    };
+    assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_command), None);
 }
 
 /// Commits row 1, copies the disk, and commits row 2 and `lost_padding_bytes` of WAL. `prepare_standby` gets the copy, and
@@ -119,9 +134,8 @@ fn confirm_only_the_commits_before_a_restore_whose_standby_is_promoted_below_the
     });
 }
 
-/// The source's own replication connection takes the only WAL sender.
 #[test]
-fn confirm_the_commits_below_the_switch_point_if_the_server_refuses_to_send_its_wal() {
+fn confirm_the_commits_below_the_switch_point_if_the_server_has_one_wal_sender() {
     check_partial_survival(0, |_, copy| {
         copy.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
         copy

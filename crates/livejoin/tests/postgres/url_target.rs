@@ -1,5 +1,6 @@
 //! Changes that only a new connection sees: the server behind the URL, and the settings of the role.
 
+use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
@@ -13,6 +14,11 @@ const QUERY: &str = "SELECT id FROM items ORDER BY id";
 
 /// Forwards each new connection to the current `target`, and leaves open ones alone, as a changed DNS record does.
 pub fn start_forwarder(target: Arc<Mutex<SocketAddr>>) -> SocketAddr {
+    start_rewriting_forwarder(target, |_| {})
+}
+
+/// As `start_forwarder`, and calls `rewrite_bytes` with the bytes of each read, in both directions.
+pub fn start_rewriting_forwarder(target: Arc<Mutex<SocketAddr>>, rewrite_bytes: fn(&mut [u8])) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -21,7 +27,13 @@ pub fn start_forwarder(target: Arc<Mutex<SocketAddr>>) -> SocketAddr {
             let clones = (server.try_clone().unwrap(), client.try_clone().unwrap());
             for (mut reader, mut writer) in [(client, server), clones] {
                 std::thread::spawn(move || {
-                    _ = std::io::copy(&mut reader, &mut writer);
+                    let mut buffer = [0; 8192];
+                    while let Ok(byte_count @ 1..) = reader.read(&mut buffer) {
+                        rewrite_bytes(&mut buffer[..byte_count]);
+                        if writer.write_all(&buffer[..byte_count]).is_err() {
+                            break;
+                        }
+                    }
                     _ = writer.shutdown(Shutdown::Both);
                 });
             }
@@ -81,6 +93,30 @@ fn never_mix_two_text_forms_of_one_value() {
         assert_eq!(rows[0][0], "1", "{rows:?}");
         rows == [["1", "a", "2"]]
     });
+}
+
+#[test]
+fn pause_the_stream_while_a_new_connection_hangs() {
+    let database = Database::start(SCHEMA);
+    let target = Arc::new(Mutex::new(database.port.get_address()));
+    let url = format!("postgresql://postgres@{}/postgres?connect_timeout=0", start_forwarder(target.clone()));
+    let cluster = Cluster::start(&url, QUERY, SMALL_CLUSTER);
+    let recorder = Recorder::start(&cluster);
+
+    // The forwarder serves no new connection while its target is locked.
+    let target_guard = target.lock().unwrap();
+    let count_pauses = || cluster.read_file("up.log").matches("pausing the stream").count();
+    let pause_count = count_pauses();
+    cluster.wait_until("the stream is paused", || count_pauses() > pause_count);
+    assert!(!cluster.read_file("up.log").contains("timed out"), "the stream continued until the probe timed out");
+    database.execute("INSERT INTO items VALUES (2, 1)");
+    let mut client = database.server.connect();
+    let commit_lsn = query_text(&mut client, "SELECT pg_current_wal_flush_lsn()::text");
+    let sent_sql = format!("SELECT coalesce(bool_or(sent_lsn >= '{commit_lsn}'), true)::text FROM pg_stat_replication");
+    cluster.wait_until("PostgreSQL has sent the commit", || query_text(&mut client, &sent_sql) == "true");
+    assert_eq!(recorder.get_rows(), [["1"]]);
+    drop(target_guard);
+    recorder.wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
 }
 
 #[test]

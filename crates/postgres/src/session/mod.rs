@@ -116,24 +116,59 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let application_name = link.call(|ingest| ingest.get_application_name()).await?;
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
-    let mut replication = Connection::open_for_replication(&config.url, &application_name).await?;
-    enable_statistics(&mut replication).await?;
     let target = Target::read(&mut control).await?;
-    target.check_equal(&Target::read(&mut replication).await?)?;
+    let (mut replication, failover) = tokio::select! {
+        result = open_replication(link, &config.url, &target, &application_name) => result?,
+        result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
+    };
+    enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
     link.call(move |ingest| ingest.mark_connected(Some(server_start_us))).await?;
-    let backend_pids = [control.get_backend_pid(), replication.get_backend_pid()];
+    let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
     let session = Session { link, config, control, replication };
     tokio::select! {
-        result = replicate_tables(session, slot, &application_name, &target, retry) => result,
+        result = replicate_tables(session, slot, failover, &application_name, &target, retry) => result,
         result = target.watch_backends(&config.url, backend_pids) => result,
     }
+}
+
+/// The server's timeline descends from the one that the log has followed.
+#[derive(Clone, Copy)]
+struct Failover {
+    switch_lsn: u64,
+    /// The server provably has the log's commits up to this LSN.
+    proven_lsn: u64,
+}
+
+/// Returns a replication connection to `target`. After a failover, it first reads the proof while the session has no
+/// other WAL sender, since the server may have only one free.
+async fn open_replication(
+    link: &SourceLink,
+    url: &PostgresUrl,
+    target: &Target,
+    application_name: &str,
+) -> Result<(Connection, Option<Failover>)> {
+    let mut replication = Connection::open_for_replication(url, application_name).await?;
+    target.check_equal(&Target::read(&mut replication).await?)?;
+    let (server, _) = continuity::identify_server(&mut replication).await?;
+    let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
+    let old_timeline = followed_server.map_or(server.timeline, |followed| followed.identity.timeline);
+    let Some(switch_lsn) = continuity::read_switch_lsn(&mut replication, old_timeline, server.timeline).await? else {
+        return Ok((replication, None));
+    };
+    drop(replication);
+    let commits = link.call(move |ingest| ingest.list_known_commits(switch_lsn)).await?;
+    let proven_lsn = wal_proof::read_proven_lsn(url, old_timeline, &commits, switch_lsn).await?;
+    let mut replication = wal_proof::wait_for_wal_sender(url, application_name).await?;
+    target.check_equal(&Target::read(&mut replication).await?)?;
+    Ok((replication, Some(Failover { switch_lsn, proven_lsn })))
 }
 
 /// Reloads if it must, and follows the stream.
 async fn replicate_tables(
     mut session: Session<'_>,
     slot: Option<Slot>,
+    failover: Option<Failover>,
     application_name: &str,
     target: &Target,
     retry: &mut Retry,
@@ -149,8 +184,7 @@ async fn replicate_tables(
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
-    let old_timeline = followed_server.map_or(server.timeline, |followed| followed.identity.timeline);
-    let switch_lsn = continuity::read_switch_lsn(&mut session.replication, old_timeline, server.timeline).await?;
+    let switch_lsn = failover.map(|failover| failover.switch_lsn);
     let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: &compiled.current };
     let proof = continuity::check_continuity(&upstream, followed_server, resume_point);
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
@@ -162,10 +196,7 @@ async fn replicate_tables(
         Err(mut reload) => {
             reload.surviving_lsn =
                 reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
-            let proven_lsn = match switch_lsn {
-                Some(switch_lsn) => session.prove_history(old_timeline, switch_lsn).await?,
-                None => u64::MAX,
-            };
+            let proven_lsn = failover.map_or(u64::MAX, |failover| failover.proven_lsn);
             let mut mapping = compiled.current;
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && link.call(move |ingest| ingest.adopt_deploy(id)).await?
@@ -215,12 +246,6 @@ async fn watch_newest_zone_rules(
 }
 
 impl Session<'_> {
-    /// Returns the LSN up to which the server, which has left `timeline` at `switch_lsn`, provably has the log's commits.
-    async fn prove_history(&mut self, timeline: u32, switch_lsn: u64) -> Result<u64> {
-        let commits = self.link.call(move |ingest| ingest.list_known_commits(switch_lsn)).await?;
-        Ok(wal_proof::read_proven_lsn(&self.config.url, timeline, &commits, switch_lsn).await)
-    }
-
     /// Refuses the slot of another log. Ends the connection by which a previous source of this log, which may be paused,
     /// still holds the slot.
     async fn release_slot(&mut self, slot: Option<&Slot>, application_name: &str) -> Result<()> {

@@ -20,6 +20,8 @@ use crate::shadowing::CANDIDATES_SQL;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The stream pauses while a probe takes longer.
+const PROBE_DURATION_MAX: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const TARGET_SQL: &str = "SELECT json_build_object(
@@ -53,7 +55,7 @@ impl Target {
     }
 
     /// Fails once the URL's server lacks one of `backend_pids`. A proxy or a hung server can keep their sockets open.
-    pub async fn watch_backends(&self, url: &PostgresUrl, backend_pids: [u32; 2]) -> Result<Infallible> {
+    pub async fn watch_backends(&self, url: &PostgresUrl, backend_pids: Vec<u32>) -> Result<Infallible> {
         let sql = format!(
             "SELECT to_json(ARRAY{backend_pids:?} <@ ARRAY(SELECT pid FROM pg_stat_activity)
                 AND (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint = {})",
@@ -70,21 +72,36 @@ impl Target {
 
     /// Fails once a new connection reaches a server that differs from `self`, or repeatedly reaches none.
     ///
-    /// After a failed probe, the open connections may lead to a former primary. So `stream_lock` is held until one succeeds.
+    /// After a failed or overdue probe, the open connections may lead to a former primary. So `stream_lock` is held until
+    /// one succeeds.
     pub async fn watch_url(&self, url: &PostgresUrl, stream_lock: &Mutex<()>) -> Result<Infallible> {
+        let sql = build_target_sql();
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let mut result = run_probe(url, &build_target_sql()).await;
+            let mut stream_guard = None;
+            let pause_stream = async {
+                tokio::time::sleep(PROBE_DURATION_MAX).await;
+                tracing::warn!("pausing the stream, since a new connection to PostgreSQL has no response");
+                stream_guard = Some(stream_lock.lock().await);
+                std::future::pending().await
+            };
+            let mut result = tokio::select! {
+                result = run_probe(url, &sql) => result,
+                result = pause_stream => result,
+            };
             if let Err(error) = &result {
                 tracing::warn!("pausing the stream, since a new connection to PostgreSQL failed: {error}");
-                let _guard = stream_lock.lock().await;
+                if stream_guard.is_none() {
+                    stream_guard = Some(stream_lock.lock().await);
+                }
                 let deadline = Instant::now() + PROBE_INTERVAL;
                 while result.is_err() && Instant::now() < deadline {
                     tokio::time::sleep(PROBE_RETRY_DELAY).await;
-                    result = run_probe(url, &build_target_sql()).await;
+                    result = run_probe(url, &sql).await;
                 }
             }
             self.check_equal(&result?)?;
+            drop(stream_guard);
         }
     }
 }

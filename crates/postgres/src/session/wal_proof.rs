@@ -4,14 +4,17 @@
 //! same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from the same run
 //! up to the next shutdown checkpoint or end of recovery, one of which precedes every start and promotion.
 
+use std::time::{Duration, Instant};
+
 use pg_walstream::format_lsn;
 
+use super::TOO_MANY_CONNECTIONS;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
-use crate::error::{Result, SourceError};
+use crate::error::Result;
 
-/// As the message of an error names it.
-const UNDEFINED_FILE: &str = "SQLSTATE 58P01";
+const SENDER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const SENDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bounds the delay of the reload.
 const SCANNED_BYTES_MAX: u64 = 1 << 30;
@@ -32,27 +35,40 @@ const RUN_BOUNDARY_TYPES: [[u8; 2]; 2] = [[0, 0], [0x90, 0]];
 const RECORD_PREFIX_BYTES: usize = 48;
 
 /// Returns the LSN, at most `switch_lsn`, up to which the server's WAL of `timeline` is that of the run which wrote the
-/// first of `commits` that it has. Returns 0 if it has none of them, or has removed that WAL.
+/// first of `commits` that it has. Returns 0 if it has none of them, has removed that WAL, or refuses to send it.
 ///
-/// Returns `switch_lsn` if the server refuses physical replication, as managed services do. Otherwise each of their failovers
-/// would report every commit as lost.
-pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &[Commit], switch_lsn: u64) -> u64 {
-    for (index, &commit) in commits.iter().enumerate() {
+/// Uses one WAL sender at a time, and fails if it gets none.
+pub(super) async fn read_proven_lsn(
+    url: &PostgresUrl,
+    timeline: u32,
+    commits: &[Commit],
+    switch_lsn: u64,
+) -> Result<u64> {
+    for &commit in commits {
+        let connection = wait_for_wal_sender(url, "livejoin-history").await?;
         let mut scan = WalScan::new(commit);
-        let result = scan.read_wal(url, timeline, switch_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
+        let result = scan.read_wal(connection, timeline, switch_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
         if let Err(error) = &result {
             tracing::warn!("cannot read the WAL that precedes the failover: {error}");
-            let is_refusal =
-                !matches!(error, SourceError::Connection(_)) && !error.to_string().contains(UNDEFINED_FILE);
-            if is_refusal && index == 0 && scan.lsn == commit.start_lsn {
-                return switch_lsn;
-            }
         }
         if result.is_err() || scan.proven_lsn > 0 {
-            return scan.proven_lsn.min(switch_lsn);
+            return Ok(scan.proven_lsn.min(switch_lsn));
         }
     }
-    0
+    Ok(0)
+}
+
+/// Opens a replication connection. The only WAL sender may still belong to one that was just closed.
+pub(super) async fn wait_for_wal_sender(url: &PostgresUrl, application_name: &str) -> Result<Connection> {
+    let deadline = Instant::now() + SENDER_EXIT_TIMEOUT;
+    loop {
+        match Connection::open_for_replication(url, application_name).await {
+            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) && Instant::now() < deadline => {
+                tokio::time::sleep(SENDER_POLL_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 struct WalScan {
@@ -73,8 +89,7 @@ impl WalScan {
         Self { commit, lsn, header_word_count: 0, record_word_count: 0, record_prefix, proven_lsn: 0 }
     }
 
-    async fn read_wal(&mut self, url: &PostgresUrl, timeline: u32, end_lsn: u64) -> Result<()> {
-        let mut connection = Connection::open_for_replication(url, "livejoin-history").await?;
+    async fn read_wal(&mut self, mut connection: Connection, timeline: u32, end_lsn: u64) -> Result<()> {
         let page_bytes = connection.query_json("SHOW wal_block_size").await?;
         connection
             .start_copy(&format!("START_REPLICATION PHYSICAL {} TIMELINE {timeline}", format_lsn(self.lsn)))
