@@ -7,8 +7,11 @@ Versions from before `ALTER ... COLLATE` had the new order.
 
 **Fix.** The table waits until the stream has passed the LSN of the catalog that showed the change. The checkpoint keeps that LSN.
 
-**Test.** `apply_a_collation_to_no_earlier_version`.
+A collation that is changed and changed back between two checks leaves only a new version of the column's catalog row. The update is heap-only, and `C`
+has no row in `pg_depend`, so no index entry counts it. So any new version of a stored text column's row starts the same wait.
 
-**Cost and limits.** A collation that is changed and changed back between two catalog checks is not noticed.
+**Tests.** `apply_a_collation_to_no_earlier_version` and `deliver_no_version_under_a_collation_that_was_reverted_between_two_checks`. The second replaces an expected
+failure that required a copy or a reset, and compares every delivered version with PostgreSQL instead.
 
-**Expected failure** for what remains: `copy_after_a_collation_was_reverted_between_two_checks`.
+**Cost.** After `SET DEFAULT`, `SET NOT NULL` or a similar change of such a column, its table waits until the source has caught up, which
+takes two deploys. Nothing is copied or reset.

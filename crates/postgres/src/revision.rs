@@ -204,7 +204,8 @@ impl TableRevision {
             if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index)) {
                 return Err(format!("column \"{}\" {change}", old.name));
             }
-            if new.collation != old.collation {
+            // A collation that was changed and changed back leaves only a new version of the column's row.
+            if new.collation != old.collation || new.data_type.is_collatable() && new.revision != old.revision {
                 next.collation_change_lsn = Some(mapping.catalog_lsn);
             }
             new.is_nullable |= old.is_nullable;

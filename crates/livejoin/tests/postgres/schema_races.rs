@@ -699,19 +699,22 @@ fn follow_two_truncations_without_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "Q: a collation that is reverted between two checks is not noticed")]
-fn copy_after_a_collation_was_reverted_between_two_checks() {
-    let mut script = Script::start(UNPARTITIONED_SCHEMA, "SELECT id FROM items ORDER BY status LIMIT 1", &[]);
-    let statements = [
-        r#"ALTER TABLE items ALTER status TYPE text COLLATE "en-x-icu""#,
-        "INSERT INTO items VALUES (100, 1, 'Zero')",
-        r#"ALTER TABLE items ALTER status TYPE text COLLATE "default""#,
-    ];
-    let copy_count = count_copies_after(&mut script, &statements);
-    assert!(
-        copy_count + script.recorder.get_reset_count() > 0,
-        "Q: a collation that is reverted between two checks is not noticed"
-    );
+fn deliver_no_version_under_a_collation_that_was_reverted_between_two_checks() {
+    let schema_sql = format!("{UNPARTITIONED_SCHEMA} INSERT INTO items VALUES (100, 1, 'Zero')");
+    let mut script = Script::start(&schema_sql, "SELECT id FROM items ORDER BY status LIMIT 1", &[]);
+    let source = pause_source(&mut script);
+    script.commit_transaction(r#"ALTER TABLE items ALTER status TYPE text COLLATE "en-x-icu""#);
+    // Each of these fills a batch of the stream.
+    for _ in 0..40 {
+        script.commit_transaction(
+            "UPDATE items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script.commit_transaction(r#"ALTER TABLE items ALTER status TYPE text COLLATE "default""#);
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    assert_eq!((script.cluster.count_copies(), script.recorder.get_reset_count()), (1, 0));
+    script.check_results();
 }
 
 #[test]
