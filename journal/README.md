@@ -282,7 +282,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N92 | fixed | [the source's copies starve its own probe](N92-copies-starve-the-probe.md) |
 | N93 | fixed | [a discarded version confirms a missing write](N93-discarded-version-was-passed.md) |
 | N94 | fixed | [an upgrade keeps A4's wrong values](N94-upgrade-keeps-wrong-intervals.md) |
-| N95 | **partly fixed** | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
+| N95 | fixed | [a failover after a disk restore confirms a lost commit](N95-failover-after-restore.md) |
 | N96 | fixed | [a lock on one table and a migration of another stop all queries](N96-lock-and-migration.md) |
 | N100 | fixed | [the fork after an accepted loss took the epoch of a running primary](N100-reused-writer-epoch.md) |
 | N101 | fixed | [a second announced restore forked to the same timeline](N101-second-announced-restore.md) |
@@ -354,11 +354,12 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [`varchar(5)[]` lost its length](Q-array-type-modifiers.md) |
 | fixed | [Q: a bad sector over the last frames passed for a torn write](Q-bad-sector-as-torn-write.md) |
 | fixed | [A commented-out key in a PEM file stopped the gateway](Q-commented-out-key.md) |
-| **partly fixed** | [A lagging source applies a new collation too early](Q-early-collation.md) |
+| fixed | [A lagging source applies a new collation too early](Q-early-collation.md) |
 | fixed | [One early expiry shortened the refresh interval for good](Q-early-expiry-shortens-refresh.md) |
 | fixed | [A failed `refreshToken()` discarded a valid token](Q-failed-refresh-discards-token.md) |
 | fixed | [A subscription ends with the failure of another version](Q-failure-of-another-version.md) |
 | fixed | [A row filter on an unread table stops all queries at the next reconnect](Q-filter-on-unread-table.md) |
+| fixed | [A former primary is followed while new connections hang](Q-hanging-probe.md) |
 | fixed | [A failover can leave stale rows in a fan-out routing](Q-inherited-fan-out-overflow.md) |
 | fixed | [An interval with a fractional day after its time differed](Q-interval-fraction-after-time.md) |
 | fixed | [A snapshot has a commit that PostgreSQL's sessions do not see](Q-invisible-commit-in-snapshot.md) |
