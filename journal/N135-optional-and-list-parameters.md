@@ -12,10 +12,10 @@ Text that `string_to_array` splits is a list, and so is jsonb that `@>`, `<@` or
 see [N241](N241-correct-guards-refused.md).
 
 A guard that selects only the `count` of an outer join or of a subquery has a row also for 0. It is refused if a parameter or claim affects
-nothing but that count.
+nothing but that count. [N385](N385-untested-parameter.md) made that rule general.
 
-**Limits.** The check still does not find every way around a guard, such as `project_id = CASE WHEN :p > 0 THEN :p ELSE project_id END`,
-or a count below several outer joins. `SELECT is_admin, id FROM users WHERE id = :jwt_sub` is accepted and admits every user: its plan
+**Limits.** The check still does not find every way around a guard, such as `project_id = CASE WHEN :p > 0 THEN :p ELSE project_id END`.
+`SELECT is_admin, id FROM users WHERE id = :jwt_sub` is accepted and admits every user: its plan
 is that of the correct guard `SELECT * FROM members WHERE ...`.
 
 **Tests.** `refuse_a_guard_whose_parameter_decides_only_the_selected_count` and

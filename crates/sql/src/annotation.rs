@@ -13,6 +13,9 @@ const GUARD_SYNONYMS: &str = "guard guards guarded auth authorize authorization 
 /// Words that may stand between such a word and the name.
 const CONNECTIVES: [&str; 5] = ["if", "by", "when", "only", "unless"];
 
+/// Words with which a comment refers to a query without requesting it as a guard.
+const REFERENCE_WORDS: [&str; 8] = ["see", "cf", "compare", "like", "unlike", "similar", "related", "name"];
+
 pub(crate) enum Annotation {
     Name(String),
     /// `parameters` are the names after `with`, without colons.
@@ -46,6 +49,10 @@ fn is_name_character(character: char) -> bool {
 
 fn resembles_allow(key: &str) -> bool {
     strsim::osa_distance(key, "allow") <= 1 || key == "allowed"
+}
+
+fn is_guard_synonym(key: &str) -> bool {
+    GUARD_SYNONYMS.split(' ').any(|synonym| synonym == key)
 }
 
 /// Returns the normalized text before the first colon of a line comment, and the text after it.
@@ -114,7 +121,7 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
         (key, rest) = split_prefix(&rest[start..], char::is_alphabetic);
         let starts_sentence = key.starts_with(char::is_uppercase) && key.ends_with(char::is_lowercase);
         let key = normalize_key(key);
-        let is_synonym = is_first_word && GUARD_SYNONYMS.split(' ').any(|it| it == key);
+        let is_synonym = is_first_word && is_guard_synonym(&key);
         if (is_synonym || resembles_allow(&key))
             && let Some(operand) = Operand::parse(rest, query_names)
         {
@@ -139,7 +146,26 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
             names.extend(is_intended.then_some(operand.name));
         }
     }
+    let sentences = comment.split(['\n', '\r']).flat_map(|line| line.split(". "));
+    names.extend(sentences.filter_map(|sentence| find_final_guard(sentence, query_names)));
     names
+}
+
+/// Returns the guard that `sentence` ends with, if two of three signs agree: a word like `allow` anywhere before it, a
+/// separator directly before it, and a name that is no ordinary word.
+fn find_final_guard<'a>(sentence: &'a str, query_names: &QueryNames) -> Option<&'a str> {
+    let sentence = sentence.split_once(" with :").map_or(sentence, |(start, _)| start);
+    let sentence = sentence.trim_end_matches(|character: char| !character.is_alphanumeric());
+    let (prefix, name) = sentence.split_at(sentence.trim_end_matches(is_name_character).len());
+    let words = Vec::from_iter(prefix.split(|character: char| !character.is_alphabetic()).map(normalize_key));
+    let signs = [
+        words.iter().any(|word| word.starts_with("allow") || is_guard_synonym(word)),
+        prefix.rsplit(char::is_alphanumeric).next().is_some_and(|separator| separator.contains([':', '='])),
+        !name.chars().all(char::is_lowercase),
+    ];
+    let is_reference = words.iter().any(|word| REFERENCE_WORDS.contains(&word.as_str()));
+    let sign_count = signs.into_iter().filter(|is_present| *is_present).count();
+    (query_names.guards.contains(name) && !is_reference && sign_count >= 2).then_some(name)
 }
 
 fn split_prefix(text: &str, is_in_prefix: impl Fn(char) -> bool) -> (&str, &str) {

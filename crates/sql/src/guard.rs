@@ -5,7 +5,7 @@ use sqlparser::tokenizer::Location;
 
 use crate::array_effects::can_element_remove_rows;
 use crate::error::{Result, bail, format_suggestion};
-use crate::guard_rows::{always_has_row, may_return_false, may_return_zero_count};
+use crate::guard_rows::{always_has_row, find_untested_parameter, may_return_false};
 use crate::parameter_uses::{is_empty_for_null, is_list, is_optional, reads_all_elements};
 use crate::plan::{JoinKind, Node, Operator, Variable};
 use crate::query::{Parameter, Query};
@@ -26,11 +26,12 @@ pub(crate) fn check_guard(guarded: &Query, guard: &Query, declared_names: &[Stri
              condition in WHERE, and select 1"
         );
     }
-    if may_return_zero_count(&guard.plan) {
+    if let Some(index) = find_untested_parameter(&guard.plan) {
         bail!(
             location,
-            "guard query \"{guard_name}\" selects a count, but any row allows access, also one that is 0; put its \
-             condition in WHERE, and select 1"
+            "in guard query \"{guard_name}\", parameter \"{}\" removes no row, but any row allows access, also one that \
+             is 0 or NULL; put its condition in WHERE, and select 1",
+            guard.parameters[index].name
         );
     }
     let guard_parameters = guard.parameters.iter().filter(|parameter| parameter.claim.is_none());

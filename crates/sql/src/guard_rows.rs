@@ -2,7 +2,7 @@
 
 use livejoin_data::{AggregateFunction, Comparison, DataType, Function};
 
-use crate::plan::{Aggregate, JoinKind, Node, Operator, Plan, Scalar, Variable};
+use crate::plan::{JoinKind, Node, Operator, Plan, Scalar, Variable};
 use crate::relation::VariableSet;
 use crate::scalar::{self, ScalarExt};
 
@@ -20,40 +20,53 @@ pub(crate) fn may_return_false(plan: &Plan) -> bool {
     !plan.output.is_empty() && plan.output.iter().all(may_be_false)
 }
 
-/// Returns whether `plan` selects only a count that may be 0, and a parameter or claim affects nothing but that count.
-pub(crate) fn may_return_zero_count(plan: &Plan) -> bool {
-    let is_selected_count =
-        |aggregate: &Aggregate| aggregate.function == AggregateFunction::Count && plan.output == [aggregate.output];
-    let reads_own_parameter = |right: &Node, left: &Node| {
-        plan.parameters.iter().any(|parameter| right.bindings.contains(parameter) && !left.bindings.contains(parameter))
-    };
-    let counts_optional_rows = |count: &Aggregate, rows: &Node| {
-        let Operator::Join { kind: JoinKind::Left, left, right } = &skip_projections(rows).operator else {
-            return false;
-        };
-        let argument = count.argument.as_ref().and_then(Scalar::as_variable);
-        argument.is_some_and(|column| right.columns.contains(&column)) && reads_own_parameter(right, left)
-    };
-    match &skip_projections(&plan.root).operator {
-        Operator::Reduce { input, aggregates, .. } => {
-            aggregates.iter().any(|count| is_selected_count(count) && counts_optional_rows(count, input))
-        }
-        // A scalar subquery has this form, and so has the aggregate of a group with one row.
-        Operator::Join { left, right, .. }
-            if let Operator::Reduce { group_key, aggregates, .. } = &skip_projections(right).operator
-                && let Some(count) = aggregates.iter().find(|count| is_selected_count(count)) =>
-        {
-            group_key.is_empty() && (reads_own_parameter(right, left) || counts_optional_rows(count, left))
-        }
-        _ => false,
+/// Returns the index of a parameter or claim that has no effect on whether `plan` has a row, unless it is itself selected.
+pub(crate) fn find_untested_parameter(plan: &Plan) -> Option<usize> {
+    let mut variables = VariableSet::new();
+    add_tested_variables(&plan.root, &mut variables);
+    if let Operator::Map { columns, .. } = &plan.root.operator {
+        variables.extend(columns.iter().filter_map(|(_, value)| value.as_variable()));
     }
+    plan.parameters.iter().position(|parameter| !variables.contains(parameter))
 }
 
-/// Returns the first node that does more than compute columns or keep the first rows.
-fn skip_projections(node: &Node) -> &Node {
+/// Adds every variable that may decide whether `node` has a row, or that the columns among `variables` may depend on.
+fn add_tested_variables(node: &Node, variables: &mut VariableSet) {
+    let has_tested_column = |node: &Node, variables: &VariableSet| node.columns.iter().any(|it| variables.contains(it));
     match &node.operator {
-        Operator::Map { input, .. } | Operator::TopK { input, offset: None, .. } => skip_projections(input),
-        _ => node,
+        Operator::Filter { input, predicate } => {
+            variables.extend(predicate.list_variables());
+            add_tested_variables(input, variables);
+        }
+        Operator::Map { input, columns } => {
+            for (column, value) in columns {
+                if variables.contains(column) {
+                    variables.extend(value.list_variables());
+                }
+            }
+            add_tested_variables(input, variables);
+        }
+        Operator::Join { kind, left, right } => {
+            if *kind == JoinKind::Inner || has_tested_column(right, variables) {
+                add_tested_variables(right, variables);
+            }
+            add_tested_variables(left, variables);
+        }
+        Operator::Reduce { input, group_key, aggregates }
+            if aggregates.iter().all(|aggregate| !variables.contains(&aggregate.output)) =>
+        {
+            if !group_key.is_empty() {
+                add_tested_variables(input, variables);
+            }
+        }
+        Operator::TopK { input, limit, offset: None, .. } if !has_tested_column(node, variables) => {
+            variables.extend(limit.iter().flat_map(Scalar::list_variables));
+            add_tested_variables(input, variables);
+        }
+        Operator::UnionAll { branches, .. } if !has_tested_column(node, variables) => {
+            branches.iter().for_each(|(branch, _)| add_tested_variables(branch, variables));
+        }
+        _ => variables.extend(&node.bindings),
     }
 }
 

@@ -293,7 +293,7 @@ fn refuse_a_guard_whose_parameter_decides_only_the_selected_count() {
         "SELECT count(user_id) FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id GROUP BY p.id",
         "SELECT (SELECT count(*) FROM projects WHERE id = :id AND owner_id = user_id) FROM members WHERE user_id = :jwt_sub",
     ] {
-        assert!(find_error(guard).is_some_and(|message| message.contains("selects a count")), "{guard}");
+        assert!(find_error(guard).is_some_and(|message| message.contains("removes no row")), "{guard}");
     }
     for guard in [
         "SELECT count(p.id) $join GROUP BY user_id HAVING count(p.id) > 0",
@@ -342,4 +342,63 @@ fn refuse_a_one_element_guard_however_the_query_reads_the_list() {
         "SELECT id FROM issues WHERE project_id::text = ANY(('{' || :ids || '}')::text[])",
     );
     assert!(error.is_some());
+}
+
+#[test]
+fn refuse_a_comment_that_ends_with_a_guard_after_any_key() {
+    let annotations = [
+        "-- allowIf: is_member",
+        "-- allow_query: is_member",
+        "-- allow query: is_member",
+        "-- allowed for: is_member",
+        "-- guard_query = is_member with :secret",
+        "-- only: is_member.",
+        "-- \u{5141}\u{8bb8}\u{ff1a}is_member",
+        "-- Board rows. allow is_member",
+        "/* Board rows.\n * Allowed for users who pass `is_member`\n */",
+    ];
+    assert_eq!(Vec::from_iter(annotations.into_iter().filter(|it| has_guard(it).is_some())), [""; 0]);
+    for comment in
+        ["-- See also: is_member", "-- Reads the table of is_member", "-- -- name: is_member", "-- then: other"]
+    {
+        assert_eq!(has_guard(comment), Some(false), "{comment}");
+    }
+}
+
+#[test]
+fn refuse_a_guard_whose_parameter_or_claim_removes_no_row() {
+    let find_error = |guard: &str| {
+        let guard = guard.replace("$owned", "FROM projects WHERE id = :id AND owner_id = user_id");
+        find_guard_error(&guard.replace("$members", MEMBERS), "SELECT id FROM issues WHERE project_id = :id")
+    };
+    for guard in [
+        "SELECT count(*) FILTER (WHERE owner_id = :jwt_sub) FROM projects WHERE id = :id GROUP BY id",
+        "SELECT max(CASE WHEN owner_id = :jwt_sub THEN 1 END) FROM projects WHERE id = :id GROUP BY is_public",
+        "SELECT (SELECT owner_id $owned) $members",
+        "SELECT CASE WHEN EXISTS (SELECT $owned) THEN 1 ELSE 0 END $members",
+        "SELECT user_id, EXISTS (SELECT $owned) $members LIMIT 1",
+        "SELECT 1 FROM members LEFT JOIN projects p ON p.id = :id AND owner_id = user_id WHERE user_id = :jwt_sub",
+        "SELECT DISTINCT 1 FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id",
+        "SELECT id, owner_id = :jwt_sub FROM projects WHERE id = :id",
+        "SELECT id FROM projects WHERE id = :id ORDER BY owner_id = :jwt_sub DESC LIMIT 1",
+    ] {
+        assert!(find_error(guard).is_some_and(|message| message.contains("removes no row")), "{guard}");
+    }
+    for guard in [
+        "SELECT 1 FROM projects WHERE id = :id GROUP BY id HAVING count(*) FILTER (WHERE owner_id = :jwt_sub) > 0",
+        "SELECT 1 $members AND (is_admin OR EXISTS (SELECT $owned))",
+        "SELECT 1 $members AND NOT EXISTS (SELECT $owned)",
+        "SELECT 1 $members AND (SELECT count(*) $owned) > 0",
+        "SELECT 1 $members AND (SELECT is_public $owned)",
+        "SELECT 1 $members AND is_admin UNION SELECT 1 FROM projects WHERE id = :id AND is_public",
+        "SELECT 1 FROM members LEFT JOIN projects p ON p.id = :id WHERE user_id = :jwt_sub AND p.id IS NULL",
+        "SELECT 1 FROM (SELECT owner_id = :jwt_sub AS is_owner FROM projects WHERE id = :id UNION SELECT false) s
+         WHERE is_owner",
+        "SELECT 1 FROM (SELECT * FROM projects ORDER BY id = :id DESC LIMIT 1) p WHERE owner_id = :jwt_sub",
+        "SELECT 1 FROM members LEFT JOIN issues ON project_id = :id WHERE user_id = :jwt_sub OFFSET 1",
+        "SELECT 1 FROM members LEFT JOIN issues ON project_id = :id WHERE user_id = :jwt_sub HAVING count(*) > 1",
+        "SELECT :id::int AS project_id $members AND is_admin",
+    ] {
+        assert_eq!(find_error(guard), None, "{guard}");
+    }
 }
