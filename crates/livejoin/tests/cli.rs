@@ -206,6 +206,20 @@ fn report_staleness_while_the_primary_or_the_gateway_is_frozen() {
 }
 
 #[test]
+fn refuse_the_manifest_in_a_copy_of_a_running_cluster() {
+    let project = Project::create();
+    let _cluster = project.start_cluster("up --app . --port 0 --log-servers 1 --primaries 1 --engines 1");
+    fs::create_dir(project.get_path().join("copy")).unwrap();
+    for name in ["cluster.json", "secrets.env", "lock"] {
+        fs::copy(project.get_path().join("state").join(name), project.get_path().join("copy").join(name)).unwrap();
+    }
+    for command in ["rewind --position 0", "failover", "deploy --app .", "status"] {
+        project.check_failure(&format!("{command} --data-dir copy"), "no `livejoin up` is running");
+    }
+    project.run_command("rewind --position 0");
+}
+
+#[test]
 fn hide_secret_arguments_from_the_process_list() {
     let secret = "a-test-secret-of-at-least-32-bytes";
     let project = Project::create();

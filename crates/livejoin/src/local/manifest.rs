@@ -9,6 +9,7 @@ use livejoin_cluster::Role;
 use livejoin_runtime::ReservedPort;
 use serde::{Deserialize, Serialize};
 
+use super::directory_lock::is_data_directory_locked;
 use super::layout::PlannedNode;
 
 const FILE_NAME: &str = "cluster.json";
@@ -50,7 +51,18 @@ impl Manifest {
         Self { format_version: FORMAT_VERSION, primary_urls, gateway_urls, nodes }
     }
 
+    /// Refuses the file of a killed supervisor or a copied directory, since its URLs may belong to another cluster.
     pub fn read(data_directory: &Path) -> anyhow::Result<Self> {
+        let manifest = Self::read_file(data_directory)?;
+        ensure!(
+            is_data_directory_locked(data_directory)?,
+            "no `livejoin up` is running with --data-dir {}; its {FILE_NAME} is outdated or a copy",
+            data_directory.display()
+        );
+        Ok(manifest)
+    }
+
+    fn read_file(data_directory: &Path) -> anyhow::Result<Self> {
         let path = data_directory.join(FILE_NAME);
         let json = fs::read(&path).with_context(|| {
             format!("cannot read {} (is `livejoin up` running with this --data-dir?)", path.display())
@@ -95,7 +107,7 @@ mod tests {
     #[test]
     fn read_a_released_manifest() {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/76a3214");
-        let manifest = Manifest::read(&directory).unwrap();
+        let manifest = Manifest::read_file(&directory).unwrap();
         let names: Vec<&str> = manifest.nodes.iter().map(|node| node.name.as_str()).collect();
         assert_eq!(names, ["log-0", "log-1", "log-2", "primary-0", "engine-0", "gateway-0"]);
         assert_eq!(manifest.primary_urls, [manifest.nodes[3].http_url.clone()]);

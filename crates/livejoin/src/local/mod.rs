@@ -1,16 +1,18 @@
 //! A cluster on one machine: one supervised process per node, on loopback.
 
+mod directory_lock;
 mod layout;
 mod manifest;
 mod process;
 mod secrets;
 
-use std::fs::{self, File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use directory_lock::lock_data_directory;
 pub use layout::{ClusterOptions, UpstreamOptions};
 pub use manifest::{Manifest, ManifestNode};
 use process::{Launcher, NodeEvent};
@@ -105,31 +107,6 @@ impl LocalCluster {
         self.supervisors.join_all().await;
         Manifest::remove(&self.data_directory)
     }
-}
-
-/// Returns the directory's absolute path, and the file whose lock lasts until it is closed.
-fn lock_data_directory(directory: &Path) -> anyhow::Result<(PathBuf, File)> {
-    let open_lock_file = || {
-        create_durable_directory(&std::path::absolute(directory)?)?;
-        std::io::Result::Ok((directory.canonicalize()?, File::create(directory.join("lock"))?))
-    };
-    let (directory, lock) =
-        open_lock_file().with_context(|| format!("cannot use the data directory {}", directory.display()))?;
-    match lock.try_lock() {
-        Ok(()) => Ok((directory, lock)),
-        Err(TryLockError::WouldBlock) => {
-            bail!("another `livejoin up` is using the data directory {}", directory.display())
-        }
-        Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {}", directory.display())),
-    }
-}
-
-/// Creates the absolute `path` and its missing ancestors, and syncs their entries, so that a power loss cannot remove
-/// the log with them.
-fn create_durable_directory(path: &Path) -> std::io::Result<()> {
-    let missing_paths: Vec<&Path> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
-    fs::create_dir_all(path)?;
-    missing_paths.into_iter().filter_map(Path::parent).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 async fn wait_for_readiness(nodes: &[manifest::ManifestNode]) -> anyhow::Result<()> {
