@@ -345,6 +345,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
 | N302 | **open** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
+| N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
+| N384 | fixed | [`-- allow query: GUARD` was ignored](N384-other-keys-before-a-guard.md) |
+| N385 | fixed | [`check` accepted a guard whose parameter removed no row](N385-untested-parameter.md) |
 
 ### Without a number
 
