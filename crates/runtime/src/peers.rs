@@ -42,9 +42,10 @@ impl Peers {
         self.nodes.retain(|_, (_, seen_at)| seen_at.elapsed() < RETENTION_PERIOD);
     }
 
-    /// Returns the number of other nodes with `role` in the current member list.
+    /// Returns the number of other nodes with `role` in the current member list, without those that are shutting down.
     pub fn count_members(&self, role: Role) -> usize {
-        self.membership.list_other_nodes().into_iter().filter(|node| node.role == role).count()
+        let nodes = self.membership.list_other_nodes().into_iter();
+        nodes.filter(|node| node.role == role && node.state != NodeState::Draining).count()
     }
 
     /// Returns one entry per other node with `role`: its report, or `None` if it has sent none within `timeout`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::Node;
+use livejoin_cluster::{Environment, Node};
 use livejoin_gateway::Termination;
 use livejoin_protocol::attestation::UpstreamState;
 use livejoin_protocol::client::{ClientMessage, StaleCause};
@@ -120,6 +120,23 @@ fn keep_clients_while_only_the_log_is_down() {
     assert_eq!(cluster.clients[client].termination, None);
     assert!(cluster.gateway.is_ready());
     assert_eq!(cluster.run_query("items", 1).unwrap()["stale"]["cause"], "log");
+}
+
+#[test]
+fn close_no_connection_during_a_shared_outage_of_the_engines() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_down = true);
+    for _ in 0..10 {
+        cluster.run_for_ms(2400);
+        assert!(cluster.gateway.is_ready());
+        assert_eq!(cluster.clients[client].termination, None);
+        cluster.call_gateway(|gateway, network| gateway.handle_shared_outage(network.get_time()));
+    }
+    assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::NoEngine)]);
+    cluster.run_for_ms(2700);
+    let termination = Termination::Reconnect("the gateway is cut off from the cluster");
+    assert_eq!(cluster.clients[client].termination, Some(termination));
 }
 
 #[test]

@@ -67,7 +67,8 @@ fn replace_every_log_server_without_losing_a_commit() {
 fn keep_connections_while_no_gateway_reaches_an_engine() {
     /// Exceeds the time after which a gateway counts as cut off.
     const OUTAGE_DURATION: Duration = Duration::from_secs(4);
-    let cases: [[&[&str]; 3]; 3] = [
+    let cases: [[&[&str]; 3]; 4] = [
+        [&["gateway-0", "gateway-1"], &["engine-0"], &["gateway-1", "log-0", "log-1"]],
         [&["gateway-0"], &["engine-0"], &["log-0", "log-1"]],
         [&["gateway-0", "gateway-1"], &["engine-0", "gateway-1"], &["log-0", "log-1"]],
         [&["gateway-0", "gateway-1"], &["engine-0", "log-0", "log-1"], &["gateway-1"]],
