@@ -344,10 +344,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N283 | fixed | [the copy of an unrelated table resets a resume across a routing](N283-copy-of-unrelated-table.md) |
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
-| N302 | **open** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
+| N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
+| N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
+| N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
 | N384 | fixed | [`-- allow query: GUARD` was ignored](N384-other-keys-before-a-guard.md) |
 | N385 | fixed | [`check` accepted a guard whose parameter removed no row](N385-untested-parameter.md) |
+| N387 | fixed | [a one-shot query with `previous` was refused by an older application](N387-previous-before-a-deploy.md) |
 
 ### Without a number
 

@@ -20,6 +20,7 @@ pub mod error_code {
     pub const INVALID_MESSAGE: &str = "invalid_message";
     pub const INVALID_PARAMS: &str = "invalid_params";
     pub const MESSAGE_TOO_LARGE: &str = "message_too_large";
+    pub const QUERY_FAILED: &str = "query_failed";
     pub const RATE_LIMITED: &str = "rate_limited";
     pub const REWOUND: &str = "rewound";
     pub const TOO_MANY_SUBSCRIPTIONS: &str = "too_many_subscriptions";

@@ -131,12 +131,16 @@ impl Connection {
         if !group.unbound_requests.is_empty() {
             return Ok(false);
         }
+        if let Some(retry) = group.failure_retry.filter(|retry| services.now < retry.deadline) {
+            *version_limit = retry.version.min(*version_limit);
+            services.timers.insert((retry.deadline, self.id));
+        }
         if let Some(version) = group.minimum_version {
             services.check_not_discarded(version)?;
         }
         // The engine enforces a token's version itself, and gives a reset if the log has lost it.
         let previous_version = self.previous_version.filter(|&version| !group.has_token_at(version));
-        let minimum_version = group.minimum_version.or(previous_version);
+        let minimum_version = group.minimum_version.max(previous_version);
         let upstream = &mut services.upstream;
         let cursors = group.subscriptions.iter().flat_map(Subscription::list_cursors);
         let has_failure = || cursors.clone().any(|cursor| upstream.get_failure(cursor).is_some());
@@ -174,6 +178,11 @@ impl Connection {
             return Ok(self.raise_guard_version(services, group_index, range.upper.min(active.upper))?);
         }
         if version <= range.upper.min(active.upper) {
+            // The version of the last message before the group's errors.
+            let sent_version = if self.active_subscriptions.is_empty() { self.version } else { Some(version) };
+            if sent_version.is_some_and(|sent_version| group.retry_passed_failures(services, sent_version)) {
+                return Ok(true);
+            }
             if self.kind == ConnectionKind::WebSocket && group.prepare_next_merge(services, self.id, version)? {
                 // The connection stays at or below `version`, so that the prepared merges remain those of the answer.
                 *version_limit = version.min(*version_limit);

@@ -5,11 +5,11 @@
 
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::STALENESS_THRESHOLD;
-use livejoin_protocol::client::{SubscriptionRequest, error_code};
+use livejoin_protocol::client::{ResumeToken, SubscriptionRequest, error_code};
 use livejoin_protocol::view::Handle;
 
 use super::subscription::{Subscriber, Subscription};
-use super::{Connection, PendingGroup, Services};
+use super::{Connection, ConnectionKind, PendingGroup, Services};
 use crate::ClientError;
 
 impl Connection {
@@ -52,6 +52,27 @@ impl Connection {
         Ok(())
     }
 
+    /// Turns the subscriptions that the application rejects back into entries, if a later deploy may precede their answer.
+    pub(super) fn unbind_premature_subscriptions(&mut self, services: &mut Services, subscriber: &Subscriber) {
+        for group in &mut self.pending_groups {
+            let version = match self.kind {
+                ConnectionKind::WebSocket => group.resume_version,
+                ConnectionKind::Query => group.minimum_version.max(self.previous_version),
+            };
+            if services.filter_unreached_version(version).is_none() {
+                continue;
+            }
+            group.subscriptions.retain_mut(|subscription| {
+                if subscription.is_active() || subscription.rebind_query(services, subscriber).is_ok() {
+                    return true;
+                }
+                subscription.close_cursors(&mut services.upstream);
+                group.unbound_requests.push(subscription.create_request());
+                false
+            });
+        }
+    }
+
     /// Binds the entries whose wait is over, and registers the waits of the others.
     pub(super) fn bind_waiting_requests(&mut self, services: &mut Services) {
         if services.now < self.admitted_at {
@@ -89,15 +110,19 @@ impl Connection {
 impl PendingGroup {
     fn bind_request(&mut self, services: &mut Services, subscriber: &Subscriber, request: SubscriptionRequest) {
         match Subscription::open(services, subscriber, &request) {
-            Ok(subscription) => {
-                // No engine enforces the version of a malformed token, or of one from another log.
-                let version = find_resume_version(services.log_tag, std::slice::from_ref(&request));
-                self.token_versions.extend(request.resume.map(|_| (request.id, version.unwrap_or(Version::INITIAL))));
-                self.subscriptions.push(subscription);
-            }
+            Ok(subscription) => self.add_subscription(services, subscription),
             Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),
             Err(error) => services.append_error(Some(request.id), error),
         }
+    }
+
+    pub(super) fn add_subscription(&mut self, services: &Services, subscription: Subscription) {
+        if let Some(token) = subscription.resume_token.as_deref() {
+            // No engine enforces the version of a malformed token, or of one from another log.
+            let version = find_token_version(services.log_tag, token);
+            self.token_versions.insert(subscription.id, version.unwrap_or(Version::INITIAL));
+        }
+        self.subscriptions.push(subscription);
     }
 
     /// Returns whether a subscription that is still in the group has a resume token at or above `version`.
@@ -115,12 +140,15 @@ impl PendingGroup {
 
     /// Returns `resume_version` until some link has passed it.
     fn find_unreached_version(&self, services: &Services) -> Option<Version> {
-        self.resume_version.filter(|&version| services.upstream.get_highest_frontier() < Some(version))
+        services.filter_unreached_version(self.resume_version)
     }
 }
 
 fn find_resume_version(log_tag: u32, requests: &[SubscriptionRequest]) -> Option<Version> {
-    let tokens = requests.iter().filter_map(|request| request.resume.as_ref());
-    let own_tokens = tokens.filter(|token| Handle::decode_text(&token.handle).is_some_and(|it| it.log_tag == log_tag));
-    own_tokens.map(|token| token.version).max()
+    requests.iter().filter_map(|request| find_token_version(log_tag, request.resume.as_ref()?)).max()
+}
+
+/// Returns `None` unless `token` is from the log with `log_tag`.
+pub(super) fn find_token_version(log_tag: u32, token: &ResumeToken) -> Option<Version> {
+    Handle::decode_text(&token.handle).filter(|handle| handle.log_tag == log_tag).map(|_| token.version)
 }

@@ -3,6 +3,7 @@
 mod advance;
 mod binding;
 mod catch_up;
+mod failure_retry;
 mod guard_age;
 mod heartbeat;
 mod one_shot;
@@ -24,6 +25,7 @@ use slotmap::Key;
 use smallvec::SmallVec;
 
 use self::catch_up::CatchUp;
+use self::failure_retry::FailureRetry;
 pub(crate) use self::heartbeat::ANNOUNCED_BYTES_MIN;
 use self::heartbeat::Heartbeat;
 pub(crate) use self::reset_pacer::ResetPacer;
@@ -119,6 +121,8 @@ struct PendingGroup {
     requested_at: Instant,
     /// Present once the group's views have been found to be behind the connection.
     catch_up: Option<CatchUp>,
+    /// Present once a failed first result has been requested again.
+    failure_retry: Option<FailureRetry>,
     /// The cause, if the client was sent `suspended`.
     suspension: Option<StaleCause>,
     /// The large merges of the answer, which are made one per poll.
@@ -138,6 +142,7 @@ impl PendingGroup {
             is_guard_outdated: false,
             requested_at: now,
             catch_up: None,
+            failure_retry: None,
             suspension: None,
             prepared_merges: MergeCache::default(),
         }

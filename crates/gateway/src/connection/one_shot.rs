@@ -1,7 +1,7 @@
 //! The binding of a one-shot query.
 //!
-//! A deploy at or before the request's `minimum_version` may define the query, and the gateway may not have read that
-//! deploy yet. So a request that cannot be bound fails only once some link has passed its `minimum_version`.
+//! A deploy at or before the request's `minimum_version` or `previous` may define the query, and the gateway may not have
+//! read that deploy yet. So a request that cannot be bound fails only once some link has passed both versions.
 
 use livejoin_progress::Version;
 use livejoin_protocol::client::{QueryRequest, SubscriptionRequest, error_code};
@@ -23,7 +23,7 @@ impl Connection {
         self.bind_one_shot_query(services)
     }
 
-    /// Turns `unbound_query` into a pending group, or waits for its admission or its `minimum_version`.
+    /// Turns `unbound_query` into a pending group, or waits for its admission or its versions.
     pub(super) fn bind_one_shot_query(&mut self, services: &mut Services) -> Result<(), ClientError> {
         let Some(request) = self.unbound_query.take_if(|_| services.now >= self.admitted_at) else { return Ok(()) };
         let QueryRequest { query, params, minimum_version, .. } = QueryRequest::clone(&request);
@@ -34,20 +34,32 @@ impl Connection {
                 self.pending_groups.push(PendingGroup::new(vec![subscription], minimum_version, services.now));
             }
             Err(error) => {
-                let Some(version) = minimum_version else { return Err(error) };
-                services.check_not_discarded(version)?;
-                if services.upstream.get_highest_frontier() >= Some(version) {
-                    return Err(error);
-                }
+                minimum_version.map_or(Ok(()), |version| services.check_not_discarded(version))?;
+                let version =
+                    services.filter_unreached_version(minimum_version.max(self.previous_version)).ok_or(error)?;
                 self.waits.extend(services.upstream.wait_for_any_link(self.id, version));
                 self.unbound_query = Some(request);
             }
         }
         Ok(())
     }
+
+    /// Turns the pending group back into `unbound_query`, if a deploy below its versions has unbound its request.
+    pub(super) fn restore_unbound_query(&mut self) {
+        if let Some(mut group) = self.pending_groups.pop_if(|group| !group.unbound_requests.is_empty()) {
+            let SubscriptionRequest { query, params, .. } = group.unbound_requests.remove(0);
+            let minimum_version = group.minimum_version;
+            self.unbound_query = Some(Box::new(QueryRequest { query, params, minimum_version, previous: None }));
+        }
+    }
 }
 
 impl Services {
+    /// Returns `version` until some link has passed it.
+    pub(super) fn filter_unreached_version(&self, version: Option<Version>) -> Option<Version> {
+        version.filter(|_| self.upstream.get_highest_frontier() < version)
+    }
+
     /// Returns whether results above `version` may lack its commit.
     pub(super) fn is_commit_lost(&self, version: Version) -> bool {
         self.upstream.is_discarded(version)

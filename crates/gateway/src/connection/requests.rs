@@ -80,8 +80,11 @@ impl Connection {
 
     pub fn handle_deploy(&mut self, services: &mut Services) -> Result<(), Termination> {
         self.rebind_subscriptions(services);
-        if self.kind == ConnectionKind::Query && self.pending_groups.is_empty() && self.unbound_query.is_none() {
-            return Err(Termination::Reconnect("a deploy changed the query"));
+        if self.kind == ConnectionKind::Query {
+            self.restore_unbound_query();
+            if self.pending_groups.is_empty() && self.unbound_query.is_none() {
+                return Err(Termination::Reconnect("a deploy changed the query"));
+            }
         }
         Ok(())
     }
@@ -89,6 +92,7 @@ impl Connection {
     /// Binds every subscription again, after a change of the application or of the claims.
     pub(super) fn rebind_subscriptions(&mut self, services: &mut Services) {
         let subscriber = self.create_subscriber(services);
+        self.unbind_premature_subscriptions(services, &subscriber);
         self.retain_subscriptions(|subscription| {
             let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
             subscription.close_cursors(&mut services.upstream);

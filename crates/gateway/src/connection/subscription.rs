@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use livejoin_progress::Version;
 use livejoin_protocol::change::ChangeBody;
-use livejoin_protocol::client::{Params, Staleness, SubscriptionRequest, error_code};
+use livejoin_protocol::client::{Params, ResumeToken, Staleness, SubscriptionRequest, error_code};
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason};
 use livejoin_sql::JsonObject;
 
@@ -21,6 +21,8 @@ pub(super) struct Subscription {
     query: Arc<PreparedQuery>,
     /// Kept to bind the query again after a deploy or a token refresh.
     params: Params,
+    /// The token of the request, until the first result.
+    pub resume_token: Option<Box<ResumeToken>>,
     result: CursorId,
     guard: Option<CursorId>,
     /// Whether the client has been sent a result on this connection. It stays set during a suspension.
@@ -63,6 +65,7 @@ impl Subscription {
             id: request.id,
             query: binding.query,
             params: request.params.clone(),
+            resume_token: request.resume.clone().map(Box::new),
             result: services.upstream.open_cursor(
                 subscriber.connection,
                 binding.view,
@@ -75,6 +78,12 @@ impl Subscription {
         };
         subscription.replace_guard(&mut services.upstream, subscriber, &tenant, binding.guard);
         Ok(subscription)
+    }
+
+    /// Returns the request of a subscription that has no result yet.
+    pub fn create_request(&self) -> SubscriptionRequest {
+        let (query, params) = (self.query.name.to_string(), self.params.clone());
+        SubscriptionRequest { id: self.id, query, params, resume: self.resume_token.as_deref().cloned() }
     }
 
     /// Moves the cursors to the views that the current application and claims select, where those differ.
@@ -120,6 +129,10 @@ impl Subscription {
 
     pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + Clone + use<> {
         std::iter::once(self.result).chain(self.guard)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
     }
 
     pub fn has_guard(&self) -> bool {
@@ -235,6 +248,7 @@ impl Subscription {
     pub fn consume_changes(&mut self, upstream: &mut Upstream, version: Version) {
         self.list_cursors().for_each(|cursor| upstream.consume_changes(cursor, version));
         self.is_active = true;
+        self.resume_token = None;
     }
 
     /// Returns the answer to a one-shot query at `version`.

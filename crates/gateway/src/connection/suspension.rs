@@ -10,6 +10,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::attestation::STALENESS_THRESHOLD;
 use livejoin_protocol::client::{ServerMessage, StaleCause, Staleness};
 
+use super::binding::find_token_version;
 use super::subscription::Subscription;
 use super::{Connection, PendingGroup, Services};
 use crate::freshness::LAG_THRESHOLD;
@@ -74,8 +75,12 @@ impl Connection {
             let suspension = Some(staleness.cause);
             services.metrics.suspended_subscriptions.inc();
             services.output.append_message(&ServerMessage::Suspended { id: subscription.id, staleness });
-            let group = PendingGroup::new(vec![subscription], None, services.now);
-            self.pending_groups.push(PendingGroup { suspension, ..group });
+            let token = subscription.resume_token.as_deref();
+            let token_version = token.and_then(|token| find_token_version(services.log_tag, token));
+            let resume_version = token_version.max(self.previous_version);
+            let mut group = PendingGroup::new(Vec::with_capacity(1), None, services.now);
+            group.add_subscription(services, subscription);
+            self.pending_groups.push(PendingGroup { suspension, resume_version, ..group });
         }
     }
 

@@ -1,9 +1,10 @@
 //! The `describe` message.
 
+use livejoin_gateway::Termination;
 use livejoin_progress::Version;
 use livejoin_protocol::client::{ClientMessage, LogVersion, SubscriptionRequest};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, QUERIES, sign_token};
 
 fn subscribe_after_version(cluster: &mut Cluster, log_tag: u32, version: Version) -> usize {
     let client = cluster.add_client(&[]);
@@ -98,4 +99,51 @@ fn answer_no_one_shot_query_below_its_previous_version() {
     cluster.clear_stalls();
     cluster.log.rewind_to(previous.version.position - 1);
     assert_eq!(cluster.run_request(request).unwrap()["version"][0], previous.version.timeline + 1);
+}
+
+#[test]
+fn answer_a_one_shot_query_at_the_higher_of_its_minimum_and_previous_versions() {
+    for is_previous_higher in [true, false] {
+        let mut cluster = Cluster::start();
+        let lower = cluster.commit_change(0);
+        cluster.run_for_ms(200);
+        cluster.stall_list(0);
+        let higher = cluster.commit_change(0);
+        let (version, minimum_version) = if is_previous_higher { (higher, lower) } else { (lower, higher) };
+        let previous = LogVersion { log_tag: cluster.log.tag, version };
+        let request = serde_json::json!({
+            "query": "items", "params": {"list_id": 0}, "previous": previous, "minimum_version": minimum_version
+        });
+        assert_eq!(cluster.run_request(request.clone()).unwrap_err().code, "unavailable");
+        cluster.clear_stalls();
+        assert_eq!(cluster.run_request(request).unwrap()["version"][1], higher.position);
+    }
+}
+
+#[test]
+fn bind_a_one_shot_query_to_the_application_of_its_version() {
+    let renamed_queries = QUERIES.replace("name: items\n", "name: new_items\n");
+    let cases = [("new_items", vec![&*renamed_queries]), ("items", vec![&*renamed_queries, QUERIES])];
+    for (query_name, deploys) in cases {
+        for is_previous in [true, false] {
+            let mut cluster = Cluster::start();
+            let version = Version::new(1, cluster.log.get_head().version.position + 10 * deploys.len() as u64);
+            let mut request = serde_json::json!({"query": query_name, "params": {"list_id": 0}});
+            if is_previous {
+                request["previous"] = serde_json::json!(LogVersion { log_tag: cluster.log.tag, version });
+            } else {
+                request["minimum_version"] = serde_json::json!(version);
+            }
+            let request = serde_json::from_str(&request.to_string()).unwrap();
+            let token = sign_token(serde_json::json!({"exp": 3600}));
+            let id = cluster.call_gateway(|gateway, network| gateway.start_query(network, &token, request)).unwrap();
+            for queries in &deploys {
+                cluster.run_for_ms(200);
+                cluster.log.deploy_queries(queries);
+            }
+            cluster.run_for_ms(200);
+            let outcome = cluster.gateway.get_transport_mut().terminations.remove(&id);
+            assert!(matches!(outcome, Some(Termination::Answered(_))), "{query_name}: {outcome:?}");
+        }
+    }
 }

@@ -52,3 +52,10 @@ fn update_a_current_view_beside_a_lagging_one_without_suspension() {
     let is_updated = cluster.take_transcript(client).contains(r#""type":"update""#);
     assert!(is_updated, "K14: without suspension, one lagging view delays its whole connection");
 }
+
+#[test]
+#[should_panic(expected = "N302: the error of a slow refetch follows a later update")]
+fn report_a_slowly_repeated_failure_before_a_later_update() {
+    let (failed_version, connection_version) = crate::failures::fail_first_result_twice(1000);
+    assert_eq!(connection_version, failed_version, "N302: the error of a slow refetch follows a later update");
+}

@@ -235,6 +235,37 @@ fn bind_a_resume_to_the_application_of_its_version() {
 }
 
 #[test]
+fn keep_a_resume_through_the_deploys_below_its_version() {
+    for is_suspended in [false, true] {
+        let deploy_step = |cluster: &mut Cluster, step_index| match step_index {
+            0 => cluster.log.set_waiting_table(is_suspended.then_some(Table::Items)),
+            1 => cluster.log.deploy_queries(&QUERIES.replace("name: items\n", "name: old_items\n")),
+            2 => cluster.log.deploy_queries(QUERIES),
+            _ => cluster.log.set_waiting_table(None),
+        };
+        let [mut current, mut delayed] = [(); 2].map(|()| Cluster::start());
+        (0..4).for_each(|step_index| _ = deploy_step(&mut current, step_index));
+        current.run_for_ms(5);
+        let client = current.add_suspending_client(&[("items", 0)]);
+        current.disconnect_client(client);
+        delayed.clients = current.clients;
+        (0..4).for_each(|step_index| _ = deploy_step(&mut delayed, step_index));
+        delayed.engines.iter_mut().for_each(|engine| engine.is_cut_off = true);
+        delayed.connect_client(client);
+        for _ in 0..4 {
+            delayed.run_for_ms(50);
+            delayed.engines.iter_mut().for_each(|engine| engine.record_index += 1);
+        }
+        delayed.engines.iter_mut().for_each(|engine| engine.is_cut_off = false);
+        delayed.run_for_ms(1500);
+        assert_eq!(delayed.clients[client].errors, [], "is_suspended = {is_suspended}");
+        assert_eq!(delayed.clients[client].suspensions.len(), usize::from(is_suspended));
+        assert_eq!(delayed.clients[client].resets, []);
+        delayed.assert_current(client);
+    }
+}
+
+#[test]
 fn pace_the_one_shot_queries_and_connections_of_one_subject() {
     let mut cluster = Cluster::start_with_config(GatewayConfig { max_request_rate: 2, ..Default::default() });
     let token = sign_token(json!({"exp": 3600, "list_id": 0}));

@@ -93,6 +93,13 @@ impl Link {
         }
     }
 
+    /// Answers every unanswered fetch with a run-time error at `version`.
+    pub fn fail_fetches(&mut self, version: Version) {
+        let cause = EndCause::Failed { version, code: "query_failed".into(), message: String::new() };
+        self.events
+            .extend(self.fetches.drain(..).map(|fetch| ViewEvent::Ended { view: fetch.view, cause: cause.clone() }));
+    }
+
     pub fn report_empty_result(&mut self, query_name: &str, version: Version) {
         let views = self.views.iter().filter(|(_, view)| view.query.name == query_name);
         self.events.extend(views.map(|(&view, _)| ViewEvent::Emptied { view, version }));
