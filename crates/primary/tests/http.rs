@@ -126,9 +126,11 @@ async fn answer_pipelined_transactions_in_order_until_a_rewind() {
 }
 
 /// Repeats the request while the primary is unavailable.
+/// An empty `key` is omitted.
 async fn request_failover(primary: &TestPrimary, key: &str, lag: u64) -> (u16, Value) {
     loop {
-        let request = primary.create_post("admin/failover").bearer_auth(SECRET).header("Idempotency-Key", key);
+        let request = primary.create_post("admin/failover").bearer_auth(SECRET);
+        let request = if key.is_empty() { request } else { request.header("Idempotency-Key", key) };
         match send_request(request.json(&json!({"lag": lag}))).await {
             (503, _) => tokio::time::sleep(Duration::from_millis(20)).await,
             answer => return answer,
@@ -147,6 +149,16 @@ async fn discard_commits_once_for_a_repeated_failover() {
     assert_eq!(request_failover(&primary, "a", 1).await, (409, json!("idempotency_key_reused")));
     assert_eq!(request_failover(&primary, "b", 1).await, (200, json!([3, 2])));
     assert_eq!(request_failover(&primary, "a", 2).await, (200, json!([2, 3])));
+}
+
+#[tokio::test]
+async fn discard_further_commits_for_each_keyless_failover_whose_response_was_written() {
+    let primary = TestPrimary::start(1, "").await;
+    for id in 0..5 {
+        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
+    }
+    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
+    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
 }
 
 /// Returns once the primary reads the body, which never ends.

@@ -12,7 +12,7 @@ mod report;
 mod secret;
 mod transport;
 
-pub use http::{HttpServer, ServerTls, build_error_response};
+pub use http::{HttpConnection, HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};
 pub use peers::Peers;

@@ -25,9 +25,9 @@ pub(super) enum Barrier {
         is_failover: bool,
     },
     StepDown,
-    /// The answer to the retry of the failover that has started `timeline`.
+    /// The answer to the retry of the failover that has created `fork`.
     RepeatedFailover {
-        timeline: u32,
+        fork: Version,
     },
 }
 
@@ -223,16 +223,14 @@ impl<Caller> Primary<Caller> {
             match self.get_active_mut().barrier.take().expect("a barrier is pending") {
                 Barrier::Deploy(application) => self.node.replica.set_application(Some(application)),
                 Barrier::StepDown => self.step_down(environment),
-                Barrier::RepeatedFailover { timeline } if is_awaited => {
-                    self.node.writer.report_answered_failover(environment, timeline);
-                }
+                Barrier::RepeatedFailover { fork } if is_awaited => self.start_delivery(environment, fork, false),
                 Barrier::RepeatedFailover { .. } => {}
                 Barrier::Fork { position, previous_state, is_failover } => {
-                    if is_failover && is_awaited {
-                        self.node.writer.report_answered_failover(environment, self.node.writer.get_version().timeline);
-                    }
+                    let fork = self.node.writer.get_version();
                     self.discard_commits(environment, position, previous_state);
-                    if is_failover {
+                    if is_failover && is_awaited {
+                        self.start_delivery(environment, fork, true);
+                    } else if is_failover {
                         self.step_down(environment);
                     }
                 }
@@ -250,7 +248,7 @@ impl<Caller> Primary<Caller> {
         }
     }
 
-    fn step_down(&mut self, environment: &mut dyn Environment) {
+    pub(super) fn step_down(&mut self, environment: &mut dyn Environment) {
         self.node.step_down(environment, "a failover was requested");
         self.handle_node_events(environment);
     }

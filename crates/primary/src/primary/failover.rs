@@ -6,8 +6,10 @@
 //! Without a key, a request is a retry if the last failover had its lag and no caller has got that result. The primary that
 //! delivers a result reports it to the other writers. One that finds the fork at the log's head without such a report stores
 //! a retry deadline, before any other record. A fork that is followed by records and has no deadline was thus answered.
+//!
+//! The report and the response cannot be atomic. The report comes second, so that a fault between them discards less, never more.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use livejoin_cluster::Environment;
 use livejoin_progress::Version;
@@ -21,6 +23,16 @@ use crate::{ApiError, Outcome};
 
 const INTENT_COUNT_MAX: usize = 100;
 const RETRY_WINDOW: Duration = Duration::from_secs(300);
+
+/// A later confirmation is ignored, because the caller may have given up while this process was paused.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The result of a failover that is being written to its caller. Meanwhile the primary keeps its epoch and adds no record.
+pub(super) struct Delivery {
+    fork: Version,
+    deadline: Instant,
+    needs_step_down: bool,
+}
 
 fn get_fork(intent: &FailoverIntent) -> Version {
     Version::new(intent.fork_timeline, intent.fork_position)
@@ -48,7 +60,7 @@ impl<Caller> Primary<Caller> {
             }
             let is_retry_expected = intent.retry_deadline_us.is_some_and(|time| environment.get_unix_time_us() < time);
             if intent.lag == lag && is_retry_expected && !self.is_failover_answered(intent) {
-                self.get_active_mut().barrier = Some(Barrier::RepeatedFailover { timeline: fork.timeline });
+                self.get_active_mut().barrier = Some(Barrier::RepeatedFailover { fork });
                 return Some(Ok(fork));
             }
             // After further commits, the stored fork would discard more than `lag` of them.
@@ -79,6 +91,42 @@ impl<Caller> Primary<Caller> {
         intents.drain(..intents.len().saturating_sub(INTENT_COUNT_MAX + usize::from(key.is_none())));
         self.start_deploy(environment, application);
         None
+    }
+
+    /// Makes the result of a failover count as delivered only after `confirm_delivery`. By default it does once it can be polled.
+    pub fn require_delivery_confirmation(&mut self) {
+        self.is_delivery_confirmation_required = true;
+    }
+
+    /// Reports that the response of a failover, with `version`, has been written to its caller's connection.
+    pub fn confirm_delivery(&mut self, environment: &mut dyn Environment, version: Version) {
+        self.expire_delivery(environment);
+        if self.delivery.as_ref().is_some_and(|delivery| delivery.fork == version) {
+            self.node.writer.report_answered_failover(environment, version.timeline);
+            self.end_delivery(environment);
+        }
+    }
+
+    pub(super) fn start_delivery(&mut self, environment: &mut dyn Environment, fork: Version, needs_step_down: bool) {
+        self.delivery = Some(Delivery { fork, deadline: environment.get_time() + DELIVERY_TIMEOUT, needs_step_down });
+        if !self.is_delivery_confirmation_required {
+            self.confirm_delivery(environment, fork);
+        }
+    }
+
+    /// Ends a delivery whose deadline has passed or whose epoch has ended.
+    pub(super) fn expire_delivery(&mut self, environment: &mut dyn Environment) {
+        let is_expired = |delivery: &Delivery| environment.get_time() >= delivery.deadline;
+        if self.delivery.as_ref().is_some_and(|it| is_expired(it) || self.node.writer.get_epoch().is_none()) {
+            self.end_delivery(environment);
+        }
+    }
+
+    fn end_delivery(&mut self, environment: &mut dyn Environment) {
+        let needs_step_down = self.delivery.take().is_some_and(|delivery| delivery.needs_step_down);
+        if needs_step_down && self.node.writer.get_epoch().is_some() {
+            self.step_down(environment);
+        }
     }
 
     fn is_failover_answered(&self, intent: &FailoverIntent) -> bool {

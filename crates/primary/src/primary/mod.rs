@@ -23,6 +23,7 @@ use livejoin_writer::{
 use serde_json::json;
 
 use self::control::Barrier;
+use self::failover::Delivery;
 use crate::directory::Directory;
 use crate::executor::Executor;
 use crate::queue::{Completion, RequestQueue};
@@ -100,6 +101,8 @@ pub struct Primary<Caller = u64> {
     directory: Directory,
     queue: RequestQueue<Caller>,
     is_caller_waiting: fn(&Caller) -> bool,
+    is_delivery_confirmation_required: bool,
+    delivery: Option<Delivery>,
     active: Option<Active>,
     is_ready: bool,
     metrics: PrimaryMetrics,
@@ -124,6 +127,8 @@ impl<Caller> Primary<Caller> {
             config,
             queue: RequestQueue::new(metrics.unavailable_responses.clone()),
             is_caller_waiting: |_| true,
+            is_delivery_confirmation_required: false,
+            delivery: None,
             active: None,
             is_ready: false,
             metrics,
@@ -282,6 +287,10 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.expire_delivery(environment);
+        if self.delivery.is_some() {
+            return self.node.writer.poll(environment);
+        }
         if self.is_active() && self.node.writer.has_oversized_record(environment.get_time()) {
             self.queue.fail_requests(NO_SPACE);
             self.node.release_epoch(environment, NO_SPACE);
@@ -321,7 +330,7 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn is_drained(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.delivery.is_none()
     }
 
     fn get_status(&self, _environment: &dyn Environment) -> serde_json::Value {

@@ -4,13 +4,13 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request as HttpRequest, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{ConnectInfo, Request as HttpRequest, State};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use livejoin_runtime::build_error_response;
+use livejoin_runtime::{HttpConnection, build_error_response};
 use livejoin_sql::ApplicationSource;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -53,7 +53,11 @@ async fn authorize_request(State(service): State<Arc<Service>>, request: HttpReq
 }
 
 async fn execute_request(service: &Service, request: Request, capacity: OwnedSemaphorePermit) -> HttpResult {
-    Ok(Json(match service.submit_request(request, capacity).await.await? {
+    encode_reply(service.submit_request(request, capacity).await.await?)
+}
+
+fn encode_reply(reply: Reply) -> HttpResult {
+    Ok(Json(match reply {
         Reply::Transactions(mut outcomes) => json!({"version": outcomes.swap_remove(0)?}),
         Reply::Status { version, forks } => json!({"version": version, "forks": forks}),
         Reply::Version(version) => json!({"version": version}),
@@ -86,7 +90,12 @@ async fn serve_control<Json: DeserializeOwned + Into<Request>>(
     execute_request(&service, request, capacity).await
 }
 
-async fn serve_failover(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> HttpResult {
+async fn serve_failover(
+    State(service): State<Arc<Service>>,
+    ConnectInfo(connection): ConnectInfo<HttpConnection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, ApiError> {
     let (json, capacity) = read_body(&service.capacity, body).await?;
     let FailoverJson { lag } = serde_json::from_slice(&json)?;
     let request = match (NonZeroU64::new(lag), headers.get("idempotency-key")) {
@@ -96,7 +105,15 @@ async fn serve_failover(State(service): State<Arc<Service>>, headers: HeaderMap,
         }
         _ => Request::Failover { lag },
     };
-    execute_request(&service, request, capacity).await
+    let reply = service.submit_request(request, capacity).await.await?;
+    if let Reply::Version(version) = reply {
+        // hyper does not report a response's write, but it closes the connection only afterwards.
+        tokio::spawn(async move {
+            connection.wait_until_closed().await;
+            _ = service.primary.send(move |primary, environment| primary.confirm_delivery(environment, version)).await;
+        });
+    }
+    Ok(([(header::CONNECTION, "close")], encode_reply(reply)?))
 }
 
 /// Unknown fields are refused in all control requests, since a misspelled optional one would change their meaning.

@@ -76,6 +76,8 @@ pub struct Cluster {
     pub is_primary_paused: [bool; PRIMARY_COUNT],
     /// While set, the end of every load is dropped. `close_primary_links` makes a primary repeat those loads.
     pub are_loads_withheld: bool,
+    /// While set, the responses are taken from the primaries, but their delivery is not confirmed.
+    pub are_responses_unwritten: bool,
     pub responses: BTreeMap<u64, Response>,
     next_request_id: u64,
 }
@@ -120,6 +122,7 @@ impl Cluster {
             is_server_paused: [false; SERVER_COUNT],
             is_primary_paused: [false; PRIMARY_COUNT],
             are_loads_withheld: false,
+            are_responses_unwritten: false,
             responses: BTreeMap::new(),
             next_request_id: 0,
         };
@@ -138,7 +141,9 @@ impl Cluster {
     fn create_primary(&mut self, index: usize) -> Primary {
         let config =
             PrimaryConfig { name: format!("primary-{index}"), seed: self.random.random(), ..self.config.clone() };
-        Primary::new(config, self.metrics[index].clone())
+        let mut primary = Primary::new(config, self.metrics[index].clone());
+        primary.require_delivery_confirmation();
+        primary
     }
 
     fn close_links(&mut self, node_index: usize) {
@@ -213,11 +218,21 @@ impl Cluster {
                         deliver_messages_except_load_ends(&mut self.network, node_index, &mut self.primaries[index]);
                     }
                     run_node(&mut self.network, node_index, &mut self.primaries[index]);
-                    self.responses.extend(std::iter::from_fn(|| self.primaries[index].poll_response()));
+                    while let Some((request_id, response)) = self.primaries[index].poll_response() {
+                        if let (Ok(Reply::Version(version)), false) = (&response, self.are_responses_unwritten) {
+                            self.confirm_delivery(index, *version);
+                        }
+                        self.responses.insert(request_id, response);
+                    }
                 }
                 _ => {}
             }
         }
+    }
+
+    pub fn confirm_delivery(&mut self, primary_index: usize, version: Version) {
+        let mut endpoint = self.network.get_endpoint(SERVER_COUNT + primary_index);
+        self.primaries[primary_index].confirm_delivery(&mut endpoint, version);
     }
 
     /// Takes longer steps for longer durations, so that minutes pass quickly.

@@ -186,19 +186,31 @@ fn expect_no_further_retry_after_an_answered_one_and_a_restart() {
     assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }).map(|fork| fork.timeline > 2), Ok(true));
 }
 
-/// The first response has been handed to the HTTP thread, which pauses before it writes.
+/// The first response has been handed to the HTTP thread, which does not write it in time.
 #[test]
-#[should_panic(expected = "N263: a retry without a key discards again after a pause just before the response")]
 fn discard_commits_once_for_a_keyless_failover_whose_primary_pauses_before_the_response() {
-    let mut cluster = Cluster::start(7);
-    (1..=4).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
-    let active_index = cluster.wait_for_active();
-    let unwritten_response = cluster.execute_request(Request::Failover { lag: 1 }).unwrap();
-    cluster.run_step(Duration::from_millis(1));
-    cluster.is_primary_paused[active_index] = true;
-    let response = cluster.execute_request(Request::Failover { lag: 1 }).unwrap();
-    assert_eq!(
-        response, unwritten_response,
-        "N263: a retry without a key discards again after a pause just before the response"
-    );
+    for fault in ["pause", "late_write", "crash", "stalled_connection"] {
+        let mut cluster = Cluster::start(7);
+        (1..=4).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
+        // The response to the retry is not written either.
+        for _ in 0..2 {
+            let active_index = cluster.wait_for_active();
+            cluster.are_responses_unwritten = true;
+            assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }), Ok(Version::new(2, 3)), "{fault}");
+            cluster.run_step(Duration::from_millis(1));
+            match fault {
+                "crash" => cluster.restart_primary(active_index),
+                _ => cluster.is_primary_paused[active_index] = fault != "stalled_connection",
+            }
+            cluster.run_for(Duration::from_secs(2));
+            cluster.is_primary_paused[active_index] = false;
+            if fault == "late_write" {
+                cluster.confirm_delivery(active_index, Version::new(2, 3));
+            }
+            cluster.run_for(Duration::from_secs(2));
+        }
+        cluster.are_responses_unwritten = false;
+        assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }), Ok(Version::new(2, 3)), "{fault}");
+        assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }).unwrap().timeline, 3, "{fault}");
+    }
 }

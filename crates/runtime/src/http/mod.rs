@@ -15,7 +15,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use livejoin_cluster::Node;
 use serde_json::{Value, json};
-pub use server::HttpServer;
+pub use server::{HttpConnection, HttpServer};
 pub use tls::ServerTls;
 
 use crate::NodeStoppedError;

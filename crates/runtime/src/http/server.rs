@@ -4,8 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 
 use axum::Router;
-use axum::serve::Listener;
+use axum::extract::connect_info::Connected;
+use axum::serve::{IncomingStream, Listener};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
 
@@ -24,10 +26,36 @@ impl HttpServer {
     /// Serves on the runtime that polls this future, until it is dropped.
     pub async fn serve_requests(self) -> io::Result<()> {
         let listener = TcpListener::from_std(self.listener)?;
+        let service = self.router.into_make_service_with_connect_info::<HttpConnection>();
         match self.tls {
-            None => axum::serve(listener, self.router).await,
-            Some(tls) => axum::serve(TlsListener { listener, tls, handshakes: JoinSet::new() }, self.router).await,
+            None => axum::serve(listener, service).await,
+            Some(tls) => axum::serve(TlsListener { listener, tls, handshakes: JoinSet::new() }, service).await,
         }
+    }
+}
+
+/// The connection of a request, which a handler extracts as `ConnectInfo`.
+#[derive(Clone)]
+pub struct HttpConnection(watch::Sender<()>);
+
+impl HttpConnection {
+    /// Returns once the server has dropped the connection. With `Connection: close`, that follows the response's last write.
+    pub async fn wait_until_closed(self) {
+        let mut receiver = self.0.subscribe();
+        drop(self);
+        _ = receiver.changed().await;
+    }
+}
+
+impl Connected<IncomingStream<'_, TcpListener>> for HttpConnection {
+    fn connect_info(_: IncomingStream<'_, TcpListener>) -> Self {
+        Self(watch::Sender::new(()))
+    }
+}
+
+impl Connected<IncomingStream<'_, TlsListener>> for HttpConnection {
+    fn connect_info(_: IncomingStream<'_, TlsListener>) -> Self {
+        Self(watch::Sender::new(()))
     }
 }
 
