@@ -33,9 +33,8 @@ impl Directory {
         current.is_none_or(|current| self.files.is_edit(&current.writer_state.deploy_history))
     }
 
-    /// Requires that the primary has read the log.
-    pub fn observe_application(&mut self, current: Option<&Application>) {
-        self.files.observe_application(current);
+    pub fn get_files_mut(&mut self) -> &mut ApplicationDirectory {
+        &mut self.files
     }
 
     pub fn log_mismatch(&self, current: &Application) {

@@ -41,12 +41,14 @@ pub struct PartHolder {
     pub leadership_id: Option<u64>,
 }
 
-/// What a writer tells the other writers of its log. The servers relay it, and keep it only in memory.
+/// What a writer tells the other writers of its log. The servers relay it, and store the fields about the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriterReport {
     pub writer_name: String,
     /// Of the application directory that the writer was started with.
     pub directory_checksum: u64,
+    /// Whether a later deploy could not supersede that directory, because it had not been reported yet.
+    pub is_directory_outdated: bool,
     /// The newest timeline of a failover whose caller is known to have got its result, or 0.
     pub answered_timeline: u32,
 }

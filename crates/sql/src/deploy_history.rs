@@ -4,6 +4,7 @@
 //! is an edit, so that no start or takeover of a writer undoes a later deploy.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -12,6 +13,9 @@ use crate::query_file::split_queries;
 use crate::{Application, ApplicationSource};
 
 const SUPERSEDED_CHECKSUM_COUNT_MAX: usize = 1000;
+
+/// A stored time that is further in the future comes from a wrong clock, and must not block all later edits.
+const CLOCK_OFFSET_MAX_US: u64 = 5_000_000;
 
 /// What the log stores about its deploys. The first release stored only `directory_checksum`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +30,12 @@ pub struct DeployHistory {
     directory_writer_name: Option<String>,
     /// Of the files that a later deploy has replaced, the oldest first.
     superseded_checksums: Vec<u64>,
+    /// The Unix time at which the files in use were sent to the API, or read from a directory.
+    files_time_us: u64,
+    /// For a directory, the time from its writer's start to the deploy, by that writer's monotonic clock. Otherwise 0.
+    directory_age_us: u64,
+    /// For a directory, the first checksums that were reported to its writer. These directories are not newer.
+    earlier_checksums: BTreeSet<u64>,
 }
 
 impl Application {
@@ -44,11 +54,32 @@ pub struct ApplicationDirectory {
     writer_name: String,
     /// The log's history when the writer first read it.
     initial_history: Option<DeployHistory>,
+    /// The newest history whose deploys are all older than this directory, unless `is_outdated`.
+    preceding_history: Option<DeployHistory>,
+    /// Whether other files were deployed between the writer's start and its first contact with the log.
+    pub is_outdated: bool,
+    /// The first checksums that were reported to this writer.
+    earlier_checksums: BTreeSet<u64>,
+    started_at: Option<Instant>,
+    /// The time since `started_at` and the Unix time, as of the last `set_time`.
+    age: Duration,
+    unix_time_us: u64,
 }
 
 impl ApplicationDirectory {
     pub fn new(source: ApplicationSource, writer_name: String) -> Self {
-        Self { checksum: compute_checksum(&source), source, writer_name, initial_history: None }
+        Self {
+            checksum: compute_checksum(&source),
+            source,
+            writer_name,
+            initial_history: None,
+            preceding_history: None,
+            is_outdated: false,
+            earlier_checksums: BTreeSet::new(),
+            started_at: None,
+            age: Duration::ZERO,
+            unix_time_us: 0,
+        }
     }
 
     pub fn get_source(&self) -> &ApplicationSource {
@@ -59,20 +90,62 @@ impl ApplicationDirectory {
         self.checksum
     }
 
-    /// Takes the log's application, from the writer's first contact with the log on. Only the first call has an effect.
-    pub fn observe_application(&mut self, current: Option<&Application>) {
-        let copy_history = || current.map(|it| it.writer_state.deploy_history.clone()).unwrap_or_default();
-        self.initial_history.get_or_insert_with(copy_history);
+    /// The first call marks the writer's start.
+    pub fn set_time(&mut self, now: Instant, unix_time_us: u64) {
+        self.age = now - *self.started_at.get_or_insert(now);
+        self.unix_time_us = unix_time_us;
+    }
+
+    fn get_age_us(&self) -> u64 {
+        self.age.as_micros() as u64
+    }
+
+    fn get_start_time_us(&self) -> u64 {
+        self.unix_time_us.saturating_sub(self.get_age_us())
+    }
+
+    /// Takes the log's application after each message, from the writer's first contact with the log on. Must follow `set_time`.
+    pub fn observe_application(&mut self, current: Option<&Application>, reported_checksums: &BTreeSet<u64>) {
+        if self.earlier_checksums.is_empty() {
+            self.earlier_checksums.clone_from(reported_checksums);
+        }
+        let empty_history = DeployHistory::default();
+        let history = current.map_or(&empty_history, |current| &current.writer_state.deploy_history);
+        let Some(preceding_history) = &self.preceding_history else {
+            self.initial_history = Some(history.clone());
+            self.preceding_history = Some(history.clone());
+            // Only the clocks show a deploy between the start and the first contact.
+            let unobserved_times = self.get_start_time_us() + 1..self.unix_time_us + CLOCK_OFFSET_MAX_US;
+            self.is_outdated |=
+                unobserved_times.contains(&history.files_time_us) && history.current_checksum != Some(self.checksum);
+            return;
+        };
+        if preceding_history.deploy_count + 1 == history.deploy_count && self.is_newer_than_deployed_directory(history)
+        {
+            self.preceding_history = Some(history.clone());
+        }
+    }
+
+    /// A writer that is younger now than the other one was at its deploy has read its files later. It may have read the same
+    /// ones before a restart, in which case they were reported to the other writer.
+    fn is_newer_than_deployed_directory(&self, history: &DeployHistory) -> bool {
+        self.get_age_us() < history.directory_age_us && !history.earlier_checksums.contains(&self.checksum)
     }
 
     /// Returns whether the directory is newer than the application of a log with `history`.
     pub fn is_edit(&self, history: &DeployHistory) -> bool {
-        let has_later_deploy = self.initial_history.as_ref() != Some(history);
+        let has_later_deploy = self.is_outdated || self.preceding_history.as_ref() != Some(history);
+        !has_later_deploy
+            && history.directory_checksum != Some(self.checksum)
+            && self.initial_history.as_ref().is_some_and(|initial_history| self.has_new_files(initial_history))
+    }
+
+    fn has_new_files(&self, history: &DeployHistory) -> bool {
         let is_unchanged = history.directory_checksum == Some(self.checksum);
         // This writer's directory held the application in use, so other contents are later, even if they revert it.
         let has_held_current_files = history.directory_writer_name.as_ref() == Some(&self.writer_name);
-        let is_outdated = history.superseded_checksums.contains(&self.checksum) && !has_held_current_files;
-        !has_later_deploy && !is_unchanged && !is_outdated
+        let is_superseded = history.superseded_checksums.contains(&self.checksum) && !has_held_current_files;
+        !is_unchanged && !is_superseded
     }
 
     /// Returns a message for the operator if the directory is neither in use nor going to be deployed.
@@ -110,6 +183,9 @@ impl ApplicationDirectory {
         DeployHistory {
             directory_checksum: Some(self.checksum),
             directory_writer_name: Some(self.writer_name.clone()),
+            files_time_us: self.get_start_time_us(),
+            directory_age_us: self.get_age_us(),
+            earlier_checksums: self.earlier_checksums.clone(),
             ..self.record_deploy(history, &self.source, reported_checksums)
         }
     }
@@ -137,6 +213,9 @@ impl ApplicationDirectory {
             directory_checksum: history.directory_checksum,
             directory_writer_name: None,
             superseded_checksums,
+            files_time_us: self.unix_time_us,
+            directory_age_us: 0,
+            earlier_checksums: BTreeSet::new(),
         }
     }
 }

@@ -13,6 +13,7 @@ use livejoin_progress::Version;
 use livejoin_protocol::Message;
 use livejoin_protocol::record::{LogState, RecordPoint};
 use livejoin_protocol::writer::get_restart_number;
+use livejoin_sql::ApplicationDirectory;
 use serde_json::json;
 
 use crate::{LogWriter, Replica, WriterEvent};
@@ -75,6 +76,16 @@ impl WriterNode {
             is_draining: false,
             events: VecDeque::new(),
         }
+    }
+
+    /// Passes the time, the log's application and the reports to `directory`. Must follow each message and precede each poll.
+    pub fn update_directory(&mut self, environment: &dyn Environment, directory: &mut ApplicationDirectory) {
+        directory.set_time(environment.get_time(), environment.get_unix_time_us());
+        if self.replica.get_followed_head().is_some() {
+            let application = self.replica.get_application().map(AsRef::as_ref);
+            directory.observe_application(application, self.writer.get_reported_checksums());
+        }
+        directory.is_outdated = self.writer.merge_outdated_flag(directory.is_outdated);
     }
 
     pub fn poll_event(&mut self) -> Option<NodeEvent> {

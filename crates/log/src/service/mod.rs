@@ -26,4 +26,5 @@ pub use read_tasks::{FetchTask, ReadTask};
 pub use reads::Reads;
 pub use repair::Repair;
 pub use retention::Retention;
+pub use writer_reports::WriterReports;
 pub use writers::Writers;

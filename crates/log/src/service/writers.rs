@@ -54,7 +54,7 @@ struct StoredBatch {
 pub struct Writers {
     new_log_id: LogId,
     links: BTreeMap<LinkId, WriterLink>,
-    reports: WriterReports,
+    pub reports: WriterReports,
     leader: Option<Leader>,
     deferred_requests: Vec<(LinkId, WriterRequest)>,
     /// Each batch with the sequence at which its parts are durable.
@@ -150,6 +150,7 @@ impl Writers {
             }
             WriterRequest::Report(report) => {
                 self.reports.add_report(report.clone());
+                self.reports.store_checksums(&replica.storage);
                 let sent_change_count = self.links.entry(link).or_default().sent_change_count.get_or_insert(0);
                 return self.reports.send_changes(environment, link, sent_change_count);
             }

@@ -4,6 +4,7 @@
 //! decides whether a source deploys its directory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
@@ -78,6 +79,11 @@ impl Deployment {
             has_new_sources: false,
             directory_error,
         }
+    }
+
+    /// See [`ApplicationDirectory::set_time`].
+    pub fn set_time(&mut self, now: Instant, unix_time_us: u64) {
+        self.directory.set_time(now, unix_time_us);
     }
 
     pub fn get_sources(&self, is_first_deploy: bool) -> Sources {

@@ -176,6 +176,13 @@ impl Source {
         self.active.iter_mut().for_each(Active::request_marker);
     }
 
+    fn update_directory(&mut self, environment: &dyn Environment) {
+        self.node.update_directory(environment, &mut self.directory);
+        if let Some(active) = &mut self.active {
+            active.deployment.set_time(environment.get_time(), environment.get_unix_time_us());
+        }
+    }
+
     fn handle_node_events(&mut self, environment: &mut dyn Environment) {
         while let Some(event) = self.node.poll_event() {
             match event {
@@ -274,9 +281,7 @@ impl Node for Source {
             }
             (message, _) => self.node.handle_message(environment, link, message),
         }
-        if self.node.replica.get_followed_head().is_some() {
-            self.directory.observe_application(self.node.replica.get_application().map(AsRef::as_ref));
-        }
+        self.update_directory(environment);
         self.handle_node_events(environment);
     }
 
@@ -288,6 +293,7 @@ impl Node for Source {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.update_directory(environment);
         let file_deadline = self.config.row_file.as_ref().and_then(|file| file.poll(environment.get_time()));
         self.poll_active();
         self.handle_node_events(environment);

@@ -274,9 +274,7 @@ impl<Caller> Primary<Caller> {
 impl<Caller> Node for Primary<Caller> {
     fn handle_message(&mut self, environment: &mut dyn Environment, link: LinkId, message: Message) {
         self.node.handle_message(environment, link, message);
-        if self.node.replica.get_followed_head().is_some() {
-            self.directory.observe_application(self.node.replica.get_application().map(Arc::as_ref));
-        }
+        self.node.update_directory(environment, self.directory.get_files_mut());
         self.handle_node_events(environment);
         // A committed deploy or rewind must reach the replica before a later message can end the epoch.
         self.apply_log_progress(environment);
@@ -287,6 +285,7 @@ impl<Caller> Node for Primary<Caller> {
     }
 
     fn poll(&mut self, environment: &mut dyn Environment) -> Instant {
+        self.node.update_directory(environment, self.directory.get_files_mut());
         self.expire_delivery(environment);
         if self.delivery.is_some() {
             return self.node.writer.poll(environment);

@@ -7,7 +7,7 @@ use livejoin_writer::FanOutLimits;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
-use crate::cluster::{Cluster, SCHEMA_SQL, create_application, create_insert, create_update};
+use crate::cluster::{Cluster, SCHEMA_SQL, SERVER_COUNT, create_application, create_insert, create_update};
 
 fn create_deploy(schema_sql: &str, allowed_drops: &[&str]) -> Request {
     let allowed_drops = allowed_drops.iter().map(|name| name.to_string()).collect();
@@ -174,7 +174,6 @@ fn keep_a_deploy_when_a_primary_starts_with_older_files_that_no_writer_has_loade
 }
 
 #[test]
-#[should_panic(expected = "N262: an older edit of the standby supersedes the newest one")]
 fn deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one() {
     let mut cluster = Cluster::start(13);
     restart_standby(&mut cluster, "second");
@@ -185,7 +184,64 @@ fn deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one() {
     assert_eq!(get_query_name(&mut cluster), "second");
     cluster.run_for(Duration::from_secs(2));
     cluster.restart_primary(1 - primary_index);
-    assert_eq!(get_query_name(&mut cluster), "third", "N262: an older edit of the standby supersedes the newest one");
+    assert_eq!(get_query_name(&mut cluster), "third");
+    assert_eq!(promote_standby(&mut cluster), "third");
+}
+
+#[test]
+fn keep_the_newest_edit_although_the_standby_restarts_later_with_its_earlier_one() {
+    let mut cluster = Cluster::start(14);
+    restart_standby(&mut cluster, "second");
+    let primary_index = cluster.wait_for_active();
+    for (index, query_name, delay_seconds) in [(primary_index, "third", 1), (1 - primary_index, "second", 3)] {
+        cluster.is_primary_paused = [0, 1].map(|other_index| other_index != index);
+        cluster.config.application = create_application(SCHEMA_SQL, query_name);
+        cluster.config.standby_delay = Duration::from_secs(delay_seconds);
+        cluster.restart_primary(index);
+        cluster.run_for(Duration::from_millis(300));
+    }
+    cluster.is_primary_paused.fill(false);
+    assert_eq!(get_query_name(&mut cluster), "third");
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(promote_standby(&mut cluster), "third");
+}
+
+#[test]
+fn keep_a_deploy_that_precedes_the_first_contact_of_a_running_standby() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::start(15);
+        let standby_index = 1 - cluster.wait_for_active();
+        cluster.config.application = create_application(SCHEMA_SQL, "never_deployed");
+        cluster.restart_primary(standby_index);
+        let standby_node = SERVER_COUNT + standby_index;
+        cluster.network.block_directions((0..SERVER_COUNT).map(|server| (standby_node, server)));
+        cluster.run_for(Duration::from_secs(2));
+        deploy_query(&mut cluster, "newest");
+        cluster.network.heal_partitions();
+        cluster.wait_until_ready();
+        if is_restarted {
+            cluster.run_for(Duration::from_millis(300));
+            restart_standby(&mut cluster, "never_deployed");
+        }
+        assert_eq!(promote_standby(&mut cluster), "newest", "is_restarted: {is_restarted}");
+        assert_eq!(cluster.wait_for_active(), standby_index);
+    }
+}
+
+#[test]
+fn keep_a_deploy_that_follows_a_restart_of_all_other_nodes_while_the_standby_is_down() {
+    let mut cluster = Cluster::start(16);
+    let primary_index = cluster.wait_for_active();
+    restart_standby(&mut cluster, "never_deployed");
+    cluster.is_primary_paused[1 - primary_index] = true;
+    cluster.run_for(Duration::from_millis(300));
+    cluster.config.application = create_application(SCHEMA_SQL, "original");
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.restart_primary(primary_index);
+    deploy_query(&mut cluster, "newest");
+    cluster.is_primary_paused[1 - primary_index] = false;
+    restart_standby(&mut cluster, "never_deployed");
+    assert_eq!(promote_standby(&mut cluster), "newest");
 }
 
 #[test]

@@ -128,6 +128,12 @@ impl LogWriter {
         &self.reports.reported_checksums
     }
 
+    /// Reports the directory as outdated if `is_outdated`. Returns whether this process or a predecessor has done so.
+    pub(crate) fn merge_outdated_flag(&mut self, is_outdated: bool) -> bool {
+        self.reports.is_directory_outdated |= is_outdated;
+        self.reports.is_directory_outdated
+    }
+
     /// Tells all writers that the caller of the failover to `timeline` has got its result.
     pub fn report_answered_failover(&mut self, environment: &mut dyn Environment, timeline: u32) {
         self.reports.answered_timeline = self.reports.answered_timeline.max(timeline);
@@ -203,7 +209,7 @@ impl LogWriter {
             return self.handle_identity(environment, server_index, identity);
         }
         if let WriterResponse::Reports(reports) = &response {
-            return self.reports.add_reports(reports);
+            return self.reports.add_reports(&self.config.name, reports);
         }
         let server = &mut self.servers[server_index];
         server.record_response(environment.get_time());
