@@ -1,12 +1,20 @@
-# N263: a keyless failover discards twice although no response was written (open)
+# N263: a keyless failover discards twice although no response was written
 
 **Found by** an independent model that tested the fix of [L6](L6-retried-failover.md).
 
 **Symptom.** The primary paused or crashed within about 1 ms after a failover's fork. The caller got no byte, and its retry discarded commits again.
 
-**Cause.** The primary reports the result as delivered when it hands it to the HTTP thread.
+**Cause.** The primary reported the result as delivered when it handed it to the HTTP thread.
 
-**Fix.** None was tried. The report and the response cannot be atomic. Reporting after the write would make that window ignore an intended
-failover instead, which is safer, but the step down would have to wait for the HTTP thread. An `Idempotency-Key` has no such window.
+**Fix.** The response has `Connection: close`, since hyper reports no write but closes the connection only after it. The primary then reports
+the delivery and steps down, and adds no record until then. After 1 s it steps down without a report, because the caller may have given up.
 
-**Test.** `failovers::discard_commits_once_for_a_keyless_failover_whose_primary_pauses_before_the_response` is the expected failure.
+**Why it is safe.** The report and the response cannot be atomic. A fault between them now discards less, never more.
+
+**A lead that is no loss.** A key that was sent with a lag of 0 is accepted again with a lag of 5. The second request is no retry, and discards
+its commits once. Storing the first key would make every such failover take a position, so that stays.
+
+**Tests.** `failovers::discard_commits_once_for_a_keyless_failover_whose_primary_pauses_before_the_response` and
+`discard_further_commits_for_each_keyless_failover_whose_response_was_written` in `crates/primary`.
+
+**Cost.** If the primary crashes just after the response, the next keyless failover with the same lag within 5 minutes returns the earlier fork.

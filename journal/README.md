@@ -333,8 +333,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N242 | fixed | [directories of `5d05f6e` were reported as corrupt](N242-format-3.md) |
 | N260 | fixed | [a retried failover discarded one commit too few](N260-failover-across-a-gap.md) |
 | N261 | fixed | [after a restart, a rewind above the head succeeded](N261-rewind-above-the-head.md) |
-| N262 | **open** | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
-| N263 | **open** | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
+| N262 | fixed | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
+| N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
 | N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | **partly fixed** | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
@@ -345,6 +345,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N300 | fixed | [a gateway kept its clients although another one was current](N300-partly-cut-off-gateway.md) |
 | N301 | fixed | [`check` accepted a guard for one element of a list again](N301-one-element-guard.md) |
 | N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
+| N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
 | N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
