@@ -102,7 +102,6 @@ fn reset_a_tab_at_a_higher_version_before_the_first_commit_after_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "N266: without a primary, a resume from a lost version gets a lower one")]
 fn lower_no_version_after_a_restore_while_no_primary_runs() {
     let (mut simulation, mut injector) = start_simulation();
     simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
@@ -111,9 +110,9 @@ fn lower_no_version_after_a_restore_while_no_primary_runs() {
     restore_disks(&mut simulation, &mut injector);
     simulation.cluster.list_nodes(Role::Primary).for_each(|node| simulation.cluster.crash_process(node, false));
     simulation.run_for(Duration::from_secs(20));
-    let version = simulation.tabs[0].get_version();
-    assert!(
-        version >= lost_version,
-        "N266: without a primary, a resume from a lost version gets a lower one: {version:?}"
-    );
+    assert!(simulation.tabs[0].statistics.reset_counts.is_empty());
+    simulation.cluster.list_nodes(Role::Primary).for_each(|node| simulation.cluster.start_process(node).unwrap());
+    simulation.run_for(Duration::from_secs(5));
+    assert!(simulation.tabs[0].get_version() > lost_version);
+    assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Rewind"]);
 }

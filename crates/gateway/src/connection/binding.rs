@@ -2,6 +2,9 @@
 //!
 //! Another gateway may have issued a resume token after a deploy that this one has not read yet. The answer is not below
 //! the token's version, so an entry that cannot be bound fails only once some link has passed that version.
+//!
+//! A token may also be from records that a restore has lost. Only a writer can move the log above those, so without one
+//! the entry stays unbound, and occupies none of an engine's fetch slots.
 
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::STALENESS_THRESHOLD;
@@ -62,13 +65,8 @@ impl Connection {
             if services.filter_unreached_version(version).is_none() {
                 continue;
             }
-            group.subscriptions.retain_mut(|subscription| {
-                if subscription.is_active() || subscription.rebind_query(services, subscriber).is_ok() {
-                    return true;
-                }
-                subscription.close_cursors(&mut services.upstream);
-                group.unbound_requests.push(subscription.create_request());
-                false
+            group.unbind_subscriptions(services, |services, subscription| {
+                !subscription.is_active() && subscription.rebind_query(services, subscriber).is_err()
             });
         }
     }
@@ -81,6 +79,10 @@ impl Connection {
         let mut has_bound_requests = false;
         for group_index in 0..self.pending_groups.len() {
             let group = &mut self.pending_groups[group_index];
+            if let Some(version) = group.defer_resumes_without_writer(services) {
+                self.waits.extend(services.upstream.wait_for_any_link(self.id, version));
+                continue;
+            }
             if group.is_resume_version_lost(services) {
                 group.resume_version = None;
                 self.previous_version.take_if(|version| services.upstream.get_highest_frontier() < Some(*version));
@@ -114,6 +116,41 @@ impl PendingGroup {
             Err(_) if self.find_unreached_version(services).is_some() => self.unbound_requests.push(request),
             Err(error) => services.append_error(Some(request.id), error),
         }
+    }
+
+    /// Turns the subscriptions for which `is_selected` holds back into entries.
+    fn unbind_subscriptions(
+        &mut self,
+        services: &mut Services,
+        is_selected: impl Fn(&mut Services, &mut Subscription) -> bool,
+    ) {
+        self.subscriptions.retain_mut(|subscription| {
+            if !is_selected(services, subscription) {
+                return true;
+            }
+            subscription.close_cursors(&mut services.upstream);
+            self.unbound_requests.push(subscription.create_request());
+            false
+        });
+    }
+
+    /// Unbinds the resumes from above every link while no writer attests that a link is current, and returns their highest
+    /// version. An engine would give up its wait for a writer, and reset them to a lower version.
+    fn defer_resumes_without_writer(&mut self, services: &mut Services) -> Option<Version> {
+        let find_unreached_version = |services: &Services, token: Option<&ResumeToken>| {
+            services.filter_unreached_version(find_token_version(services.log_tag, token?))
+        };
+        if !services.freshness.is_behind(services.upstream.get_highest_frontier(), STALENESS_THRESHOLD, services.now) {
+            return None;
+        }
+        let bound_tokens = self.subscriptions.iter().map(|subscription| subscription.resume_token.as_deref());
+        let tokens = bound_tokens.chain(self.unbound_requests.iter().map(|request| request.resume.as_ref()));
+        let version = tokens.filter_map(|token| find_unreached_version(services, token)).max()?;
+        self.unbind_subscriptions(services, |services, subscription| {
+            find_unreached_version(services, subscription.resume_token.as_deref()).is_some()
+        });
+        self.resume_version = self.resume_version.max(Some(version));
+        Some(version)
     }
 
     pub(super) fn add_subscription(&mut self, services: &Services, subscription: Subscription) {

@@ -7,7 +7,7 @@ use livejoin_protocol::client::{ClientMessage, QueryRequest};
 use livejoin_protocol::view::ResetReason;
 use serde_json::json;
 
-use crate::harness::{Cluster, QUERIES, Table, sign_token};
+use crate::harness::{Cluster, QUERIES, Table, Upstream, sign_token};
 
 #[track_caller]
 fn assert_closed(cluster: &Cluster, client: usize, expected_code: &str) {
@@ -283,5 +283,21 @@ fn pace_the_one_shot_queries_and_connections_of_one_subject() {
     assert_eq!(cluster.clients[client].version, None);
     cluster.run_for_ms(3000);
     assert_eq!(cluster.gateway.get_transport().terminations.len(), 99);
+    cluster.assert_current(client);
+}
+
+#[test]
+fn send_no_fetch_for_a_token_above_the_log_while_no_writer_is_active() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.disconnect_client(client);
+    cluster.clients[client].subscriptions.get_mut(&1).unwrap().resume.as_mut().unwrap().version.position += 10;
+    cluster.upstream = Upstream::NoWriter;
+    cluster.connect_client(client);
+    cluster.run_for_ms(4000);
+    assert!(cluster.network.links.values().all(|link| link.fetches.is_empty()));
+    cluster.commit_change(1);
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].errors, []);
     cluster.assert_current(client);
 }
