@@ -9,11 +9,14 @@ again, and the subscription continued. Nothing leaked.
 Between two commits it adds up each view's row count, and reports one that is 0. The gateway then ends the active
 subscriptions of that guard at the record's version. Results and versions are unchanged.
 
+A client that did not read also missed a revocation, because the gateway dropped its guard's changes. The view stays open meanwhile, so the gateway now
+records a denial when it arrives.
+
 **Rejected.** Ending the record in the writer after each change to a table that a guard reads. Guards read busy tables, so
 that would have ended group commit.
 
 **Tests.** `report_exactly_the_guards_that_lose_their_rows_within_a_record`, against a dataflow with one record per commit,
-and `end_a_subscription_whose_access_returns_within_one_record`. The simulation now justifies `forbidden` by any commit, and
+`end_a_subscription_whose_access_returns_within_one_record` and `end_a_subscription_whose_access_returns_while_its_client_does_not_read`. The simulation now justifies `forbidden` by any commit, and
 not only by the end of a record.
 
 **Cost.** One pass through a guard's operators per relevant commit instead of per record, and one more event on the engine's

@@ -137,12 +137,17 @@ impl Upstream {
             return self.repair_violated_frontier(key, version, promised_version);
         }
         self.set_head(key, version, delta.change.handle.checksum);
+        // A cursor may drop this delta unread. `refetch_rewound_cursor` judges the delta of a fork.
+        let is_denial = delta.change.row_count == 0 && !self.timelines.get_forks().contains(&version);
         if reader_count > 0 {
             self.subjects.charge_change(reader, &mut delta.change.body);
             let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
             view.buffered_bytes += delta.get_size_bytes();
             self.buffered_bytes += delta.get_size_bytes();
             view.deltas.push_back(delta);
+        }
+        if is_denial {
+            self.deny_access(key, version);
         }
     }
 
@@ -245,8 +250,13 @@ impl Upstream {
     fn deny_access(&mut self, key: ViewKey, version: Version) {
         let failure = Arc::new(Failure { version, error: ClientError::new(error_code::FORBIDDEN, "returns no row") });
         for id in self.views[key].cursors.clone() {
-            let Cursor { role, start, state, connection, .. } = &self.cursors[id];
-            let is_below = matches!(state, CursorState::Attached { version: consumed, .. } if *consumed < version);
+            let Cursor { role, start, state, connection, has_consumed_changes, .. } = &self.cursors[id];
+            let is_below = match state {
+                CursorState::Failed(_) | CursorState::Diverged => false,
+                _ if *has_consumed_changes => start.minimum_version < version,
+                CursorState::Attached { version: answer_version, .. } => *answer_version < version,
+                CursorState::Fetching { .. } | CursorState::Suspended { .. } => false,
+            };
             if *role == CursorRole::Guard && start.is_active && is_below {
                 self.woken_connections.push(*connection);
                 self.detach_cursor(id);

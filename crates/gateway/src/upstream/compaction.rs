@@ -26,8 +26,9 @@ impl Upstream {
         else {
             return false;
         };
-        // A guard's denial and the reset at a fork are decided from single deltas.
-        if cursor.role == CursorRole::Guard
+        // The denial of an active subscription and the reset at a fork are decided from single changes.
+        let has_denial = || self.read_changes(id, VERSION_MAX).1.any(|change| change.row_count == 0);
+        if (cursor.role == CursorRole::Guard && cursor.start.is_active && has_denial())
             || version.timeline != self.timelines.get_current_timeline()
             || self.subjects.check_held_bytes(cursor.connection, &self.config).is_err()
         {

@@ -53,6 +53,8 @@ pub(super) struct Cursor {
     pub view: ViewKey,
     pub index_in_view: u32,
     pub role: CursorRole,
+    /// Whether its connection has been at a version of this cursor. `CursorStart::is_active` may be inherited instead.
+    pub has_consumed_changes: bool,
     pub start: CursorStart,
     pub state: CursorState,
     /// The view's link, while the cursor is *idle*: attached, with nothing to consume, and covered by the link's batches.
@@ -136,7 +138,16 @@ impl Upstream {
         let view = self.get_or_create_view(spec, tenant);
         let index_in_view = self.views[view].cursors.len() as u32;
         let state = CursorState::Suspended { since: Version::INITIAL };
-        let id = self.cursors.insert(Cursor { connection, view, index_in_view, role, start, state, idle_link: None });
+        let id = self.cursors.insert(Cursor {
+            connection,
+            view,
+            index_in_view,
+            role,
+            has_consumed_changes: false,
+            start,
+            state,
+            idle_link: None,
+        });
         self.views[view].cursors.push(id);
         self.resume_cursor(id);
         id
@@ -270,6 +281,7 @@ impl Upstream {
         }
         let handle = handle.or(cursor.start.resume.map(|(handle, _)| handle));
         let resume = handle.filter(|_| cursor.role == CursorRole::Result).map(|handle| (handle, through));
+        cursor.has_consumed_changes = true;
         cursor.start = CursorStart { resume, forced_reset: None, minimum_version: through, is_active: true };
     }
 

@@ -208,3 +208,44 @@ fn end_a_subscription_whose_access_returns_within_one_record() {
     assert_forbidden(&cluster, client, 1);
     cluster.assert_current(client);
 }
+
+#[test]
+fn end_a_subscription_whose_access_returns_while_its_client_does_not_read() {
+    for (delay_ms, is_within_record) in [(10, false), (3000, false), (3000, true)] {
+        let mut cluster = start_with_member();
+        let client = cluster.add_client(&[("private_items", 0), ("items", 1)]);
+        cluster.set_blocked(client, true);
+        cluster.commit_change(0);
+        cluster.run_for_ms(delay_ms);
+        if is_within_record {
+            let version = cluster.commit_change(1);
+            cluster.network.links.values_mut().for_each(|link| link.report_empty_result("is_member", version));
+        } else {
+            cluster.commit_rows(Table::Members, 0, &[]);
+            cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+        }
+        cluster.run_for_ms(3000);
+        cluster.set_blocked(client, false);
+        cluster.run_for_ms(10);
+        assert_forbidden(&cluster, client, 1);
+        cluster.assert_current(client);
+    }
+}
+
+#[test]
+fn ignore_a_denial_that_a_rewind_discarded_while_the_client_did_not_read() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0)]);
+    cluster.set_blocked(client, true);
+    let kept_version = cluster.commit_change(0);
+    cluster.run_for_ms(3000);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.run_for_ms(10);
+    cluster.log.rewind_to(kept_version.position);
+    cluster.commit_change(0);
+    cluster.run_for_ms(10);
+    cluster.set_blocked(client, false);
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.clients[client].errors, []);
+    cluster.assert_current(client);
+}

@@ -30,6 +30,26 @@ fn recover_a_connection_whose_busy_views_resume_slowly() {
     }
 }
 
+#[test]
+fn recover_a_connection_whose_busy_guards_resume_slowly() {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { max_view_buffer_bytes: 1000, ..Default::default() });
+    (0..2).for_each(|list_id| _ = cluster.commit_rows(Table::Members, list_id, &[(1, [0, 0])]));
+    let client = cluster.add_client(&[("private_items", 0), ("private_items", 1)]);
+    for (list_id, duration_s) in [(0, 2), (1, 4)] {
+        for engine in &mut cluster.engines {
+            engine.fetch_durations.insert(list_id, Duration::from_secs(duration_s));
+        }
+        cluster.end_views("is_member", list_id, EndCause::Invalidated);
+    }
+    for index in 0..20_000 / COMMIT_INTERVAL_MS as i64 {
+        cluster.commit_rows(Table::Members, index % 2, &[(1, [0, index])]);
+        cluster.commit_change(0);
+        cluster.run_for_ms(COMMIT_INTERVAL_MS);
+    }
+    assert_eq!(cluster.clients[client].errors, []);
+    cluster.assert_current(client);
+}
+
 /// Changes list 0 continuously, while the input of list 1 is `lag_ms` behind.
 fn commit_with_lag(cluster: &mut Cluster, lag_ms: u64, duration_ms: u64) {
     for _ in 0..duration_ms / COMMIT_INTERVAL_MS {
