@@ -337,7 +337,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
 | N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
-| N266 | **partly fixed** | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
+| N266 | fixed | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
 | N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
 | N282 | fixed | [`refreshToken` hid a failure of the token function](N282-refresh-without-connection.md) |
@@ -365,6 +365,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [One early expiry shortened the refresh interval for good](Q-early-expiry-shortens-refresh.md) |
 | fixed | [A failed `refreshToken()` discarded a valid token](Q-failed-refresh-discards-token.md) |
 | fixed | [A subscription ends with the failure of another version](Q-failure-of-another-version.md) |
+| fixed | [`--cache-results` had no memory limit, and refused its subjects](Q-unbounded-result-cache.md) |
 | fixed | [A row filter on an unread table stops all queries at the next reconnect](Q-filter-on-unread-table.md) |
 | fixed | [A former primary is followed while new connections hang](Q-hanging-probe.md) |
 | fixed | [A failover can leave stale rows in a fan-out routing](Q-inherited-fan-out-overflow.md) |

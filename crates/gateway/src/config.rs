@@ -67,13 +67,13 @@ pub struct GatewayConfig {
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_view_buffer_bytes)]
     pub max_view_buffer_bytes: usize,
 
-    /// The same limit over all views
+    /// The same limit over all views; --cache-results holds at most as much again
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT.max_buffer_bytes)]
     pub max_buffer_bytes: usize,
 
     /// Keep each open view's whole result until it changes, and answer new subscriptions from it
     // Saves the fetch when a view is already open on this gateway. Off because few are, unless a team's tabs are routed
-    // to one gateway, and it holds every result in memory. Turn it on for large, rarely changing, widely shared views.
+    // to one gateway, and it holds the results in memory. Turn it on for large, rarely changing, widely shared views.
     // See journal/gateway-result-cache.md.
     #[arg(long, env = "LIVEJOIN_CACHE_RESULTS")]
     pub cache_results: bool,

@@ -40,8 +40,8 @@ pub(crate) fn format_subject(claims: &JsonObject, token: &str) -> Arc<str> {
     format_claim(claims, "sub").unwrap_or_else(|| format!("token={:032x}", xxh3_128(token.as_bytes())).into())
 }
 
-/// What one subject holds. The counters are atomic only because `Bytes` requires a thread-safe owner.
-#[derive(Debug)]
+/// What one subject, or the cache of results, holds. The counters are atomic only because `Bytes` requires a thread-safe owner.
+#[derive(Debug, Default)]
 pub(crate) struct Account {
     pub subject: Arc<str>,
     connection_count: AtomicUsize,
@@ -51,6 +51,10 @@ pub(crate) struct Account {
 }
 
 impl Account {
+    pub fn get_held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+
     /// Returns `bytes`, which count toward the account until their last clone is dropped.
     pub fn charge_bytes(self: &Arc<Self>, bytes: Bytes) -> Bytes {
         self.held_bytes.fetch_add(bytes.len(), Relaxed);
@@ -184,7 +188,7 @@ impl Subjects {
 
     /// Fails if the subject of `connection` holds more bytes than remain free.
     pub fn check_held_bytes(&self, connection: ConnectionId, config: &GatewayConfig) -> Result<(), ClientError> {
-        let held_bytes = self.get_account(connection).map_or(0, |account| account.held_bytes.load(Relaxed));
+        let held_bytes = self.get_account(connection).map_or(0, |account| account.get_held_bytes());
         let limit = config.max_unsent_bytes.saturating_sub(self.get_held_bytes()).max(HELD_BYTES_LIMIT_MIN);
         if held_bytes > limit {
             let message = format!("the token's subject has {held_bytes} bytes of unsent results; its limit is {limit}");

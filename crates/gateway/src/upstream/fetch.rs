@@ -170,15 +170,18 @@ impl Upstream {
             }
             _ => None,
         };
-        let connection = self.cursors[fetch.cursors[0]].connection;
-        self.subjects.charge_change(connection, &mut change.body);
         if let Some(opening) = &mut self.views[view_key].opening
             && self.config.cache_results
             && kind == FetchKind::Initial
+            && self.cache_account.get_held_bytes() + change.body.get_size_bytes() <= self.config.max_buffer_bytes
         {
-            opening.cached_result = Some(Arc::new(Answer { kind, change: change.clone() }));
+            let mut change = change.clone();
+            change.body.wrap_buffer(|bytes| self.cache_account.charge_bytes(bytes));
+            opening.cached_result = Some(Arc::new(Answer { kind, change }));
         }
-        // A connection that waits for one view holds an answer for each of its others. The cache's clone is not counted.
+        let connection = self.cursors[fetch.cursors[0]].connection;
+        self.subjects.charge_change(connection, &mut change.body);
+        // A connection that waits for one view holds an answer for each of its others.
         self.subjects.charge_small_change(connection, &mut change.body);
         let answer = Arc::new(Answer { kind, change });
         for id in fetch.cursors {

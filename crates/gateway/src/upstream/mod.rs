@@ -42,7 +42,7 @@ use self::router::Router;
 pub(crate) use self::routing::EngineContact;
 use self::view::View;
 use crate::catalog::{PreparedQuery, ViewSpec};
-use crate::subjects::Subjects;
+use crate::subjects::{Account, Subjects};
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 
 slotmap::new_key_type! {
@@ -61,6 +61,8 @@ pub(crate) struct Upstream {
     config: GatewayConfig,
     metrics: GatewayMetrics,
     pub subjects: Subjects,
+    /// Counts the bytes of every `Opening::cached_result`.
+    cache_account: Arc<Account>,
     pub queries_by_fingerprint: FxHashMap<u64, Arc<PreparedQuery>>,
     cursors: SlotMap<CursorId, Cursor>,
     views: SlotMap<ViewKey, View>,
@@ -98,6 +100,7 @@ impl Upstream {
             config,
             metrics,
             subjects: Subjects::default(),
+            cache_account: Arc::default(),
             queries_by_fingerprint: FxHashMap::default(),
             cursors: SlotMap::default(),
             views: SlotMap::default(),

@@ -89,9 +89,28 @@ fn limit_the_fetch_answers_of_active_subscriptions() {
 }
 
 #[test]
-fn release_a_small_cached_answer_from_its_subject_once_it_is_sent() {
-    let mut cluster = Cluster::start_with_config(GatewayConfig { cache_results: true, ..Default::default() });
-    commit_list(&mut cluster, 200);
-    cluster.add_client(&[("items", 0)]);
-    assert_eq!(cluster.gateway.get_status(&cluster.network)["unsent_bytes"], 0);
+fn release_a_cached_answer_from_its_subject_once_it_is_sent() {
+    for row_count in [200, 2000] {
+        let mut cluster = Cluster::start_with_config(GatewayConfig { cache_results: true, ..Default::default() });
+        commit_list(&mut cluster, row_count);
+        cluster.add_client(&[("items", 0)]);
+        assert_eq!(cluster.gateway.get_status(&cluster.network)["unsent_bytes"], 0);
+    }
+}
+
+#[test]
+fn cache_only_the_results_that_fit_the_buffer_limit() {
+    let config = GatewayConfig { cache_results: true, max_buffer_bytes: 8000, ..Default::default() };
+    let mut cluster = Cluster::start_with_config(config);
+    let rows = Vec::from_iter((0..200).map(|key| (key, [key.into(); 2])));
+    (0..2).for_each(|list_id| _ = cluster.commit_rows(Table::Items, list_id, &rows));
+    let count_fetches = |cluster: &mut Cluster, list_id| {
+        let previous_count = cluster.metrics.fetches.get();
+        (0..3).for_each(|_| _ = cluster.add_client(&[("items", list_id)]));
+        cluster.metrics.fetches.get() - previous_count
+    };
+    assert_eq!([0, 1].map(|list_id| count_fetches(&mut cluster, list_id)), [1, 3]);
+    cluster.commit_change(0);
+    cluster.run_for_ms(10);
+    assert_eq!(count_fetches(&mut cluster, 1), 1);
 }
