@@ -109,9 +109,10 @@ impl Engine {
     }
 
     fn handle_request(&mut self, environment: &mut dyn Environment, link: LinkId, request: ViewRequest) {
-        let gateway = self.gateways.links.entry(link).or_default();
+        let gateway = self.gateways.get_or_insert_link(link);
         match request {
             ViewRequest::Hello => {}
+            ViewRequest::Pong => gateway.window.handle_pong(environment.get_time()),
             ViewRequest::Fetch(fetches) => {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));

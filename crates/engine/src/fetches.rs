@@ -9,8 +9,10 @@
 //! the other, and leaves short queues for the updates and reads of live views.
 //!
 //! Large results are answered one at a time, with the same bytes for each waiting tenant. Each
-//! is encoded one slice per poll while its instance is paused.
+//! is encoded one slice per poll while its instance is paused. The others wait for the send window of their link, where the
+//! tenants also get the same bytes.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, LinkId, MemoryPressure};
@@ -83,7 +85,7 @@ impl PendingFetch {
             tenant: request_id.to_string(),
         };
         let link_view = LinkView { generation: 0, view: Some(ViewId(0)) };
-        gateways.links.entry(LinkId(0)).or_default().views.insert(request.view, link_view);
+        gateways.get_or_insert_link(LinkId(0)).views.insert(request.view, link_view);
         let mut fetches = Fetches::default();
         fetches.add_fetch(gateways, None, LinkId(0), request, Instant::now());
         fetches.queue.pop_fetches().remove(0)
@@ -108,6 +110,14 @@ enum Progress<Value> {
     Blocked,
     /// The fetch was cancelled, or its view has ended.
     Ended,
+}
+
+/// The queue in which a fetch has just had its turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Admission,
+    SendWindow,
+    LargeResult,
 }
 
 /// The answer to a fetch whose result has several slices.
@@ -161,6 +171,8 @@ pub(crate) struct Fetches {
     sliced_answer: Option<SlicedAnswer>,
     /// The fetches of large results that wait for their turn, each with the work of its answer.
     large_fetches: FairQueue<(PendingFetch, usize)>,
+    /// The other fetches that wait for the send window of each link, with the bytes of their result. No queue is empty.
+    window_queues: BTreeMap<LinkId, FairQueue<(PendingFetch, usize)>>,
 }
 
 /// The parts of the engine that answering a fetch uses.
@@ -218,12 +230,14 @@ impl Fetches {
             + self.long_blocked.len()
             + self.evaluating.len()
             + self.large_fetches.get_length()
+            + self.window_queues.values().map(FairQueue::get_length).sum::<usize>()
     }
 
     pub fn list_waiting_fetches(&self) -> impl Iterator<Item = &PendingFetch> {
-        let large_fetches = self.large_fetches.iter_items().map(|(fetch, _)| fetch);
+        let answer_queues = self.window_queues.values().chain([&self.large_fetches]);
+        let answerable_fetches = answer_queues.flat_map(FairQueue::iter_items).map(|(fetch, _)| fetch);
         let blocked_fetches = self.long_blocked.iter().chain(&self.recently_blocked).chain(self.retries.iter_items());
-        blocked_fetches.chain(large_fetches).chain(self.queue.iter_fetches())
+        blocked_fetches.chain(answerable_fetches).chain(self.queue.iter_fetches())
     }
 
     pub fn handle_head_confirmed(&mut self, request_id: u64, head: Version, may_precede_gap: bool) {
@@ -256,6 +270,7 @@ impl Fetches {
             None => self.start_large_answer(context),
         }
         context.replica.dataflow.set_paused_view(self.sliced_answer.as_ref().map(|answer| answer.view));
+        self.serve_window_queues(context);
 
         let mut start_count = self.count_free_slots(now).min(ADMITTED_COUNT_MAX);
         let mut fetches = std::mem::take(&mut self.recently_blocked);
@@ -271,7 +286,7 @@ impl Fetches {
         }
         let has_work = !admitted.is_empty() && context.replica.step(context.reader, context.gateways, STEP_ROW_COUNT);
         for (plan, fetch) in admitted {
-            if let Some(blocked) = self.answer_fetch(context, plan, fetch, false) {
+            if let Some(blocked) = self.answer_fetch(context, plan, fetch, Stage::Admission) {
                 self.block_fetch(blocked, now);
             }
         }
@@ -285,7 +300,8 @@ impl Fetches {
         let has_work = has_work || has_evaluation_work || started_count > 0 || replica.past_results.has_runnable_read();
         let can_start = self.queue.get_length() > 0 && self.count_free_slots(now) > 0;
         let has_large_results = self.sliced_answer.is_some() || !self.large_fetches.is_empty();
-        if has_work || has_large_results || can_start || !self.retries.is_empty() {
+        let can_send = self.window_queues.keys().any(|link| !gateways.is_window_full(*link));
+        if has_work || has_large_results || can_start || can_send || !self.retries.is_empty() {
             Some(now)
         } else {
             self.get_retry_time()
@@ -329,11 +345,29 @@ impl Fetches {
 
     /// Answers the large fetch whose turn it is, or starts to.
     fn start_large_answer(&mut self, context: &mut FetchContext<'_>) {
-        let Some(turn) = self.large_fetches.start_turn() else { return };
-        let (fetch, work) = self.large_fetches.pop_item(&turn).expect("a turn has an item");
-        self.large_fetches.finish_turn(turn, work);
+        if let Some(fetch) = pop_fetch(&mut self.large_fetches) {
+            self.answer_queued_fetch(context, fetch, Stage::LargeResult);
+        }
+    }
+
+    /// Answers a bounded number of the fetches whose link's window has room, in rounds of one per link.
+    fn serve_window_queues(&mut self, context: &mut FetchContext<'_>) {
+        let mut served_count = 0;
+        while served_count < ADMITTED_COUNT_MAX {
+            let queues = self.window_queues.iter_mut().filter(|(link, _)| !context.gateways.is_window_full(**link));
+            let fetches: Vec<_> = queues.filter_map(|(_, queue)| pop_fetch(queue)).collect();
+            if fetches.is_empty() {
+                return;
+            }
+            self.window_queues.retain(|_, queue| !queue.is_empty());
+            served_count += fetches.len();
+            fetches.into_iter().for_each(|fetch| self.answer_queued_fetch(context, fetch, Stage::SendWindow));
+        }
+    }
+
+    fn answer_queued_fetch(&mut self, context: &mut FetchContext<'_>, fetch: PendingFetch, stage: Stage) {
         let blocked_fetch = match self.open_view(context, &fetch) {
-            Progress::Ready(plan) => self.answer_fetch(context, plan, fetch, true),
+            Progress::Ready(plan) => self.answer_fetch(context, plan, fetch, stage),
             Progress::Blocked => Some(fetch),
             Progress::Ended => None,
         };
@@ -432,8 +466,9 @@ impl Fetches {
         context: &mut FetchContext<'_>,
         plan: PlanId,
         mut fetch: PendingFetch,
-        may_be_large: bool,
+        stage: Stage,
     ) -> Option<PendingFetch> {
+        let may_be_large = stage == Stage::LargeResult;
         let FetchContext { environment, reader, replica, gateways, metrics, .. } = context;
         let view = fetch.find_view(gateways)?;
         let required_version = self.get_required_version(&fetch, replica);
@@ -442,9 +477,10 @@ impl Fetches {
             return Some(fetch);
         };
         let Delta { row_count, checksum, .. } = replica.dataflow.get_empty_delta(view);
+        let result_bytes = replica.dataflow.get_result_bytes(view);
         let slice_count = (row_count as usize)
             .div_ceil(self.limits.slice_rows_max)
-            .max(replica.dataflow.get_result_bytes(view).div_ceil(self.limits.get_slice_bytes_max()));
+            .max(result_bytes.div_ceil(self.limits.get_slice_bytes_max()));
         let is_unchanged = self.get_known_resume(&fetch, replica.log_tag).is_some_and(|(handle, resume_version)| {
             handle.checksum == checksum && resume_version.timeline == version.timeline
         });
@@ -456,6 +492,13 @@ impl Fetches {
                 self.large_fetches.push_back(fetch.tenant.clone(), (fetch, slice_count));
                 return None;
             }
+        }
+        let link = fetch.subscriber.link;
+        let is_link_busy = gateways.is_window_full(link) || self.window_queues.contains_key(&link);
+        if stage == Stage::Admission && !is_unchanged && is_link_busy {
+            let event_bytes = size_of::<ViewEvent>() + result_bytes;
+            self.window_queues.entry(link).or_default().push_back(fetch.tenant.clone(), (fetch, event_bytes));
+            return None;
         }
         let (kind, difference) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
             (None, _) => (FetchKind::Initial, None),
@@ -532,6 +575,14 @@ impl Fetches {
         send_answer(context, &answer.fetch, view, (version, answer.kind, change));
         None
     }
+}
+
+/// Returns the fetch whose turn it is, and charges its tenant.
+fn pop_fetch(queue: &mut FairQueue<(PendingFetch, usize)>) -> Option<PendingFetch> {
+    let turn = queue.start_turn()?;
+    let (fetch, work) = queue.pop_item(&turn).expect("a turn has an item");
+    queue.finish_turn(turn, work);
+    Some(fetch)
 }
 
 fn send_answer(

@@ -5,6 +5,7 @@
 //!
 //! All tenants share a link, so a large event is [withheld](crate::withheld) and sent in chunks between the batches of other
 //! views. A view whose large delta finds too much withheld is closed on the link, and the gateway later fetches one difference.
+//! Results and chunks are sent only as fast as the link [delivers](crate::send_window) them.
 
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::frontier::PublishedFrontier;
 use crate::frontier_demand::FrontierDemand;
+use crate::send_window::SendWindow;
 use crate::withheld::WithheldEvents;
 
 /// The withheld bytes from which a link takes no large result, no large delta, and no delta of a withheld view.
@@ -31,6 +33,12 @@ const RESULT_BACKLOG_BYTES_MAX: usize = 32 << 20;
 
 /// The withheld bytes that one batch carries, in chunks.
 const BATCH_CHUNK_COUNT_MAX: usize = 4;
+
+/// The ratio of the largest chunk to the smallest send window.
+const CHUNK_TO_WINDOW_RATIO: usize = 8;
+
+/// The ratio of the largest chunk to the smallest.
+const CHUNK_RATIO_MAX: usize = 16;
 
 /// JSON can be many times larger than the values that `Limits::result_bytes_max` bounds.
 const EVENT_BYTES_MAX: usize = PAYLOAD_BYTES_MAX - (16 << 20);
@@ -55,11 +63,15 @@ pub(crate) struct LinkView {
     pub view: Option<livejoin_dataflow::ViewId>,
 }
 
-#[derive(Default)]
 pub(crate) struct GatewayLink {
     pub views: FxHashMap<ViewId, LinkView>,
     events: Vec<ViewEvent>,
     event_bytes: usize,
+    /// The part of `event_bytes` that counts toward `window`.
+    windowed_bytes: usize,
+    /// The unsent part of a result that is withheld only because it exceeds `window`. Other results wait for it.
+    oversized_result_bytes: usize,
+    pub window: SendWindow,
     withheld: WithheldEvents,
     pub demand: FrontierDemand,
     is_batch_urgent: bool,
@@ -70,6 +82,27 @@ pub(crate) struct GatewayLink {
 }
 
 impl GatewayLink {
+    fn new(window: SendWindow) -> Self {
+        Self {
+            views: FxHashMap::default(),
+            events: Vec::new(),
+            event_bytes: 0,
+            windowed_bytes: 0,
+            oversized_result_bytes: 0,
+            window,
+            withheld: WithheldEvents::default(),
+            demand: FrontierDemand::default(),
+            is_batch_urgent: false,
+            has_context: false,
+            has_availability_report: false,
+            sent_at: None,
+        }
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.oversized_result_bytes > 0 || self.windowed_bytes >= self.window.get_free_bytes()
+    }
+
     /// Adds an event of any size but that of a large change.
     pub fn add_event(&mut self, event: ViewEvent) {
         match &event {
@@ -102,20 +135,29 @@ impl GatewayLink {
         }
     }
 
-    /// Moves some withheld events into the next batch, if the link has written nearly everything. Returns whether more
-    /// could follow at once.
+    /// Moves some withheld events into the next batch, if the link has delivered nearly everything. Returns whether more
+    /// could follow at once. The batch's results do not reduce their share, so that a backlog of results cannot starve them.
     fn release_events(&mut self, environment: &dyn Environment, id: LinkId, chunk_bytes_max: usize) -> bool {
-        if self.withheld.get_size_bytes() == 0 || environment.get_queued_bytes(id) > chunk_bytes_max {
+        let free_bytes = self.window.get_free_bytes().min(BATCH_CHUNK_COUNT_MAX * chunk_bytes_max);
+        if self.withheld.get_size_bytes() == 0 {
+            return std::mem::take(&mut self.oversized_result_bytes) > 0;
+        }
+        if free_bytes == 0 || environment.get_queued_bytes(id) > chunk_bytes_max {
             return false;
         }
-        let event_bytes_max = self.event_bytes + BATCH_CHUNK_COUNT_MAX * chunk_bytes_max;
-        while self.event_bytes < event_bytes_max
-            && let Some((event, release)) = self.withheld.pop_event(chunk_bytes_max)
+        let chunk_bytes = free_bytes.clamp(chunk_bytes_max.div_ceil(CHUNK_RATIO_MAX), chunk_bytes_max);
+        let previous_bytes = self.event_bytes;
+        while self.event_bytes < previous_bytes + free_bytes
+            && let Some((event, release)) = self.withheld.pop_event(chunk_bytes)
         {
             std::iter::once(event).chain(release).for_each(|event| self.push_event(event));
         }
+        let released_bytes = self.event_bytes - previous_bytes;
+        let had_oversized_result = self.oversized_result_bytes > 0;
+        self.oversized_result_bytes = self.oversized_result_bytes.saturating_sub(released_bytes);
+        self.windowed_bytes += released_bytes;
         self.is_batch_urgent = true;
-        self.withheld.get_size_bytes() > 0
+        had_oversized_result || self.withheld.get_size_bytes() > 0
     }
 
     /// Makes the link get the log's context again, before its next batch.
@@ -173,12 +215,26 @@ impl Gateways {
         Self { links: FxHashMap::default(), closed_subscribers: Vec::new(), slice_bytes_max }
     }
 
+    pub fn get_or_insert_link(&mut self, id: LinkId) -> &mut GatewayLink {
+        let window_bytes_min = self.slice_bytes_max.div_ceil(CHUNK_TO_WINDOW_RATIO);
+        self.links.entry(id).or_insert_with(|| GatewayLink::new(SendWindow::new(window_bytes_min)))
+    }
+
     /// Adds a `Delta` or a `Fetched`, or closes the view on the link if the link cannot carry the event.
     pub fn add_change(&mut self, subscriber: Subscriber, event: ViewEvent) {
         let Some(link) = self.links.get_mut(&subscriber.link) else { return };
         let event_bytes = event.get_size_bytes();
         let is_large = event_bytes > self.slice_bytes_max;
-        if !is_large && !link.withheld.is_view_withheld(subscriber.view) {
+        let is_result = matches!(event, ViewEvent::Fetched { .. });
+        // Behind other withheld events, the result would wait for another tenant's large one.
+        if is_result && !is_large && link.window.is_oversized(event_bytes) && link.withheld.get_size_bytes() == 0 {
+            link.oversized_result_bytes = event_bytes;
+            return link.withhold_event(event);
+        }
+        // The fetch of a large result does not wait for the window, but its difference can have any size.
+        let exceeds_window = is_result && link.is_window_full() && event_bytes > self.slice_bytes_max / CHUNK_RATIO_MAX;
+        if !is_large && !exceeds_window && !link.withheld.is_view_withheld(subscriber.view) {
+            link.windowed_bytes += if is_result { event_bytes } else { 0 };
             return link.add_event(event);
         }
         let withheld_bytes_max = if is_large { LARGE_DELTA_WITHHELD_BYTES_MAX } else { WITHHELD_BYTES_MAX };
@@ -204,6 +260,10 @@ impl Gateways {
             environment.get_queued_bytes(id) + link.event_bytes < RESULT_BACKLOG_BYTES_MAX
                 && (!is_result_large || link.withheld.get_size_bytes() < LARGE_RESULT_WITHHELD_BYTES_MAX)
         })
+    }
+
+    pub fn is_window_full(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(GatewayLink::is_window_full)
     }
 
     pub fn get_view(&mut self, subscriber: Subscriber) -> Option<&mut LinkView> {
@@ -235,6 +295,7 @@ impl Gateways {
         let mut batch_count = 0;
         let mut has_releasable_events = false;
         for (id, link) in &mut self.links {
+            link.window.expire_measurement(now);
             has_releasable_events |= link.release_events(environment, *id, self.slice_bytes_max);
             if !link.demand.observe_frontier(frontier) && !link.is_batch_due(now) {
                 continue;
@@ -262,6 +323,9 @@ impl Gateways {
                 attestation,
             };
             environment.send_message(*id, ViewResponse::Batch(batch).into());
+            if link.window.record_sent_bytes(std::mem::take(&mut link.windowed_bytes), now) {
+                environment.send_message(*id, ViewResponse::Ping.into());
+            }
             link.send_availability_report(environment, *id, availability_report);
             link.sent_at = Some(now);
             link.is_batch_urgent = false;
@@ -321,7 +385,7 @@ mod tests {
         for (size, index) in sizes.into_iter().zip(0..) {
             let view = ViewId(index.into());
             let link_view = LinkView { generation: 0, view: Some(livejoin_dataflow::ViewId(index)) };
-            gateways.links.entry(LINK).or_default().views.insert(view, link_view);
+            gateways.get_or_insert_link(LINK).views.insert(view, link_view);
             let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
             let mut writer = ChangeWriter::default();
             writer.append_delete(&vec![b'k'; size]);
@@ -346,6 +410,7 @@ mod tests {
     fn send_a_small_delta_before_the_chunks_of_an_earlier_large_one() {
         let mut gateways = add_deltas([1500 << 10, 100]);
         let link = gateways.links.get_mut(&LINK).unwrap();
+        link.window = SendWindow::new(4 << 20);
         let describe_event = |event: ViewEvent| match event {
             ViewEvent::Withheld { view } => format!("withheld {}", view.0),
             ViewEvent::Chunk { offset, .. } => format!("chunk {}", offset >> 10),

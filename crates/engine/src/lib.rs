@@ -24,6 +24,7 @@ mod past_results;
 mod record_parts;
 mod releases;
 mod replica;
+mod send_window;
 mod server;
 mod status;
 mod verification;

@@ -7,7 +7,7 @@ use livejoin_cluster::{Environment, LinkId, Member, MemoryPressure, Node};
 use livejoin_progress::TimelineHistory;
 use livejoin_protocol::Message;
 use livejoin_protocol::client::{QueryRequest, ServerMessage, error_code};
-use livejoin_protocol::view::{LogContext, ViewResponse};
+use livejoin_protocol::view::{LogContext, ViewRequest, ViewResponse};
 use livejoin_sql::Application;
 use serde_json::json;
 use slotmap::SlotMap;
@@ -484,6 +484,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
                 ViewResponse::Availability(report) => {
                     self.services.upstream.handle_availability_report(link, report, environment.get_time())
                 }
+                ViewResponse::Ping => environment.send_message(link, ViewRequest::Pong.into()),
                 ViewResponse::BatchPart(part) => self.services.upstream.handle_batch_part(environment, link, part),
                 ViewResponse::Batch(batch) => {
                     if let Some(attestation) = batch.attestation {

@@ -61,6 +61,8 @@ pub enum ViewRequest {
     /// Names the timeline of a log that the gateway has served. An engine of a restored log asks for a fork above it,
     /// and so does one of a log that the gateway has left.
     AnnounceTimeline { log_tag: u32, timeline: u32, superseded_log_tags: Vec<u32> },
+    /// Answers one `Ping`, and thereby acknowledges every message before it.
+    Pong,
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -88,6 +90,8 @@ pub enum ViewResponse {
     Batch(Batch),
     /// Sent before `Context`, and again after a change. It only guides routing: an engine accepts any fetch.
     Availability(AvailabilityReport),
+    /// Follows results and chunks. Further ones may wait for its `Pong`.
+    Ping,
 }
 
 /// Whether an engine can serve an input without waiting for the log, from best to worst.

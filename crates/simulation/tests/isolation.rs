@@ -4,17 +4,21 @@ use std::time::Duration;
 
 use livejoin_cluster::{Environment, MemoryPressure, Role};
 use livejoin_gateway::ConnectionId;
-use livejoin_simulation::{Process, Simulation, SimulationConfig, sign_token};
+use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table, sign_token};
+use livejoin_test_network::LinkLimits;
 use serde_json::{Value, json};
 
 /// Opens a connection with one `subscribe` message, which has an entry per element of `resume_tokens`.
 fn subscribe_to_board(simulation: &mut Simulation, resume_tokens: impl Iterator<Item = Value>) -> ConnectionId {
     let create_request = |(id, resume)| json!({"id": id, "query": "board", "params": {"team_id": 0}, "resume": resume});
-    let subscriptions: Vec<_> = resume_tokens.enumerate().map(create_request).collect();
+    open_subscriptions(simulation, 1, resume_tokens.enumerate().map(create_request).collect())
+}
+
+fn open_subscriptions(simulation: &mut Simulation, user_id: i64, subscriptions: Vec<Value>) -> ConnectionId {
     let node = simulation.cluster.choose_node(Role::Gateway);
     let Some((Process::Gateway(gateway), endpoint)) = simulation.cluster.access_process(node) else { unreachable!() };
     let id = gateway.open_connection(&endpoint).unwrap();
-    let hello = json!({"type": "hello", "token": sign_token(1)});
+    let hello = json!({"type": "hello", "token": sign_token(user_id)});
     for message in [hello, json!({"type": "subscribe", "subscriptions": subscriptions})] {
         gateway.handle_client_message(&endpoint, id, &message.to_string());
     }
@@ -64,6 +68,39 @@ fn reset_a_resume_from_before_the_first_timeline() {
 
     let resuming = subscribe_to_board(&mut simulation, [json!({"handle": handle, "version": [0, 1]})].into_iter());
     assert_eq!(wait_for_message(&mut simulation, resuming)["results"][0]["reset"], "unknown_history");
+}
+
+#[test]
+fn answer_another_tenant_within_2_s_behind_a_backlog_of_results_on_a_slow_link() {
+    const VIEW_COUNT: i64 = 100;
+    let config = SimulationConfig {
+        gateway_count: 1,
+        engine_count: 1,
+        tab_count: 0,
+        slice_rows_max: Some(64),
+        in_memory_probability: 1.0,
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let create_issue = |id: i64| {
+        Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, 1), (Column::Priority, id % VIEW_COUNT)])
+    };
+    simulation.writers.add_transaction(&mut simulation.history, (1..=30 * VIEW_COUNT).map(create_issue).collect());
+    simulation.verify_convergence();
+    let gateway = simulation.cluster.choose_node(Role::Gateway);
+    let limits = LinkLimits { bytes_per_second: 10_000, extra_delay: Duration::ZERO };
+    simulation.cluster.network.limit_links(gateway, limits);
+
+    let create_request = |id| json!({"id": id, "query": "triage", "params": {"priority": id}});
+    let backlogged = open_subscriptions(&mut simulation, 2, (0..VIEW_COUNT).map(create_request).collect());
+    simulation.run_for(Duration::from_secs(1));
+    let (start, other) = (simulation.get_time(), subscribe_to_board(&mut simulation, [Value::Null].into_iter()));
+    assert_eq!(wait_for_message(&mut simulation, other)["type"], "subscribed");
+    let delay = simulation.get_time() - start;
+    assert!(delay <= Duration::from_secs(2), "the first result took {delay:?}");
+    let message = wait_for_message(&mut simulation, backlogged);
+    assert_eq!(message["results"].as_array().map(Vec::len), Some(VIEW_COUNT as usize), "{message}");
 }
 
 fn set_memory_pressure(simulation: &mut Simulation, pressure: MemoryPressure) {

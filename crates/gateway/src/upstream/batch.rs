@@ -24,6 +24,7 @@ impl Upstream {
         let Some(link_key) = self.apply_part(environment, link_id, last_part, Some(batch.frontier)) else { return };
         let link = &mut self.links[link_key];
         link.is_streaming = batch.is_streaming;
+        link.is_following_log = batch.is_following_log;
         if batch.is_following_log {
             link.followed_log_at = link.heard_at;
             link.has_followed_log = true;
@@ -34,6 +35,7 @@ impl Upstream {
     pub fn handle_batch_part(&mut self, environment: &mut dyn Environment, link_id: LinkId, part: BatchPart) {
         if let Some(link_key) = self.apply_part(environment, link_id, part, None) {
             self.links[link_key].part_count += 1;
+            self.links[link_key].record_partial_receive(environment.get_time());
         }
     }
 

@@ -58,8 +58,13 @@ pub(super) struct Link {
     pub withheld_views: FxHashMap<ViewId, Option<Version>>,
     pub chunks: ChunkBuffer,
     pub fetches: FetchQueue,
+    /// When bytes last arrived.
     pub heard_at: Instant,
-    /// When the engine last reported that it follows the log.
+    /// When bytes of an incomplete message or batch last arrived.
+    pub partial_receive_time: Option<Instant>,
+    /// As in the newest batch.
+    pub is_following_log: bool,
+    /// When the engine last reported that it follows the log. A report holds for as long as the next one is arriving.
     pub followed_log_at: Instant,
     /// Whether the engine has ever reported that. Until then, `followed_log_at` is when the link was opened.
     pub has_followed_log: bool,
@@ -106,6 +111,8 @@ impl Link {
             chunks: ChunkBuffer::default(),
             fetches: FetchQueue::default(),
             heard_at: now,
+            partial_receive_time: None,
+            is_following_log: false,
             followed_log_at: now,
             has_followed_log: false,
             used_at: now,
@@ -120,6 +127,15 @@ impl Link {
 
     pub fn has_context(&self) -> bool {
         self.context_version.is_some()
+    }
+
+    /// Records that bytes of an incomplete message or batch arrived at `time`.
+    pub fn record_partial_receive(&mut self, time: Instant) {
+        self.partial_receive_time = self.partial_receive_time.max(Some(time));
+        self.heard_at = self.heard_at.max(time);
+        if self.is_following_log {
+            self.followed_log_at = self.followed_log_at.max(time);
+        }
     }
 
     pub fn get_complete_version(&self) -> Option<Version> {

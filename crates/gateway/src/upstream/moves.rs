@@ -6,6 +6,9 @@
 //!
 //! An engine has no history before the version at which it loaded an input, and would have to read the log for a resume
 //! from there. So a view stays on its working engine until all its clients have reached that version.
+//!
+//! A link can lag because of the bytes that its views need, and the lag then moves with them. So a view that has left one
+//! such link stays on the next until its clients are answered: every move would start its transfer again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -103,7 +106,7 @@ impl Upstream {
             link.close_view(id);
         }
         if is_on_old_link && (warmup.is_answered || is_expired) {
-            self.move_view(warmup.view);
+            self.move_view(warmup.view, now);
         }
         is_kept
     }
@@ -125,7 +128,8 @@ impl Upstream {
                 if link.frontier.is_none() || link.fetches.get_queued_count() > 0 || started_count >= window {
                     return;
                 }
-                if self.should_defer_move(&self.views[key], current_link, link_key, now) {
+                let view = &self.views[key];
+                if self.is_repeating_transfer(view, now) || self.should_defer_move(view, current_link, link_key, now) {
                     self.moves.misplaced_views.rotate_right(1);
                     continue;
                 }
@@ -133,6 +137,14 @@ impl Upstream {
             }
             self.moves.misplaced_views.pop_back();
         }
+    }
+
+    /// Returns whether `view` has left a congested link, and a move would discard an answer that is arriving or unsent.
+    fn is_repeating_transfer(&self, view: &View, now: Instant) -> bool {
+        let Some(opening) = &view.opening else { return false };
+        let is_arriving = opening.head.is_none() && self.links[opening.link].is_transferring(now);
+        view.has_left_congested_link
+            && (is_arriving || view.cursors.iter().any(|&cursor| self.has_unconsumed_answer(cursor)))
     }
 
     /// Returns whether `source` can keep serving `view`, and some client would resume before the history of `target`.
@@ -150,7 +162,9 @@ impl Upstream {
 
     fn start_move(&mut self, environment: &mut dyn Environment, key: ViewKey, link: LinkKey) {
         // The connections of a view without an answer are waiting already.
-        let Some(frontier) = self.get_view_frontier(&self.views[key]) else { return self.move_view(key) };
+        let Some(frontier) = self.get_view_frontier(&self.views[key]) else {
+            return self.move_view(key, environment.get_time());
+        };
         let request_id = self.allocate_id();
         let (id, view) = (ViewId(request_id), &self.views[key]);
         // An idle cursor's client holds the result at `frontier`, so the answer is usually empty.
@@ -164,7 +178,11 @@ impl Upstream {
         self.moves.warmups.insert(id, warmup);
     }
 
-    pub(super) fn move_view(&mut self, key: ViewKey) {
+    pub(super) fn move_view(&mut self, key: ViewKey, now: Instant) {
+        let view = &mut self.views[key];
+        let link = view.opening.as_ref().map(|opening| &self.links[opening.link]);
+        view.has_left_congested_link = link
+            .is_some_and(|link| link.is_transferring(now) && self.router.get_health(&link.address) != Health::Healthy);
         self.metrics.moved_views.inc();
         self.reopen_view(key, None);
     }

@@ -27,7 +27,7 @@ pub(super) enum Health {
     /// Also an engine that has not been tried.
     Healthy,
     Recovering,
-    /// The link is behind, but its frontier advances.
+    /// The link is behind, but its frontier advances or a batch is arriving.
     Lagging,
     /// The link is open, and silent or behind, and its frontier does not advance.
     Stalled,

@@ -47,6 +47,13 @@ pub(crate) enum EngineContact {
     Unreachable,
 }
 
+impl Link {
+    /// Returns whether a batch is arriving from an engine that follows the log, so that any lag may be the network's.
+    pub fn is_transferring(&self, now: Instant) -> bool {
+        self.is_following_log && self.partial_receive_time.is_some_and(|time| now < time + LAG_TIMEOUT)
+    }
+}
+
 impl Upstream {
     pub fn handle_members(&mut self, members: &[Member], now: Instant) {
         self.router.set_members(members, now);
@@ -163,6 +170,11 @@ impl Upstream {
 
     pub fn handle_tick(&mut self, environment: &mut dyn Environment) {
         let now = environment.get_time();
+        for link in self.links.values_mut() {
+            if let Some(time) = environment.get_partial_receive_time(link.id) {
+                link.record_partial_receive(time);
+            }
+        }
         let expected_frontier = self.record_frontier(now, self.get_highest_frontier());
         let is_log_followed = self.is_log_followed(now);
         for key in self.links.keys().collect::<Vec<_>>() {
@@ -172,13 +184,14 @@ impl Upstream {
             let (link_id, address) = (link.id, link.address.clone());
             let is_report_overdue =
                 now >= link.heard_at + LAG_TIMEOUT || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT);
-            let is_lagging = (is_report_overdue && !environment.is_receiving(link_id, LAG_TIMEOUT))
-                || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
+            let is_lagging =
+                is_report_overdue || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
             let silence_timeout = if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT };
-            if now >= link.heard_at + silence_timeout && !environment.is_receiving(link_id, silence_timeout) {
+            if now >= link.heard_at + silence_timeout {
                 self.abandon_link(environment, link_id);
             } else if is_lagging {
-                let health = if now < link.advanced_at + LAG_TIMEOUT { Health::Lagging } else { Health::Stalled };
+                let has_progress = now < link.advanced_at + LAG_TIMEOUT || link.is_transferring(now);
+                let health = if has_progress { Health::Lagging } else { Health::Stalled };
                 self.set_health(&address, health, now);
             } else if let Some(failed_at) = self.router.get_failure_time(&address) {
                 if link.frontier.is_some() {
@@ -243,7 +256,7 @@ impl Upstream {
     /// Gives links to the views that need one. Returns a deadline while misplaced views remain.
     pub(super) fn route_views(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         if self.router.take_change_flag() {
-            self.review_routes();
+            self.review_routes(environment.get_time());
         }
         let deadline = self.advance_moves(environment);
         // A view without a route leaves the set, and `review_routes` puts it back when the routes change.
@@ -263,7 +276,7 @@ impl Upstream {
     }
 
     /// Compares every view with its route. Runs once per change of the routes.
-    fn review_routes(&mut self) {
+    fn review_routes(&mut self, now: Instant) {
         self.moves.misplaced_views.clear();
         for key in self.views.keys().collect::<Vec<_>>() {
             let view = &self.views[key];
@@ -284,7 +297,7 @@ impl Upstream {
                 || (get_availability(address) == Availability::Unavailable
                     && get_availability(&route) == Availability::Current)
             {
-                self.move_view(key);
+                self.move_view(key, now);
             } else {
                 self.moves.misplaced_views.push_back(key);
             }

@@ -27,6 +27,8 @@ pub(super) struct View {
     pub buffered_bytes: usize,
     pub cursors: Vec<CursorId>,
     pub fetches: Vec<PendingFetch>,
+    /// Whether its latest move was from a link that lagged while it delivered bytes.
+    pub has_left_congested_link: bool,
 }
 
 /// The state of a view on its link.
@@ -131,6 +133,7 @@ impl Upstream {
                 buffered_bytes: 0,
                 cursors: Vec::with_capacity(1),
                 fetches: Vec::new(),
+                has_left_congested_link: false,
             })
         })
     }

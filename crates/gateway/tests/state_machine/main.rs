@@ -10,6 +10,7 @@ mod isolation;
 mod random;
 mod recovery;
 mod requests;
+mod slow_links;
 mod staleness;
 mod starvation;
 mod suspension;

@@ -154,7 +154,7 @@ impl Link {
     fn read_requests(&mut self, log: &mut Log) {
         for request in std::mem::take(&mut self.requests) {
             match request {
-                ViewRequest::Hello | ViewRequest::AnnounceTimeline { .. } => {}
+                ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
                 ViewRequest::Close(views) => {
                     self.views.retain(|view, _| !views.contains(view));

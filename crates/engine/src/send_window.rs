@@ -1,0 +1,132 @@
+//! Flow control for the results and chunks on a link to a gateway.
+//!
+//! A delta or a frontier waits behind every byte that was sent before it, also in the buffers of the kernel and the network.
+//! So the engine sends results only while the unacknowledged ones fit a window: the bytes that the link has been measured to
+//! deliver in one round trip plus `QUEUE_DELAY_TARGET`. A `Ping` follows them, and its `Pong` acknowledges them.
+//!
+//! Small deltas neither wait nor count, so they cannot starve the results. The window decides only when to send.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(150);
+
+/// Links that share a bottleneck measure each other's queues as their base round trip. This bounds the resulting delay.
+const BASE_ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+
+/// The window is at most this multiple of the bytes of its measurement, since a short burst overstates a shaped link's rate.
+const GROWTH_FACTOR_MAX: f64 = 4.0;
+
+/// The ratio of the largest window to the smallest.
+const WINDOW_RATIO_MAX: usize = 256;
+
+/// A measurement of this age no longer applies.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Ping {
+    sent_at: Instant,
+    /// The bytes between the previous ping and this one.
+    covered_bytes: usize,
+    /// The bytes that the link delivers between `sent_at` and the pong.
+    unacknowledged_bytes: usize,
+}
+
+pub(crate) struct SendWindow {
+    window_bytes: usize,
+    window_bytes_min: usize,
+    unacknowledged_bytes: usize,
+    /// The part of `unacknowledged_bytes` that no ping follows. It never fills the window.
+    uncovered_bytes: usize,
+    /// The unanswered pings, the oldest first.
+    pings: VecDeque<Ping>,
+    /// The shortest round trip since the window was last at its minimum.
+    base_round_trip: Duration,
+    measured_at: Option<Instant>,
+}
+
+impl SendWindow {
+    pub fn new(window_bytes_min: usize) -> Self {
+        Self {
+            window_bytes: window_bytes_min,
+            window_bytes_min,
+            unacknowledged_bytes: 0,
+            uncovered_bytes: 0,
+            pings: VecDeque::new(),
+            base_round_trip: BASE_ROUND_TRIP_MAX,
+            measured_at: None,
+        }
+    }
+
+    pub fn get_free_bytes(&self) -> usize {
+        self.window_bytes.saturating_sub(self.unacknowledged_bytes)
+    }
+
+    /// Returns whether `byte_count` bytes in one message would occupy the link for much longer than the target.
+    pub fn is_oversized(&self, byte_count: usize) -> bool {
+        byte_count > 2 * self.window_bytes
+    }
+
+    pub fn expire_measurement(&mut self, now: Instant) {
+        if self.measured_at.take_if(|time| *time + MEASUREMENT_TIMEOUT <= now).is_some() {
+            self.window_bytes = self.window_bytes_min;
+        }
+    }
+
+    /// Returns whether the caller must send a `Ping` after these bytes.
+    #[must_use]
+    pub fn record_sent_bytes(&mut self, byte_count: usize, now: Instant) -> bool {
+        self.unacknowledged_bytes += byte_count;
+        self.uncovered_bytes += byte_count;
+        let is_ping_due = self.uncovered_bytes > self.window_bytes_min / 4;
+        if is_ping_due {
+            let covered_bytes = std::mem::take(&mut self.uncovered_bytes);
+            self.pings.push_back(Ping { sent_at: now, covered_bytes, unacknowledged_bytes: self.unacknowledged_bytes });
+        }
+        is_ping_due
+    }
+
+    pub fn handle_pong(&mut self, now: Instant) {
+        let Some(ping) = self.pings.pop_front() else { return };
+        self.unacknowledged_bytes -= ping.covered_bytes;
+        let round_trip = now - ping.sent_at;
+        if self.window_bytes == self.window_bytes_min {
+            self.base_round_trip = BASE_ROUND_TRIP_MAX;
+        }
+        self.base_round_trip = self.base_round_trip.min(round_trip);
+        let factor = (self.base_round_trip + QUEUE_DELAY_TARGET).div_duration_f64(round_trip).min(GROWTH_FACTOR_MAX);
+        let window_bytes = (ping.unacknowledged_bytes as f64 * factor) as usize;
+        self.window_bytes = window_bytes.clamp(self.window_bytes_min, self.window_bytes_min * WINDOW_RATIO_MAX);
+        self.measured_at = Some(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WINDOW_BYTES_MIN: usize = 32 << 10;
+    const CHUNK_BYTES: usize = 16 << 10;
+
+    #[test]
+    fn use_the_rate_of_a_link_and_keep_its_queue_short() {
+        for (bytes_per_second, round_trip_ms) in [(250_000, 1), (12_000_000, 1), (12_000_000, 400)] {
+            let (mut window, start) = (SendWindow::new(WINDOW_BYTES_MIN), Instant::now());
+            let (mut now, mut drained_at) = (start, start);
+            let (mut pong_times, mut sent_bytes) = (VecDeque::new(), 0);
+            while now < start + Duration::from_secs(20) {
+                while window.get_free_bytes() > 0 {
+                    assert!(window.record_sent_bytes(CHUNK_BYTES, now));
+                    sent_bytes += CHUNK_BYTES;
+                    drained_at = drained_at.max(now) + Duration::from_secs(CHUNK_BYTES as u64) / bytes_per_second;
+                    pong_times.push_back(drained_at + Duration::from_millis(round_trip_ms));
+                }
+                assert!(drained_at - now < 3 * QUEUE_DELAY_TARGET, "{:?} at {bytes_per_second} B/s", drained_at - now);
+                now = pong_times.pop_front().unwrap();
+                window.handle_pong(now);
+            }
+            assert!(sent_bytes > 17 * bytes_per_second as usize, "{sent_bytes} bytes at {bytes_per_second} B/s");
+            window.expire_measurement(now + MEASUREMENT_TIMEOUT);
+            assert_eq!(window.window_bytes, WINDOW_BYTES_MIN);
+        }
+    }
+}

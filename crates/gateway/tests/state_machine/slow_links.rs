@@ -1,0 +1,63 @@
+//! Links to engines on which one message takes seconds.
+
+use crate::harness::Cluster;
+
+#[test]
+fn keep_the_clients_for_as_long_as_a_message_is_arriving() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    cluster.engines.iter_mut().for_each(|engine| engine.is_paused = true);
+    for is_receiving in [true, false] {
+        cluster.network.is_receiving = is_receiving;
+        cluster.run_for_ms(6000);
+        assert_eq!(cluster.clients[client].termination.is_none(), is_receiving);
+        assert_eq!(cluster.gateway.check_admission().is_ok(), is_receiving);
+    }
+}
+
+#[test]
+fn complete_a_first_result_that_makes_each_of_its_links_lag() {
+    const TRANSFER_MS: u64 = 5000;
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[]);
+    cluster.network.is_receiving = true;
+    cluster.subscribe_views(client, &[("items", 0)]);
+    let version = cluster.log.get_head().version;
+    cluster.engines.iter_mut().for_each(|engine| engine.is_cold = true);
+    let (mut request_id, mut transfer_end_ms) = (0, 0);
+    for time_ms in 0..3 * TRANSFER_MS {
+        // The link of the newest fetch completes no message for `TRANSFER_MS`.
+        for link in cluster.network.links.values() {
+            if let Some(fetch) = link.fetches.iter().find(|fetch| fetch.request_id > request_id) {
+                request_id = fetch.request_id;
+                transfer_end_ms = time_ms + TRANSFER_MS;
+                let engines = cluster.engines.iter_mut().enumerate();
+                engines.for_each(|(index, engine)| engine.is_paused = index == link.engine_index);
+            }
+        }
+        if request_id > 0 && time_ms == transfer_end_ms {
+            for engine in &mut cluster.engines {
+                engine.is_paused = false;
+                engine.is_cold = false;
+            }
+        }
+        if time_ms.is_multiple_of(100) {
+            cluster.commit_change(1);
+        }
+        cluster.run_for_ms(1);
+    }
+    assert!(cluster.clients[client].has_reached(version), "no result after {} fetches", cluster.metrics.fetches.get());
+    assert_eq!(cluster.metrics.moved_views.get(), 1);
+}
+
+#[test]
+fn move_an_answered_view_from_the_only_slow_link() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    let engine_index = cluster.find_engine(0);
+    cluster.engines[engine_index].is_paused = true;
+    cluster.network.is_receiving = true;
+    cluster.commit_change(0);
+    cluster.run_for_ms(2000);
+    cluster.assert_current(client);
+}
