@@ -5,15 +5,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use livejoin_data::append_json;
 use livejoin_dataflow::{Delta, RowKey};
 use livejoin_protocol::change::{ChangeWriter, ColumnNames, ResultChange};
-use livejoin_protocol::record::LogId;
 use livejoin_protocol::view::Handle;
 use livejoin_sql::Query;
-use xxhash_rust::xxh3::xxh3_64;
-
-/// Returns the tag in every handle of this log. Its 32 bits are too few to reveal the 128-bit identity.
-pub(crate) fn compute_log_tag(log_id: LogId) -> u32 {
-    xxh3_64(&log_id.0) as u32
-}
 
 pub(crate) struct ChangeEncoder {
     log_tag: u32,

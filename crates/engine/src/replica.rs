@@ -16,7 +16,6 @@ use livejoin_store::BaseVersion;
 
 use crate::backlog::{Backlog, VersionRange};
 use crate::bases::{BaseEvent, Bases};
-use crate::encoding::compute_log_tag;
 use crate::engine::EngineConfig;
 use crate::gateways::{Gateways, Subscriber};
 use crate::input_manager::InputManager;
@@ -64,7 +63,7 @@ impl Replica {
         bases: Option<Bases>,
         metrics: EngineMetrics,
     ) -> Self {
-        let (mut views, log_tag) = (Views::default(), compute_log_tag(log_id));
+        let (mut views, log_tag) = (Views::default(), log_id.compute_tag());
         views.set_queries(&application, log_tag);
         // Without a store, memory holds all rows anyway.
         let resume_bytes_max = if bases.is_some() { config.storage.resume_bytes_max } else { usize::MAX };

@@ -116,7 +116,8 @@ mod tests {
             while now < start + Duration::from_secs(20) {
                 while window.get_free_bytes() > 0 {
                     assert!(window.record_sent_bytes(CHUNK_BYTES, now));
-                    sent_bytes += CHUNK_BYTES;
+                    // The window grows during the first 10 s.
+                    sent_bytes += if now < start + Duration::from_secs(10) { 0 } else { CHUNK_BYTES };
                     drained_at = drained_at.max(now) + Duration::from_secs(CHUNK_BYTES as u64) / bytes_per_second;
                     pong_times.push_back(drained_at + Duration::from_millis(round_trip_ms));
                 }
@@ -124,7 +125,7 @@ mod tests {
                 now = pong_times.pop_front().unwrap();
                 window.handle_pong(now);
             }
-            assert!(sent_bytes > 17 * bytes_per_second as usize, "{sent_bytes} bytes at {bytes_per_second} B/s");
+            assert!(sent_bytes > 9 * bytes_per_second as usize, "{sent_bytes} bytes at {bytes_per_second} B/s");
             window.expire_measurement(now + MEASUREMENT_TIMEOUT);
             assert_eq!(window.window_bytes, WINDOW_BYTES_MIN);
         }

@@ -77,6 +77,7 @@ impl Engine {
         let statistics = replica.dataflow.get_statistics();
         json!({
             "version": self.reader.get_committed_frontier().get_complete_version(),
+            "log_tag": replica.log_tag,
             "feed": self.reader.get_current_feed(),
             "input_count": statistics.input_count,
             "loading_input_count": replica.get_loading_count(),

@@ -17,7 +17,7 @@ use crate::catalog::Catalog;
 use crate::connection::{ANNOUNCED_BYTES_MIN, Connection, ConnectionKind, ResetPacer, Services};
 use crate::freshness::{Freshness, LAG_THRESHOLD};
 use crate::isolation::Isolation;
-use crate::log_succession::LogSuccession;
+use crate::log_succession::{ConfiguredLog, LogSuccession};
 use crate::merge::MergeCache;
 use crate::staleness_report::StalenessReport;
 use crate::subjects::CHARGED_BYTES_MIN;
@@ -127,6 +127,19 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     /// Makes `claim` name the tenant of each token that has it.
     pub fn set_tenant_claim(&mut self, claim: Option<String>) {
         self.services.tenant_claim = claim;
+    }
+
+    /// Makes the choice of a log wait for `handle_configured_log`, which the caller must call while `is_log_check_due`.
+    pub fn enable_log_checks(&mut self) {
+        self.log_succession.is_check_enabled = true;
+    }
+
+    pub fn is_log_check_due(&self) -> bool {
+        self.context.is_none() || self.log_succession.is_check_requested
+    }
+
+    pub fn handle_configured_log(&mut self, log: ConfiguredLog, now: Instant) {
+        self.log_succession.record_check(log, now);
     }
 
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
@@ -303,6 +316,12 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             tracing::info!("waiting for an engine that is in contact with its log");
             return self.services.upstream.abandon_link(environment, link);
         }
+        if self.context.as_ref().is_none_or(|current| current.log_tag != context.log_tag)
+            && let Err(cause) = self.log_succession.verify_log(self.context.as_ref(), &context, self.services.now)
+        {
+            tracing::warn!(log_tag = context.log_tag, "an engine follows another log, and is not used: {cause}");
+            return self.services.upstream.abandon_link(environment, link);
+        }
         if let Some(current) = self.context.as_ref().filter(|current| current.log_tag != context.log_tag) {
             let outcome = if self.services.upstream.is_log_followed(self.services.now) {
                 Err("other engines still follow the log in use")
@@ -372,7 +391,10 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             self.services.freshness.reset_clock();
         }
         self.next_tick_at = now + TICK_INTERVAL;
-        self.services.upstream.handle_tick(environment);
+        // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
+        if self.context.is_some() || self.log_succession.can_choose_first_log() {
+            self.services.upstream.handle_tick(environment);
+        }
         self.services.upstream.update_gauges();
         self.services.metrics.connections.set(self.connections.len() as i64);
         if self.tick_count.is_multiple_of(LAG_CHECK_TICK_COUNT) {
@@ -547,6 +569,7 @@ impl<Transport: ClientTransport> Node for Gateway<Transport> {
         status["is_isolated"] = json!(self.isolation.is_isolated());
         status["is_log_followed"] = json!(self.is_log_followed());
         status["staleness"] = self.staleness_report.get_status(&self.services);
+        status["log_tag"] = json!(self.context.as_ref().map(|context| context.log_tag));
         status["timeline"] = json!(self.services.timelines.get_current_timeline());
         status
     }

@@ -25,6 +25,7 @@ mod upstream;
 pub use auth::{Authenticator, Identity, KeyError, TokenError};
 pub use config::GatewayConfig;
 pub use gateway::Gateway;
+pub use log_succession::ConfiguredLog;
 pub use metrics::GatewayMetrics;
 pub use output::{MessageBuffer, TextMessage, TextPart};
 pub use server::{GatewayOptions, run_gateway};

@@ -2,18 +2,79 @@
 //!
 //! An engine that has lost contact with a replaced log keeps reporting that log. So a switch needs evidence that the
 //! other log is the current one. Until then, results wait.
+//!
+//! An engine with a wrong list of log servers follows a log that has a quorum and a writer. Nothing in its context tells that
+//! log from a new database, so the gateway asks its own log servers, also before it adopts its first log.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::LogContext;
 
+/// How long a `ConfiguredLog` holds. It exceeds the time until a refused engine is tried again.
+const CHECK_VALIDITY_PERIOD: Duration = Duration::from_millis(1500);
+
+/// A refused context starts another check once the last one has this age.
+const RECHECK_DELAY: Duration = Duration::from_millis(300);
+
+/// What the log servers in the gateway's `--log-servers` report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConfiguredLog {
+    /// Two of them hold this log, or the only one does.
+    Confirmed {
+        tag: u32,
+    },
+    /// Some answer, and they confirm no log.
+    Unconfirmed,
+    Unreachable,
+}
+
 #[derive(Default)]
 pub(crate) struct LogSuccession {
     pub superseded_tags: BTreeSet<u32>,
+    /// Whether the gateway's driver asks the log servers.
+    pub is_check_enabled: bool,
+    pub is_check_requested: bool,
+    /// The outcome of the newest check, and its time.
+    last_check: Option<(ConfiguredLog, Instant)>,
 }
 
 impl LogSuccession {
+    pub fn record_check(&mut self, log: ConfiguredLog, now: Instant) {
+        self.last_check = Some((log, now));
+        self.is_check_requested = false;
+    }
+
+    pub fn can_choose_first_log(&self) -> bool {
+        !self.is_check_enabled || self.last_check.is_some_and(|(log, _)| log != ConfiguredLog::Unconfirmed)
+    }
+
+    /// Returns why the log servers do not allow the gateway to adopt the log of `next` yet, if they do not.
+    pub fn verify_log(
+        &mut self,
+        current: Option<&LogContext>,
+        next: &LogContext,
+        now: Instant,
+    ) -> Result<(), &'static str> {
+        if !self.is_check_enabled {
+            return Ok(());
+        }
+        self.is_check_requested |= self.last_check.is_none_or(|(_, time)| time + RECHECK_DELAY <= now);
+        let Some((log, _)) = self.last_check.filter(|(_, time)| now < *time + CHECK_VALIDITY_PERIOD) else {
+            return Err("the servers in --log-servers have yet to report their log");
+        };
+        // A restore may have moved the log to other addresses than those that the gateway was started with.
+        let may_be_restore = current.is_some_and(|current| next.version.timeline > current.version.timeline);
+        match log {
+            ConfiguredLog::Confirmed { tag } if tag == next.log_tag => Ok(()),
+            ConfiguredLog::Confirmed { .. } => Err("the servers in --log-servers hold another log"),
+            ConfiguredLog::Unreachable if current.is_none() => Ok(()),
+            _ if may_be_restore => Ok(()),
+            _ => Err("too few of the servers in --log-servers report that log"),
+        }
+    }
+
     /// Records a switch from `current` to `next`, or returns why the gateway must not make it.
     pub fn switch_log(&mut self, current: &LogContext, next: &LogContext) -> Result<(), &'static str> {
         let is_later_timeline = next.version.timeline > current.version.timeline;

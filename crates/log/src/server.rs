@@ -580,6 +580,7 @@ impl Node for LogServer {
         let state = self.replica.get_state();
         serde_json::json!({
             "server_index": config.server_index,
+            "log_tag": state.log_id.map(LogId::compute_tag),
             "shard_count": config.topology.shard_count,
             "is_voter": config.is_voter(),
             "is_leader": self.is_leader(),

@@ -85,6 +85,18 @@ impl Problems {
         self.add_list("Copying shards from peers", copying_servers.map(|sample| sample.name));
     }
 
+    fn check_log_tags(&mut self, reports: &Reports<'_>) {
+        let tags: Vec<u32> = reports.list_samples("log").filter_map(|sample| sample.report.status.log_tag).collect();
+        let count_servers = |tag: &u32| tags.iter().filter(|other| *other == tag).count();
+        let Some(expected_tag) = tags.iter().copied().max_by_key(count_servers) else { return };
+        let samples = ["log", "engine", "gateway"].into_iter().flat_map(|role| reports.list_samples(role));
+        let mismatches = samples.filter(|sample| sample.report.status.log_tag.is_some_and(|tag| tag != expected_tag));
+        self.add_list(
+            "On another log than most log servers (check --log-servers)",
+            mismatches.map(|sample| sample.name),
+        );
+    }
+
     /// Merges the gateways that report the same cause.
     fn check_staleness(&mut self, reports: &Reports<'_>) {
         let mut connection_counts = BTreeMap::<&str, u64>::new();
@@ -126,6 +138,7 @@ pub(crate) fn find_problems(
     problems.check_roles(&snapshot.nodes);
     problems.check_staleness(reports);
     problems.check_log(reports, log_servers);
+    problems.check_log_tags(reports);
     problems.check_frontiers(snapshot);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);

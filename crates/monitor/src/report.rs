@@ -32,6 +32,11 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
+    /// Returns the tag of the log that the node holds or serves.
+    pub fn get_log_tag(&self) -> Option<u32> {
+        self.status.log_tag
+    }
+
     /// Returns whether the node is a gateway that reaches an engine that follows the log.
     pub fn is_log_followed(&self) -> bool {
         self.status.is_log_followed
@@ -45,6 +50,7 @@ pub(crate) struct RoleStatus {
     pub version: Option<Version>,
     /// A gateway's counterpart of `version`.
     pub frontier: Option<Version>,
+    pub log_tag: Option<u32>,
     pub state: Option<String>,
     pub directory_error: Option<String>,
     /// Why a PostgreSQL source's latest session ended.

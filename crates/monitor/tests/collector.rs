@@ -147,3 +147,19 @@ fn name_each_tenant_that_stays_above_its_share_once() {
     let expected_message = "Tenants above their share of an engine, whose own results wait: team_id=7";
     assert!(messages.contains(&expected_message), "{messages:?}");
 }
+
+#[test]
+fn report_the_nodes_of_another_log() {
+    let list_reports = |engine_tag: u32| {
+        [("log-0", 1), ("log-1", 1), ("engine-0", 1), ("engine-1", engine_tag), ("gateway-0", 1)]
+            .map(|(name, log_tag)| (name, create_report(json!({"log_tag": log_tag}), "")))
+    };
+    let mut driver = Driver::new();
+    driver.add_round(list_reports(1));
+    let mut find_problem = |engine_tag| {
+        let problems = driver.add_round(list_reports(engine_tag)).unwrap().problems;
+        problems.into_iter().map(|problem| problem.message).find(|message| message.contains("another log"))
+    };
+    assert_eq!(find_problem(1), None);
+    assert_eq!(find_problem(2).unwrap(), "On another log than most log servers (check --log-servers): engine-1");
+}

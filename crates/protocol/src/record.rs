@@ -18,6 +18,13 @@ pub const REPLICA_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogId(pub [u8; 16]);
 
+impl LogId {
+    /// Returns the tag in every handle of this log. Its 32 bits are too few to reveal the 128-bit identity.
+    pub fn compute_tag(self) -> u32 {
+        xxhash_rust::xxh3::xxh3_64(&self.0) as u32
+    }
+}
+
 /// Which log a server holds. It precedes the server's other answers about that log on a link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogIdentity {

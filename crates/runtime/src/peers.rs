@@ -50,12 +50,16 @@ impl Peers {
 
     /// Returns one entry per other node with `role`: its report, or `None` if it has sent none within `timeout`.
     pub async fn request_reports(&self, role: Role, timeout: Duration) -> Vec<Option<NodeReport>> {
-        let fetch_report = async |node: &Identity| {
-            let mut connection =
-                self.authenticator.connect_to(&node.address.to_string(), Purpose::Reports).await.ok()?;
+        let nodes = self.nodes.values().map(|(node, _)| node).filter(|node| node.role == role);
+        join_all(nodes.map(async |node| self.fetch_report(&node.address.to_string(), timeout).await)).await
+    }
+
+    /// Returns the report of the node at `address`, which need not be a member, or `None` after an error or `timeout`.
+    pub async fn fetch_report(&self, address: &str, timeout: Duration) -> Option<NodeReport> {
+        let report = async {
+            let mut connection = self.authenticator.connect_to(address, Purpose::Reports).await.ok()?;
             request_report(&mut connection).await.ok()
         };
-        let nodes = self.nodes.values().map(|(node, _)| node).filter(|node| node.role == role);
-        join_all(nodes.map(async |node| tokio::time::timeout(timeout, fetch_report(node)).await.ok().flatten())).await
+        tokio::time::timeout(timeout, report).await.ok().flatten()
     }
 }

@@ -3,6 +3,7 @@
 mod descriptors;
 mod http;
 mod keys;
+mod log_servers;
 mod outage;
 #[cfg(target_os = "linux")]
 mod retransmission;
@@ -96,6 +97,7 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let config = options.config.fit_buffers(budget);
     let transport = SocketTransport::default();
     let mut gateway = Gateway::new(config, authenticator, metrics, transport, rand::random(), Instant::now());
+    gateway.enable_log_checks();
     gateway.set_tenant_claim(options.tenant_claim);
     let mut runtime = NodeRuntime::new(&options.node, Role::Gateway, gateway, registry)?;
     runtime.set_wake_interval(Duration::from_micros(options.wake_interval_us.into()));
@@ -106,6 +108,8 @@ pub async fn run_gateway(options: GatewayOptions) -> anyhow::Result<()> {
     let handle = runtime.get_local_handle();
     spawn_local(budget.watch_pressure(move |pressure| handle.call(|gateway, _| gateway.set_memory_pressure(pressure))));
     spawn_local(outage::detect_shared_outages(runtime.get_local_handle(), runtime.create_peers()));
+    let addresses = options.node.log_servers;
+    spawn_local(log_servers::watch_log_servers(runtime.get_local_handle(), runtime.create_peers(), addresses));
     spawn_local(accept_clients(server, listener));
     runtime.run().await
 }

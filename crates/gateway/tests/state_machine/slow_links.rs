@@ -47,7 +47,7 @@ fn complete_a_first_result_that_makes_each_of_its_links_lag() {
         cluster.run_for_ms(1);
     }
     assert!(cluster.clients[client].has_reached(version), "no result after {} fetches", cluster.metrics.fetches.get());
-    assert_eq!(cluster.metrics.moved_views.get(), 1);
+    assert_eq!(cluster.metrics.moved_views.get(), 2, "the view leaves its engine, and returns once it is answered");
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub struct Cluster {
     pub client: Client,
     /// Whether log servers start with `--accept-data-loss`.
     pub accepts_data_loss: bool,
+    /// The only log server that new processes list, instead of the cluster's three.
+    pub single_log_name: Option<&'static str>,
 }
 
 impl Cluster {
@@ -49,6 +51,7 @@ impl Cluster {
             directory: TempDir::new().unwrap(),
             client,
             accepts_data_loss: false,
+            single_log_name: None,
         };
         let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
         let application = [("schema.sql", SCHEMA), ("queries.sql", QUERIES), ("livejoin.toml", CONFIGURATION)];
@@ -83,7 +86,8 @@ impl Cluster {
     }
 
     pub fn list_log_servers(&self) -> Vec<String> {
-        LOG_NAMES.map(|name| self.ports[name].link.get_address().to_string()).into()
+        let names = self.single_log_name.map_or(LOG_NAMES.to_vec(), |name| vec![name]);
+        names.into_iter().map(|name| self.ports[name].link.get_address().to_string()).collect()
     }
 
     pub fn create_command(&self, command_line: &str) -> Command {

@@ -6,6 +6,7 @@ mod cluster;
 mod commands;
 mod compatibility;
 mod expected_failures;
+mod log_choice;
 mod monitoring;
 mod procedures;
 mod restored_disks;

@@ -1,0 +1,44 @@
+//! Which log a gateway serves while the engines follow different ones.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::run_test;
+
+async fn get_log_tag(cluster: &Cluster, name: &str) -> Value {
+    cluster.get_json(name, "/v1/node").await["status"]["log_tag"].take()
+}
+
+#[test]
+fn refuse_the_log_of_a_machine_that_lists_only_its_own_log_server() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-1", "engine-1", "gateway-1"]).await;
+        cluster.stop_node("log-0", Signal::KILL).await;
+        std::fs::remove_dir_all(cluster.get_path("log-0")).unwrap();
+        cluster.single_log_name = Some("log-0");
+        cluster.start_nodes(&["log-0", "primary-0", "engine-0"]).await;
+        cluster.single_log_name = None;
+        cluster.stop_node("engine-1", Signal::KILL).await;
+
+        for restarts_gateway in [false, true] {
+            if restarts_gateway {
+                cluster.stop_node("gateway-1", Signal::KILL).await;
+                cluster.spawn_node("gateway-1");
+            }
+            let count_lines = |text| cluster.read_logs().matches(text).count();
+            let initial_count = count_lines("hold another log");
+            let has_refused_twice = async || {
+                assert_eq!(count_lines("adopted a context"), 1, "the gateway serves the empty log");
+                count_lines("hold another log") >= initial_count + 2
+            };
+            wait_until("the gateway refuses the engine of the empty log", has_refused_twice).await;
+        }
+
+        cluster.start_nodes(&["engine-1"]).await;
+        let expected_tag = get_log_tag(&cluster, "log-1").await;
+        assert_ne!(get_log_tag(&cluster, "engine-0").await, expected_tag);
+        wait_until("the gateway serves its log", async || get_log_tag(&cluster, "gateway-1").await == expected_tag)
+            .await;
+    });
+}
