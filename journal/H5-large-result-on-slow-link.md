@@ -10,8 +10,7 @@
 received bytes too, as [H6](H6-slow-link-blocks-repair.md) describes. The same holds for the 1 s after which it moves views to the
 other replica: at 2 Mbit/s they alternated between the two, and each move started the transfer again.
 
-**Limit.** An engine whose frontier is 1 s behind another's still loses its views. So while commits continue, a link that needs over
-1 s for one batch of chunks may still repeat a large result. That case was not tested.
+**Later.** While commits continued, a large result was still repeated: [N361](N361-result-alternates-between-replicas.md).
 
 **Tests.** `recovery::keep_a_link_for_as_long_as_a_message_is_arriving` and `keep_a_view_on_an_engine_whose_message_is_arriving`
 in `crates/gateway`;

@@ -1,0 +1,24 @@
+# N322: a gateway adopts the empty log of a misconfigured engine
+
+**Found by** an independent model that tested the log and the operator's tools.
+
+**Symptom.** The nodes of a replacement machine listed only its own log server, which created a new log. A gateway on another machine
+adopted that log and served empty results: after a short outage of the log, during a partition, and in 4 of 8 starts.
+
+**Cause.** A gateway accepted a new database from any one engine once no other had followed its log for 1 s, and at its start from the
+first engine that answered.
+
+**Fix.** Log servers report the tag of their log, and a gateway asks those in its own `--log-servers`. As for an engine since
+[L10](L10-single-server-replaces-log.md), two must agree. It never adopts another log than the one that they confirm. Without a confirmation,
+it changes only to a higher timeline, since a restore may have moved the log. `livejoin status` lists the nodes of another log.
+
+**Rejected.** A majority of the engines: a partition can leave only the wrong ones, and a starting gateway does not know the others.
+
+**Limit.** A starting gateway that reaches none of its log servers still trusts the first engine. So does a running one for a log with a
+higher timeline, while its log servers confirm none.
+
+**Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` among the operations tests;
+`report_the_nodes_of_another_log` in `crates/monitor`.
+
+**Cost.** A gateway that reaches only one of several log servers does not become ready. It needs a restart with the new list for a new database at
+other addresses, and for a restore to other addresses while two of its old log servers still run.
