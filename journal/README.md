@@ -347,7 +347,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
+| N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
+| N361 | fixed | [a large result alternates between the replicas](N361-result-alternates-between-replicas.md) |
+| N362 | fixed | [a gateway behind a slow link declares itself cut off](N362-slow-link-counts-as-isolation.md) |
+| N363 | **open** | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
 | N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
 | N384 | fixed | [`-- allow query: GUARD` was ignored](N384-other-keys-before-a-guard.md) |
 | N385 | fixed | [`check` accepted a guard whose parameter removed no row](N385-untested-parameter.md) |
@@ -418,7 +422,6 @@ Seen once or suspected, and not examined since:
 - A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
 - [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.
 - The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
-- A link that needs over 1 s for one batch of chunks [may repeat a large result](H5-large-result-on-slow-link.md).
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
 - Connected tabs got `query_changed` for unchanged queries in 13 of 227 deploys that copied a table beside a `TRUNCATE`. Some look like [N151](N151-resume-across-a-copy.md).
 - `livejoin up` may leave [a secret in its arguments](K11-exposed-secrets.md) if an `--engine-arg` stands between `--primary-arg=--admin-token` and its value.
