@@ -1,5 +1,6 @@
-//! Failovers while no source runs, with and without an earlier restore of the primary's disk.
+//! Failovers while no source runs, with and without an earlier restore of the primary's disk, and a restore of the log's.
 
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use livejoin_runtime::ReservedPort;
@@ -7,7 +8,8 @@ use livejoin_test_postgres::TestPostgres;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token};
-use crate::database::{Database, query_status_parameters};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
+use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 use crate::url_target::start_rewriting_forwarder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
@@ -139,5 +141,59 @@ fn confirm_the_commits_below_the_switch_point_if_the_server_has_one_wal_sender()
     check_partial_survival(0, |_, copy| {
         copy.append_settings(&[("max_wal_senders", "1"), ("hot_standby", "off")]);
         copy
+    });
+}
+
+#[test]
+fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
+    let database = Database::start(SCHEMA);
+    let mut client = database.server.connect();
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let (log_directory, backup_directory) = (cluster.get_path("state/log-0"), cluster.get_path("backup"));
+    cluster.restart(QUERY, || {
+        assert!(Command::new("cp").arg("-a").args([&log_directory, &backup_directory]).status().unwrap().success());
+    });
+    database.execute("INSERT INTO items VALUES (1, 1)");
+    wait_for_result_position(&cluster, query_flush_lsn(&mut client));
+    let lost_version = cluster.wait_for_status("").version;
+    wait_for_slot(&cluster, &database, lost_version.position);
+    cluster.restart(QUERY, || {
+        std::fs::remove_dir_all(&log_directory).unwrap();
+        std::fs::rename(&backup_directory, &log_directory).unwrap();
+    });
+    Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
+    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
+}
+
+/// Restores an older disk, commits there, and restores a newer disk of the original server.
+#[test]
+fn report_a_commit_between_two_restores_as_rewound() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let [older_copy, newer_copy] = [(1, 0), (2, 4 << 20)].map(|(id, padding_bytes)| {
+        assert!(query_rows_after_commit(&cluster, &insert_row(&database, id, padding_bytes)).is_some());
+        wait_for_slot(&cluster, &database, query_flush_lsn(&mut database.server.connect()));
+        create_disk_copy(&database)
+    });
+    cluster.restart(QUERY, || restore_disk(&mut database, older_copy));
+    let lost_parameters = insert_row(&database, 3, 100_000);
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1], [3]])));
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 5 << 20)).is_some());
+    cluster.restart(QUERY, || restore_disk(&mut database, newer_copy));
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 5, 0)), Some(json!([[1], [2], [5]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+}
+
+fn restore_disk(database: &mut Database, copy: TestPostgres) {
+    database.server.stop("fast");
+    database.server = copy;
+    database.server.resume_on_port(database.port.get_address().port());
+}
+
+fn wait_for_slot(cluster: &Cluster, database: &Database, lsn: u64) {
+    let mut client = database.server.connect();
+    cluster.wait_until("the slot has passed the LSN", || {
+        database.execute("SELECT pg_logical_emit_message(true, 'test', '')");
+        query_integer(&mut client, "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots") > lsn
     });
 }

@@ -44,6 +44,7 @@ pub(super) async fn read_proven_lsn(
     commits: &[Commit],
     switch_lsn: u64,
 ) -> Result<u64> {
+    let mut disproved_lsn = u64::MAX;
     for &commit in commits {
         let connection = wait_for_wal_sender(url, "livejoin-history").await?;
         let mut scan = WalScan::new(commit);
@@ -52,8 +53,11 @@ pub(super) async fn read_proven_lsn(
             tracing::warn!("cannot read the WAL that precedes the failover: {error}");
         }
         if result.is_err() || scan.proven_lsn > 0 {
-            return Ok(scan.proven_lsn.min(switch_lsn));
+            // The log has left this run, at an unknown LSN, if the run has other WAL in place of a later commit.
+            let proven_lsn = scan.proven_lsn.min(switch_lsn);
+            return Ok(if proven_lsn > disproved_lsn { commit.end_lsn } else { proven_lsn });
         }
+        disproved_lsn = commit.start_lsn;
     }
     Ok(0)
 }
