@@ -149,3 +149,22 @@ fn deliver_no_commit_under_the_former_search_path_of_the_role() {
     recorder.wait_for_rows(&cluster, &Vec::new());
     recorder.check_rows(|rows| assert!(rows.len() <= 1, "{rows:?}"));
 }
+
+#[test]
+fn keep_streaming_while_the_first_host_is_silent() {
+    let database = Database::start(SCHEMA);
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let hosts = format!("{},{}", silent_listener.local_addr().unwrap(), database.port.get_address());
+    let cluster =
+        Cluster::start(&format!("postgresql://postgres@{hosts}/postgres?connect_timeout=3"), QUERY, SMALL_CLUSTER);
+    cluster.wait_for_source("streaming");
+    silent_listener.set_nonblocking(true).unwrap();
+    let mut sockets = Vec::from_iter(silent_listener.incoming().map_while(Result::ok));
+    // Two rounds of the periodic probes.
+    let expected_count = sockets.len() + 7;
+    cluster.wait_until("the probes have tried the first host", || {
+        sockets.extend(silent_listener.incoming().map_while(Result::ok));
+        sockets.len() >= expected_count
+    });
+    assert!(!cluster.read_file("up.log").contains("pausing the stream"));
+}

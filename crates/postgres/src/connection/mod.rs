@@ -46,11 +46,14 @@ const UNCONVERTED_SQL: &str = "SET client_encoding = SQL_ASCII";
 
 /// A libpq connection string: a URL, or pairs of keywords and values. It may hold a password, so it is never formatted.
 #[derive(Clone)]
-pub struct PostgresUrl(String);
+pub struct PostgresUrl {
+    text: String,
+    silent_hosts: startup::SilentHosts,
+}
 
 impl PostgresUrl {
     pub fn expose_text(&self) -> &str {
-        &self.0
+        &self.text
     }
 }
 
@@ -59,7 +62,7 @@ impl FromStr for PostgresUrl {
     type Err = std::convert::Infallible;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(Self(text.to_owned()))
+        Ok(Self { text: text.to_owned(), silent_hosts: Default::default() })
     }
 }
 
@@ -122,11 +125,12 @@ impl Connection {
     }
 
     async fn open(url: &PostgresUrl, application_name: &str, replication_mode: &str) -> Result<Self> {
-        let parameters = Parameters::parse(&url.0, |name| std::env::var(name).ok())
+        let parameters = Parameters::parse(&url.text, |name| std::env::var(name).ok())
             .map_err(|cause| SourceError::Setup(format!("invalid connection parameters for PostgreSQL: {cause}")))?;
         let settings =
             [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
-        let wire = startup::open_session(&parameters, &settings).await;
+        let settings = settings.map(|(name, value)| (name, value.to_owned()));
+        let wire = startup::open_session(Arc::new(parameters), &settings, &url.silent_hosts).await;
         let wire = wire.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,

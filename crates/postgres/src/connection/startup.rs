@@ -1,6 +1,7 @@
 //! Opens a session: chooses the host, negotiates TLS, and authenticates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -25,28 +26,68 @@ const KEEPALIVE_INTERVAL_S: u32 = 2;
 const KEEPALIVE_COUNT: u32 = 5;
 const TCP_USER_TIMEOUT_MS: u32 = 15_000;
 
+/// How long the later hosts wait for one of `SilentHosts`. It is well below the duration after which a probe pauses the stream.
+const SILENT_HOST_DELAY: Duration = Duration::from_millis(250);
+
+/// The indexes of the hosts whose last connection attempt has timed out.
+pub(super) type SilentHosts = Arc<Mutex<BTreeSet<usize>>>;
+
 /// Tries each host in order. `settings` are sent with the startup message.
-pub(super) async fn open_session(parameters: &Parameters, settings: &[(&str, &str)]) -> Result<Wire> {
-    let timeout = match parameters.get_integer("connect_timeout", CONNECT_TIMEOUT_S) {
-        0 => Duration::MAX,
-        seconds => Duration::from_secs(seconds.into()),
-    };
+///
+/// The attempt on a silent host continues in the background, so the host regains its rank once it responds at all.
+pub(super) async fn open_session(
+    parameters: Arc<Parameters>,
+    settings: &[(&'static str, String)],
+    silent_hosts: &SilentHosts,
+) -> Result<Wire> {
     let mut errors = Vec::new();
-    for host in &parameters.hosts {
-        let startup = Startup { parameters, host, settings };
-        let result = tokio::time::timeout(timeout, startup.try_tls_modes()).await;
-        match result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}"))) {
+    let mut deferred_attempts = Vec::new();
+    for index in 0..parameters.hosts.len() {
+        let is_silent = silent_hosts.lock().expect("no holder panics").contains(&index);
+        let delay = if is_silent { SILENT_HOST_DELAY } else { Duration::MAX };
+        let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), silent_hosts.clone()));
+        match tokio::time::timeout(delay, &mut attempt).await.ok().transpose()? {
+            Some(Ok(wire)) => return Ok(wire),
+            Some(Err(error)) => errors.push(error),
+            None => deferred_attempts.push(attempt),
+        }
+    }
+    for attempt in deferred_attempts {
+        match attempt.await? {
             Ok(wire) => return Ok(wire),
-            Err(error) => errors.push(format!("cannot connect to {}, port {}: {error:#}", host.address, host.port)),
+            Err(error) => errors.push(error),
         }
     }
     bail!(errors.join("\n"))
 }
 
+async fn try_host(
+    parameters: Arc<Parameters>,
+    index: usize,
+    settings: Vec<(&'static str, String)>,
+    silent_hosts: SilentHosts,
+) -> Result<Wire, String> {
+    let timeout = match parameters.get_integer("connect_timeout", CONNECT_TIMEOUT_S) {
+        0 => Duration::MAX,
+        seconds => Duration::from_secs(seconds.into()),
+    };
+    let host = &parameters.hosts[index];
+    let startup = Startup { parameters: &parameters, host, settings: &settings };
+    let result = tokio::time::timeout(timeout, startup.try_tls_modes()).await;
+    let mut silent_hosts = silent_hosts.lock().expect("no holder panics");
+    if result.is_err() {
+        silent_hosts.insert(index);
+    } else {
+        silent_hosts.remove(&index);
+    }
+    let result = result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
+    result.map_err(|error| format!("cannot connect to {}, port {}: {error:#}", host.address, host.port))
+}
+
 struct Startup<'a> {
     parameters: &'a Parameters,
     host: &'a Host,
-    settings: &'a [(&'a str, &'a str)],
+    settings: &'a [(&'static str, String)],
 }
 
 impl Startup<'_> {
@@ -129,7 +170,7 @@ impl Startup<'_> {
         let mut fields = vec![("user", user.as_str()), ("database", database)];
         fields.extend(self.parameters.get_value("options").map(|options| ("options", options)));
         fields.extend(settings.iter().map(|(name, value)| (*name, value.as_str())));
-        fields.extend(self.settings);
+        fields.extend(self.settings.iter().map(|(name, value)| (*name, value.as_str())));
         wire.send_messages(|output| frontend::startup_message(fields, output)).await?;
         self.authenticate_user(&mut wire, channel_binding).await?;
 
