@@ -5,14 +5,11 @@ deleted.
 
 **Cause.** Values were limited, but rows were not, and a row must fit one frame.
 
-**Fix.** A row above 120 MiB discards the copy of its table. Only that table waits, with the cause in `waiting_tables`, and it is
-copied once the row is smaller or gone. Marking single values as unreadable was rejected: an update that shrinks the row omits
-them.
+**Fix.** The largest values of a row above 120 MiB are stored as unreadable, with their sizes, so only the views that read them fail. An update that
+shrinks the row omits them, so the table is then copied. The first fix made the whole table wait instead.
 
-A snapshot omits such a table, and one with an unreadable value in a lookup column, so the other tables are served.
+**Tests.** `deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit`, `fail_a_view_of_a_row_above_the_frame_limit_until_the_row_shrinks`,
+`stop_only_the_table_of_a_row_above_the_frame_limit` and `omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot`. The first raises
+`--transaction-bytes-max`, since a table also waits briefly for any staged transaction.
 
-**Tests.** `stop_only_the_table_of_a_row_above_the_frame_limit` and `omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot`.
-
-**Cost and limits.** All queries of the table wait. The margin refuses rows of 120 to 128 MiB, which could fit a frame.
-
-**Expected failure** for what remains: `deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit`.
+**Cost and limits.** A view that reads such a value fails instead of waiting. Lookup columns are never omitted, so a table still waits if those alone exceed the limit.

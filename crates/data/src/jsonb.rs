@@ -8,7 +8,7 @@ use serde::de::IgnoredAny;
 use crate::datum::decode_utf8;
 use crate::error::Result;
 use crate::json::append_json_string;
-use crate::text::check_value_size;
+use crate::text::{VALUE_BYTES_MAX, check_value_size};
 use crate::{EvaluationError, numeric};
 
 /// The maximum nesting depth of a json or jsonb value. Bounds the recursion of every operation.
@@ -99,25 +99,36 @@ pub(crate) fn validate_json(text: &str) -> Result<()> {
 }
 
 pub(crate) fn is_canonical(text: &str) -> bool {
-    canonicalize_within_depth(text, STORED_DEPTH_MAX).is_ok_and(|canonical| canonical == text.as_bytes())
+    canonicalize_within_depth(text, STORED_DEPTH_MAX, VALUE_BYTES_MAX)
+        .is_ok_and(|canonical| canonical == text.as_bytes())
 }
 
 /// Converts any JSON text to the output form of jsonb.
 pub(crate) fn canonicalize_jsonb(text: &str) -> Result<Vec<u8>> {
-    canonicalize_within_depth(text, JSON_DEPTH_MAX)
+    canonicalize_within_depth(text, JSON_DEPTH_MAX, VALUE_BYTES_MAX)
 }
 
-fn canonicalize_within_depth(text: &str, depth_max: usize) -> Result<Vec<u8>> {
+/// As `validate_json`, for `text` of any size. Spaces and expanded exponents may at most double it.
+pub(crate) fn validate_large_json(text: &str) -> Result<()> {
+    canonicalize_within_depth(text, JSON_DEPTH_MAX, 2 * text.len()).map(drop)
+}
+
+fn canonicalize_within_depth(text: &str, depth_max: usize, bytes_max: usize) -> Result<Vec<u8>> {
     serde_json::from_str::<IgnoredAny>(text).map_err(convert_syntax_error)?;
-    let mut writer = CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: false, depth_max };
+    let mut writer =
+        CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: false, bytes_max, depth_max };
     writer.append_value(text.trim_ascii(), 0)?;
     Ok(writer.output)
 }
 
 /// Returns the canonical one among equal jsonb values.
 pub(crate) fn trim_number_scales(text: &[u8]) -> Vec<u8> {
-    let mut writer =
-        CanonicalWriter { output: Vec::with_capacity(text.len()), trims_scales: true, depth_max: STORED_DEPTH_MAX };
+    let mut writer = CanonicalWriter {
+        output: Vec::with_capacity(text.len()),
+        trims_scales: true,
+        bytes_max: usize::MAX,
+        depth_max: STORED_DEPTH_MAX,
+    };
     writer.append_value(decode_utf8(text), 0).expect("JSON values are validated on input");
     writer.output
 }
@@ -125,6 +136,8 @@ pub(crate) fn trim_number_scales(text: &[u8]) -> Vec<u8> {
 struct CanonicalWriter {
     output: Vec<u8>,
     trims_scales: bool,
+    /// Raises the limit of `output` above `VALUE_BYTES_MAX`.
+    bytes_max: usize,
     /// The number of arrays and objects that may be nested.
     depth_max: usize,
 }
@@ -151,7 +164,7 @@ impl CanonicalWriter {
             }
             JsonNode::Object(members) => self.append_object(members, depth)?,
         }
-        check_value_size(self.output.len())
+        if self.output.len() > self.bytes_max { check_value_size(self.output.len()) } else { Ok(()) }
     }
 
     /// Keys sort by length and then by bytes. The last of duplicate keys wins.

@@ -65,5 +65,5 @@ pub use schema::{Column, Schema, Table, UnsupportedObject, get_partition};
 pub use settings::{SessionSettings, Setting};
 pub use sort_key::{SortOrder, append_sort_key};
 pub use stream::{InputId, PartitionId, StreamId, TableId};
-pub use text::{VALUE_BYTES_MAX, append_text, parse_text};
+pub use text::{VALUE_BYTES_MAX, append_text, parse_large_output, parse_text};
 pub use time_zone::{NamedZones, Transition, ZoneRules, list_library_transitions, list_library_zone_names};

@@ -82,6 +82,18 @@ pub fn parse_text<'a>(text: &'a str, data_type: &DataType, arena: &'a Bump) -> R
     apply_constraints(datum, data_type, arena)
 }
 
+/// Reads PostgreSQL's output of a string or JSON value above [`VALUE_BYTES_MAX`], as an input of an expression. The
+/// result must not be stored. Returns `None` for any other type or size, and for JSON beyond its other limits.
+pub fn parse_large_output<'a>(text: &'a str, data_type: &DataType) -> Option<Datum<'a>> {
+    match data_type {
+        _ if text.len() <= VALUE_BYTES_MAX => None,
+        DataType::Text | DataType::Varchar(_) => Some(Datum::from(text)),
+        DataType::Json => jsonb::validate_large_json(text).ok().map(|()| Datum::Json(text.as_bytes())),
+        DataType::Jsonb => jsonb::validate_large_json(text).ok().map(|()| Datum::Jsonb(text.as_bytes())),
+        _ => None,
+    }
+}
+
 /// Rounds a scalar to the precision of `data_type`, and checks its range, length or label.
 pub(crate) fn apply_constraints<'a>(datum: Datum<'a>, data_type: &DataType, arena: &'a Bump) -> Result<Datum<'a>> {
     match (datum, data_type) {

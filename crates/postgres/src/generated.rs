@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use livejoin_data::{Expr, Schema, Table, resolve_cast};
+use livejoin_data::{DataType, Expr, Schema, SettingsBinder, Table, resolve_cast};
 use livejoin_sql::{Application, Node, Operator, Variable};
 use serde::Deserialize;
 
@@ -108,7 +108,22 @@ pub(crate) fn compile_generation_expression(
     if data_type.is_array && IntervalModifier::parse_type(data_type).is_some() {
         return Err(format!("the conversion to {}[] is not supported", data_type.name));
     }
-    resolve_cast(expression, &table.columns[index].data_type).map_err(|error| error.to_string())
+    let column_type = &table.columns[index].data_type;
+    let cast_type = if has_length_limit(column_type) { &column_type.strip_modifiers() } else { column_type };
+    let mut expression = resolve_cast(expression, cast_type).map_err(|error| error.to_string())?;
+    if generation.is_stored && expression.has_float_output() {
+        return Err(format!(
+            "{sql} converts a floating-point number to text, which depends on extra_float_digits in the session that \
+             writes the row; cast the number to numeric first, or convert it in the query"
+        ));
+    }
+    SettingsBinder::new(schema.settings.clone()).bind_expression(&mut expression).map_err(|error| error.to_string())?;
+    Ok(expression)
+}
+
+/// Returns whether an assignment to `data_type` fails for a string that a cast would truncate.
+pub(crate) fn has_length_limit(data_type: &DataType) -> bool {
+    matches!(data_type.get_element_type().unwrap_or(data_type), DataType::Varchar(Some(_)))
 }
 
 /// Expands `variable` to an expression over the columns of `table`.

@@ -25,6 +25,7 @@ mod event_trigger;
 mod generated;
 mod indexed_columns;
 mod interval_modifier;
+mod large_rows;
 mod mapping;
 #[cfg(test)]
 mod mapping_tests;

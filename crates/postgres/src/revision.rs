@@ -12,6 +12,7 @@ use livejoin_data::{DataType, Row, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CatalogColumn, Relation};
+use crate::large_rows::get_omitted_size;
 use crate::mapping::TableMapping;
 
 /// Everything that the stored rows of one table depend on, at one observation of the catalog.
@@ -29,7 +30,7 @@ pub(crate) struct TableRevision {
     pub relations: BTreeMap<u32, RelationRevision>,
     /// The stored columns, by index.
     pub columns: BTreeMap<usize, ColumnRevision>,
-    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation.
+    /// Set until the stream has a commit at or above this LSN, below which a column may have had another collation or type.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collation_change_lsn: Option<u64>,
     /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.
@@ -83,6 +84,9 @@ pub(crate) struct ColumnRevision {
     /// Whether an unreadable value was stored since the table was copied. A later query may be unable to look rows up by the column.
     #[serde(default)]
     has_unreadable_value: bool,
+    /// Whether such a value was omitted from a large row, and so may equal a readable one whatever its type.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_omitted_value: bool,
     /// Whether the log lacks its values: see `TableMapping::private_columns`.
     #[serde(default)]
     is_private: bool,
@@ -135,6 +139,7 @@ impl TableRevision {
                 collation: column.collation.clone(),
                 is_nullable: column.is_nullable,
                 has_unreadable_value: false,
+                has_omitted_value: false,
                 is_private: mapping.private_columns.contains(&index),
                 revision: column.revision.clone(),
                 type_revision: column.data_type.revision.clone(),
@@ -204,12 +209,15 @@ impl TableRevision {
             if let Some(change) = new.find_change(old, is_rewritten, mapping.upstream.get_column(*index)) {
                 return Err(format!("column \"{}\" {change}", old.name));
             }
-            // A collation that was changed and changed back leaves only a new version of the column's row.
-            if new.collation != old.collation || new.data_type.is_collatable() && new.revision != old.revision {
+            // A collation or type that was changed and changed back leaves only a new version of the column's row.
+            if new.collation != old.collation
+                || can_change_without_rewrite(&new.data_type) && new.revision != old.revision
+            {
                 next.collation_change_lsn = Some(mapping.catalog_lsn);
             }
             new.is_nullable |= old.is_nullable;
             new.has_unreadable_value = old.has_unreadable_value;
+            new.has_omitted_value = old.has_omitted_value;
             new.check_readable(*index, mapping)?;
         }
         Ok(next)
@@ -243,10 +251,11 @@ impl TableRevision {
     /// which can happen if `row` was encoded under an earlier mapping. Returns whether `row` has the table's first.
     pub fn record_unreadable_values(self: &mut Arc<Self>, mapping: &TableMapping, row: &[u8]) -> Result<bool, String> {
         let mut is_first = false;
-        for (index, _) in Row::new(row).iter_encoded().enumerate().filter(|(_, value)| value.is_unreadable()) {
+        for (index, value) in Row::new(row).iter_encoded().enumerate().filter(|(_, value)| value.is_unreadable()) {
             is_first |= !self.has_unreadable_values();
             if let Some(column) = Arc::make_mut(self).columns.get_mut(&index) {
                 column.has_unreadable_value = true;
+                column.has_omitted_value |= get_omitted_size(value).is_some();
                 column.check_readable(index, mapping)?;
             }
         }
@@ -256,7 +265,9 @@ impl TableRevision {
 
 impl ColumnRevision {
     fn check_readable(&self, index: usize, mapping: &TableMapping) -> Result<(), String> {
-        if self.has_unreadable_value && mapping.requires_readable_values(index) {
+        if self.has_unreadable_value && mapping.requires_readable_values(index)
+            || self.has_omitted_value && mapping.key_columns.contains(&index)
+        {
             return Err(format!(
                 "column \"{}\" has had an unreadable value, and a query looks rows up by it",
                 self.name
@@ -292,6 +303,13 @@ impl ColumnRevision {
             None
         }
     }
+}
+
+/// Returns whether a column of `data_type` can get another order or text form, and the former one again, in the same file.
+/// `integer` is binary-coercible to `oid`, and the two timestamp types are in a session in UTC.
+fn can_change_without_rewrite(data_type: &DataType) -> bool {
+    data_type.is_collatable()
+        || matches!(data_type, DataType::Integer | DataType::Timestamp(_) | DataType::TimestampTz(_))
 }
 
 /// Returns whether the words of `list` start with those of `prefix`.

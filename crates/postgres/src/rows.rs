@@ -3,18 +3,18 @@
 //! A value that cannot be parsed or held is stored as *unreadable*, which fails only the views that read it.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use livejoin_data::{
-    Bump, DataType, Datum, EncodedValue, Expr, Row, append_datum, append_key, build_unreadable, parse_text,
+    Bump, DataType, Datum, EncodedValue, Expr, Row, append_datum, append_key, append_text, build_unreadable,
+    parse_large_output, parse_text,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::connection::quote_identifier;
-use crate::error::{Reload, SourceError};
+use crate::error::Reload;
+use crate::generated::has_length_limit;
+use crate::large_rows::get_omitted_size;
 use crate::mapping::TableMapping;
-
-/// Leaves room for its key and its neighbors in one frame of 128 MiB.
-const ROW_BYTES_MAX: usize = 120 << 20;
 
 pub(crate) const STALE_VALUE_CAUSE: &str = "an update may have kept a generated value from before the column was widened; \
     to avoid further copies, run UPDATE ... SET input = input, with a column that the expression reads";
@@ -39,6 +39,10 @@ impl<'a> StoredValue<'a> {
         if let Self::Readable(datum) = self { datum } else { Datum::Null }
     }
 
+    fn get_unreadable(self) -> Option<EncodedValue<'a>> {
+        if let Self::Unreadable(value) = self { Some(value) } else { None }
+    }
+
     fn has_encoding(self, encoded: EncodedValue<'_>) -> bool {
         let mut output = Vec::new();
         self.append_to(&mut output, append_datum);
@@ -61,6 +65,14 @@ fn has_input(expression: &Expr<usize>, predicate: impl Fn(usize) -> bool) -> boo
     has_match
 }
 
+/// Returns whether `data_type` is an enum or an array of one, and `text` would be readable if it had the labels.
+fn is_list_of_labels(text: &str, data_type: &DataType, arena: &Bump) -> bool {
+    match data_type.get_element_type() {
+        Some(DataType::Enum(_)) => parse_text(text, &DataType::Text.into_array(), arena).is_ok(),
+        _ => matches!(data_type, DataType::Enum(_)),
+    }
+}
+
 /// After an error, the table has to be copied again.
 impl TableMapping {
     /// `get_cell` takes an index into `copied_columns`. `old_row` supplies the unchanged values.
@@ -81,15 +93,20 @@ impl TableMapping {
             }
         }
         for (index, expression) in &self.generated_columns {
-            let is_omitted = |input| {
-                let cell_index = self.copied_columns.binary_search(&input).expect("inputs are copied");
-                matches!(get_cell(cell_index), Cell::Unchanged)
+            let get_input_cell =
+                |input| get_cell(self.copied_columns.binary_search(&input).expect("inputs are copied"));
+            let is_omitted = |input| matches!(get_input_cell(input), Cell::Unchanged);
+            let is_unknown = |input: usize| match values[input] {
+                // A TOAST value is not NULL, so the old row is from the log, which lacks the private columns.
+                StoredValue::Readable(datum) => datum.is_null() && is_omitted(input),
+                // The old value was computed from an input that is too large to store.
+                StoredValue::Unreadable(_) => {
+                    is_omitted(input) && old_row.is_some_and(|row| !row.get_encoded(*index).is_unreadable())
+                }
             };
-            // A TOAST value is not NULL, so the old row is from the log, which lacks the private columns.
-            let is_unknown = |input| is_omitted(input) && matches!(values[input], StoredValue::Readable(Datum::Null));
             let may_differ = |input| !is_omitted(input) && !self.is_value_kept(input, values[input], old_row);
             values[*index] = if !has_input(expression, is_unknown) {
-                self.compute_value(*index, expression, values, arena)?
+                self.compute_value(*index, expression, values, get_input_cell, arena)?
             } else if has_input(expression, may_differ) {
                 return Err(self.create_error(*index, "an update omits a large input that this source has not stored"));
             } else {
@@ -98,13 +115,8 @@ impl TableMapping {
         }
         let mut row = Vec::with_capacity(capacity);
         values.iter().for_each(|value| value.append_to(&mut row, append_datum));
-        if row.len() > ROW_BYTES_MAX {
-            let (name, byte_count) = (&self.table.name, row.len());
-            return Err(Reload::new(format!(
-                "a row of \"{name}\" has {byte_count} bytes; the limit is {ROW_BYTES_MAX}"
-            )));
-        }
-        Ok(row)
+        let omitted_bytes = values.iter().filter_map(|value| get_omitted_size(value.get_unreadable()?)).sum();
+        self.limit_row_size(row, omitted_bytes, arena)
     }
 
     /// Returns whether `old_row` is known to have `value` in the column at `index`.
@@ -118,16 +130,42 @@ impl TableMapping {
         index: usize,
         expression: &'a Expr<usize>,
         values: &[StoredValue<'a>],
+        get_input_cell: impl Fn(usize) -> Cell<'a>,
         arena: &'a Bump,
     ) -> Result<StoredValue<'a>, Reload> {
-        if has_input(expression, |input| matches!(values[input], StoredValue::Unreadable(_))) {
+        let parse_large_input = |input: usize| match get_input_cell(input) {
+            Cell::Text(text) => parse_large_output(str::from_utf8(text).ok()?, &self.table.columns[input].data_type),
+            _ => None,
+        };
+        let mut large_inputs = BTreeMap::new();
+        expression.visit_columns(&mut |&input, _| {
+            if values[input].get_unreadable().is_some() {
+                large_inputs.entry(input).or_insert_with(|| parse_large_input(input));
+            }
+        });
+        if large_inputs.values().any(Option::is_none) {
             return self.mark_unreadable(index, b"", "it is generated from an unreadable value", arena);
         }
-        match (expression.evaluate(&|&input| values[input].get_datum(), arena), self.interval_modifiers.get(&index)) {
+        let get_input =
+            |input: &usize| large_inputs.get(input).copied().flatten().unwrap_or(values[*input].get_datum());
+        let may_exceed_limit = !large_inputs.is_empty() || has_length_limit(&self.table.columns[index].data_type);
+        match (expression.evaluate(&get_input, arena), self.interval_modifiers.get(&index)) {
             (Ok(Datum::Interval(interval)), Some(modifier)) => match modifier.adjust_interval(interval) {
                 Some(interval) => Ok(StoredValue::Readable(Datum::Interval(interval))),
                 None => self.mark_unreadable(index, b"", "interval out of range", arena),
             },
+            (Ok(datum), _) if may_exceed_limit && !datum.is_null() => {
+                let mut text = Vec::new();
+                append_text(&mut text, datum);
+                match parse_text(
+                    arena.alloc_str(&String::from_utf8_lossy(&text)),
+                    &self.table.columns[index].data_type,
+                    arena,
+                ) {
+                    Ok(datum) => Ok(StoredValue::Readable(datum)),
+                    Err(error) => self.mark_unreadable(index, &text, &error.to_string(), arena),
+                }
+            }
             (Ok(datum), _) => Ok(StoredValue::Readable(datum)),
             (Err(error), _) => self.mark_unreadable(index, b"", &error.to_string(), arena),
         }
@@ -158,14 +196,14 @@ impl TableMapping {
     }
 
     /// Compares PostgreSQL's `cell` with the computed value of `row` at `index`. Returns `row` with the value of `cell` if
-    /// that is *stale*: rounded for a type with fewer digits, which the column had before. Fails for any other difference.
+    /// that is *stale*: PostgreSQL computes no stored value again when the type of its column changes.
     pub fn verify_generated_value(
         &self,
         row: &[u8],
         index: usize,
         cell: Cell<'_>,
         arena: &Bump,
-    ) -> Result<Option<Vec<u8>>, SourceError> {
+    ) -> Result<Option<Vec<u8>>, Reload> {
         let (computed, stored) = (Row::new(row).get_encoded(index), self.parse_cell(index, cell, None, arena)?);
         // The encodings of NaN differ in their sign.
         let is_nan = matches!(cell, Cell::Text(text) if text.windows(3).any(|it| it == b"NaN"));
@@ -173,24 +211,14 @@ impl TableMapping {
         if is_nan || is_unreadable || stored.has_encoding(computed) {
             return Ok(None);
         }
-        if let DataType::Numeric(_) | DataType::Timestamp(_) | DataType::TimestampTz(_) | DataType::Interval =
-            self.table.columns[index].data_type
-        {
-            let mut output = Vec::new();
-            for (column_index, value) in Row::new(row).iter_encoded().enumerate() {
-                match column_index == index {
-                    true => stored.append_to(&mut output, append_datum),
-                    false => output.extend_from_slice(value.as_bytes()),
-                }
+        let mut output = Vec::new();
+        for (column_index, value) in Row::new(row).iter_encoded().enumerate() {
+            match column_index == index {
+                true => stored.append_to(&mut output, append_datum),
+                false => output.extend_from_slice(value.as_bytes()),
             }
-            return Ok(Some(output));
         }
-        let (column_name, table_name) =
-            (quote_identifier(&self.table.columns[index].name), &self.upstream.qualified_name);
-        Err(SourceError::Setup(format!(
-            "generated column {column_name} has a stored value that its expression no longer gives; \
-             run UPDATE {table_name} SET input = input, with a column that the expression reads"
-        )))
+        Ok(Some(output))
     }
 
     /// Fails if the update from `old_row` to `row` may have kept a stale value. PostgreSQL computes one again if the
@@ -203,7 +231,8 @@ impl TableMapping {
         };
         for (index, expression) in &self.generated_columns {
             // `encode_row` keeps the old value if it lacks an omitted input.
-            let may_differ = !is_equal(*index) || has_unchanged_cell && has_input(expression, is_unknown);
+            let is_missing = |input| is_unknown(input) || old_row.get_encoded(input).is_unreadable();
+            let may_differ = !is_equal(*index) || has_unchanged_cell && has_input(expression, is_missing);
             if may_differ && !has_input(expression, |input| !is_equal(input) && !is_unknown(input)) {
                 return Err(self.create_error(*index, STALE_VALUE_CAUSE));
             }
@@ -240,8 +269,12 @@ impl TableMapping {
                     return self.mark_unreadable(index, bytes, "it does not convert to UTF-8", arena);
                 };
                 let data_type = &self.table.columns[index].data_type;
-                match parse_text(text, data_type, arena) {
+                // The value may be from a transaction that has widened the type, which the mapping does not have yet.
+                match parse_text(text, &data_type.strip_modifiers(), arena) {
                     Ok(datum) => Ok(StoredValue::Readable(datum)),
+                    Err(_) if is_list_of_labels(text, data_type, arena) => {
+                        Err(self.create_error(index, "it has an enum label that is newer than the compiled queries"))
+                    }
                     Err(error) => self.mark_unreadable(index, bytes, &error.to_string(), arena),
                 }
             }

@@ -123,6 +123,17 @@ impl<C> Expr<C> {
         self.find_dependency().is_some()
     }
 
+    /// Returns whether this or a subexpression converts a floating-point number to text or JSON.
+    pub fn has_float_output(&self) -> bool {
+        let Some((_, arguments)) = self.as_call() else { return false };
+        let is_output = matches!(
+            self.find_dependency(),
+            Some(Dependency::TextCast | Dependency::TextOutput | Dependency::JsonOutput)
+        );
+        let is_float = |argument: &Self| find_output_setting(&argument.data_type) == Some(Setting::ExtraFloatDigits);
+        arguments.iter().any(|argument| is_output && is_float(argument) || argument.has_float_output())
+    }
+
     fn find_dependency(&self) -> Option<Dependency> {
         let (function, arguments) = self.as_call()?;
         let has_styled_argument = arguments.iter().any(|argument| find_output_setting(&argument.data_type).is_some());

@@ -75,6 +75,12 @@ fn refuse_a_user_defined_function_with_a_built_in_name() {
 }
 
 #[test]
+fn refuse_a_stored_expression_that_depends_on_the_float_digits_of_the_writer() {
+    let expressions = ["id::float8 / 3", "(id::real / id::real)::text || 'a'", "length((id::float8 / 3)::varchar)"];
+    check_refused_expressions(&expressions, "depends on extra_float_digits");
+}
+
+#[test]
 fn refuse_an_expression_over_a_column_that_is_only_declared_as_text() {
     let database = Database::start("");
     let (url, mut client) = create_icu_database(&database);
@@ -195,6 +201,23 @@ fn deliver_a_commit_after_a_stored_generated_column_is_widened() {
     script.check_copied(&["UPDATE items SET team_id = team_id"]);
     script.check_copied(&["UPDATE items SET net = net"]);
     script.check_followed("UPDATE items SET id = id + 10");
+    script.check_results();
+}
+
+#[test]
+fn keep_the_stored_generated_values_of_any_type_after_a_type_change() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name text, net numeric,
+            code varchar(5) GENERATED ALWAYS AS (name) STORED,
+            prices numeric(5, 1)[] GENERATED ALWAYS AS (ARRAY[net]) STORED,
+            amount integer GENERATED ALWAYS AS (net) STORED);
+        INSERT INTO items VALUES (1, 1, 'abcde ', 1.26)";
+    let query_sql = "SELECT id, code, prices[1]::text AS price, amount::text FROM items ORDER BY id";
+    let mut script = Script::start(schema_sql, query_sql, &[]);
+    for change in ["code TYPE varchar(50)", "prices TYPE numeric[]", "amount TYPE double precision"] {
+        script.check_copied(&[&format!("ALTER TABLE items ALTER {change}; UPDATE items SET id = id + 1")]);
+    }
+    script.check_followed("INSERT INTO items VALUES (100, 1, 'abcde ', 1.26)");
+    script.check_copied(&["UPDATE items SET name = name, net = net"]);
     script.check_results();
 }
 

@@ -78,3 +78,22 @@ fn keep_a_subscription_for_a_minute_between_drop_and_create() {
         std::thread::sleep(Duration::from_millis(100));
     }
 }
+
+#[test]
+fn keep_the_values_of_types_that_are_widened_while_a_refusal_is_delayed() {
+    let database = Database::start(&format!(
+        "{SCHEMA}; CREATE TYPE status AS ENUM ('open'); ALTER TABLE items ADD status status;
+        CREATE TABLE prices (id bigint PRIMARY KEY, amount numeric(5, 1))"
+    ));
+    let query_sql = "SELECT status::text, amount::text FROM items JOIN prices USING (id)";
+    let queries_sql = format!("{query_sql};\n-- name: notes\n{NOTES_QUERY}");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, &[SMALL_CLUSTER, &[LONG_TIMEOUT]].concat());
+    let mut script = Script::attach(database, cluster, query_sql);
+    script.commit_transaction(
+        "DROP TABLE notes; ALTER TYPE status ADD VALUE 'done'; ALTER TABLE prices ALTER amount TYPE numeric",
+    );
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1, 'done'); INSERT INTO prices VALUES (1, 1.25)");
+    script.cluster.wait_until("the source has the rows", || script.cluster.wait_for_status("").version.position >= lsn);
+    let lsn = script.commit_transaction("CREATE TABLE notes (id bigint PRIMARY KEY)");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+}

@@ -102,12 +102,13 @@ fn ignore_an_unread_collation_in_an_inaccessible_schema() {
 fn stop_only_the_table_of_a_row_above_the_frame_limit() {
     let columns = Vec::from_iter((0..9).map(|index| format!("ADD body_{index} text"))).join(", ");
     let fixture = Fixture::start(&format!("ALTER TABLE notes {columns}"), "postgres");
-    let notes = Recorder::start_for_query(&fixture.cluster, "notes");
     fixture.database.execute(&format!("INSERT INTO notes VALUES (1, ''{})", ", repeat('x', 15000000)".repeat(9)));
     fixture.check_items_are_live();
     fixture.database.execute("DELETE FROM notes; INSERT INTO notes VALUES (2, '')");
-    let expected_rows = query_rows(&mut fixture.database.server.connect(), "SELECT *, md5(name) FROM notes");
-    notes.wait_for_rows(&fixture.cluster, &expected_rows);
+    let mut client = fixture.database.server.connect();
+    crate::recorder::wait_for_result_position(&fixture.cluster, query_flush_lsn(&mut client));
+    let expected_rows = query_rows(&mut client, "SELECT *, md5(name) FROM notes");
+    Recorder::start_for_query(&fixture.cluster, "notes").wait_for_rows(&fixture.cluster, &expected_rows);
 }
 
 #[test]
@@ -433,16 +434,16 @@ fn shut_down_postgres_before_a_paused_source_times_out() {
 }
 
 #[test]
-#[should_panic(expected = "N31: a row above the frame limit stops a query that excludes it")]
 fn deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit() {
     let columns = Vec::from_iter((0..9).map(|index| format!("ADD body_{index} text"))).join(", ");
     let schema_sql = format!("{SCHEMA} ALTER TABLE items {columns}");
-    let mut script = Script::start(&schema_sql, "SELECT * FROM items WHERE team_id = 1 ORDER BY id", &[]);
+    let mut script = Script::start(
+        &schema_sql,
+        "SELECT * FROM items WHERE team_id = 1 ORDER BY id",
+        &["--primary-arg=--transaction-bytes-max=268435456"],
+    );
     let values = ", repeat('x', 15000000)".repeat(9);
     let lsn =
         script.commit_transaction(&format!("INSERT INTO items VALUES (1, 2{values}); INSERT INTO items VALUES (2, 1)"));
-    assert!(
-        script.is_delivered_without_waiting(lsn),
-        "N31: a row above the frame limit stops a query that excludes it"
-    );
+    assert!(script.is_delivered_without_waiting(lsn));
 }

@@ -149,3 +149,24 @@ fn deliver_a_commit_beside_an_open_transaction_whose_staged_savepoint_was_rolled
         "N220: a table waits for an open transaction that has rolled back a large savepoint"
     );
 }
+
+#[test]
+fn keep_the_values_that_an_open_transaction_writes_to_columns_that_it_has_widened() {
+    let schema_sql =
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, title varchar(2), amount numeric(5, 1),
+        due timestamp(0), padding text)";
+    let query_sql = "SELECT title, amount::text, due::text FROM items WHERE id = 1";
+    let mut script = Script::start(schema_sql, query_sql, &[]);
+    let transaction = OpenTransaction::start(
+        &script.database,
+        "ALTER TABLE items ALTER title TYPE varchar(9), ALTER amount TYPE numeric, ALTER due TYPE timestamp;
+        INSERT INTO items SELECT id, 1, 'abc', 0.75, '2020-01-01 23:59:59.75', repeat('x', 1500)
+        FROM generate_series(1, 15000) id",
+    );
+    script.database.execute("SELECT pg_logical_emit_message(true, 'test', '')");
+    let lsn = query_flush_lsn(&mut script.client);
+    script.cluster.wait_until("the source has the rows", || script.cluster.wait_for_status("").version.position >= lsn);
+    transaction.commit();
+    let lsn = script.commit_transaction("DELETE FROM items WHERE id = 2");
+    script.wait_until_settled(lsn);
+}

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::cluster::{
     Cluster, SMALL_CLUSTER, block_on, create_application, create_http_client, create_token, send_signal,
 };
-use crate::database::{Database, query_flush_lsn, query_rows, query_text, try_connect};
+use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, try_connect};
 use crate::recorder::{
     Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version, wait_for_result_position,
 };
@@ -258,4 +258,63 @@ fn reach_an_insert_position_that_no_commit_has_flushed() {
         let version = script.cluster.wait_for_status(&format!("?lsn={lsn}")).sync_version.unwrap();
         assert_ne!(sync_to_version(&script.cluster, version)["type"], "rewound");
     }
+}
+
+#[test]
+fn compute_a_small_generated_value_from_an_input_above_the_size_limit() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, body jsonb, note text,
+            title text GENERATED ALWAYS AS ((body ->> 'title') || team_id::text) STORED,
+            size integer GENERATED ALWAYS AS (length(note)) STORED);
+        INSERT INTO items VALUES (1, 1, jsonb_build_object('title', 'a', 'data', repeat('x', 17 << 20)))";
+    let mut script = Script::start(schema_sql, "SELECT id, team_id, title, size FROM items ORDER BY id", &[]);
+    script.check_followed(r#"UPDATE items SET body = body || '{"title": "b"}', note = repeat('x', 17 << 20)"#);
+    script.check_followed("UPDATE items SET id = 2");
+    script.check_copied(&["UPDATE items SET team_id = 2"]);
+    script.check_results();
+}
+
+/// Starts a cluster that has `query_sql` under the name `tested`.
+fn start_cluster_with_query(database: &Database, query_sql: &str) -> Cluster {
+    let queries_sql = format!("SELECT id FROM items;\n-- name: tested\n{query_sql}");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    cluster
+}
+
+#[test]
+fn truncate_only_the_spaces_of_a_generated_varchar() {
+    let database = Database::start("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name text)");
+    let mut client = database.server.connect();
+    let is_virtual = query_integer(&mut client, "SHOW server_version_num") >= 180_000;
+    let kind = if is_virtual { "VIRTUAL" } else { "STORED" };
+    database.execute(&format!(
+        "ALTER TABLE items ADD code varchar(3) GENERATED ALWAYS AS (name) {kind},
+            ADD codes varchar(3)[] GENERATED ALWAYS AS (ARRAY[name]) {kind}"
+    ));
+    let query_sql = "SELECT code, codes[1] AS element FROM items ORDER BY id";
+    let cluster = start_cluster_with_query(&database, query_sql);
+    database.execute("INSERT INTO items VALUES (1, 1, 'abc  '), (2, 1, NULL)");
+    assert_eq!(run_query(&cluster, &mut client, "tested"), Ok(query_rows(&mut client, query_sql)));
+    // PostgreSQL fails the write of a stored value, and the read of a virtual one.
+    assert_eq!(client.batch_execute("UPDATE items SET name = 'abcd'").is_ok(), is_virtual);
+    let result = run_query(&cluster, &mut client, "tested");
+    assert_eq!(result.as_ref().is_err_and(|error| error.contains("value too long")), is_virtual, "{result:?}");
+}
+
+#[test]
+fn fail_a_view_of_a_row_above_the_frame_limit_until_the_row_shrinks() {
+    let names = Vec::from_iter((0..9).map(|index| format!("body_{index}")));
+    let columns = names.join(" text, ");
+    let database =
+        Database::start(&format!("CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, {columns} text)"));
+    let query_sql = format!("SELECT length({}) AS size FROM items", names.join(") + length("));
+    let cluster = start_cluster_with_query(&database, &query_sql);
+    let mut client = database.server.connect();
+    database.execute(&format!("INSERT INTO items VALUES (1, 1{})", ", repeat('x', 15000000)".repeat(9)));
+    wait_for_result_position(&cluster, query_flush_lsn(&mut client));
+    let error = run_query(&cluster, &mut client, "tested").unwrap_err();
+    assert!(error.contains("its row exceeds the limit"), "{error}");
+    database.execute("UPDATE items SET body_7 = '', body_8 = ''");
+    wait_for_result_position(&cluster, query_flush_lsn(&mut client));
+    assert_eq!(run_query(&cluster, &mut client, "tested"), Ok(query_rows(&mut client, &query_sql)));
 }

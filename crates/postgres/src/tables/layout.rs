@@ -2,8 +2,21 @@
 
 use pg_walstream::{ColumnInfo, TupleData};
 
+use crate::catalog::CatalogType;
 use crate::mapping::TableMapping;
 use crate::rows::Cell;
+
+/// `FirstGenbkiObjectId`. No domain has a lower id.
+const FIRST_GENERATED_TYPE_ID: u32 = 10_000;
+/// `text` and `varchar`.
+const STRING_TYPE_IDS: [u32; 2] = [25, 1043];
+
+/// Returns whether the stream's `type_id` is a built-in type with other output than `current`. The type of an array's
+/// elements changes only with a rewrite.
+fn has_other_text_form(type_id: u32, current: &CatalogType) -> bool {
+    let are_strings = STRING_TYPE_IDS.contains(&type_id) && STRING_TYPE_IDS.contains(&current.id);
+    type_id < FIRST_GENERATED_TYPE_ID && !current.is_array && type_id != current.id && !are_strings
+}
 
 /// The index in a relation's tuples of each of `TableMapping::copied_columns`.
 pub(super) struct TupleLayout(Vec<usize>);
@@ -20,6 +33,9 @@ impl TupleLayout {
             let is_key = mapping.table.primary_key.contains(index);
             let tuple_index = columns.iter().position(|column| *column.name == **name && (column.is_key() || !is_key));
             let tuple_index = tuple_index.ok_or_else(|| format!("its changes lack column \"{name}\""))?;
+            if has_other_text_form(columns[tuple_index].type_id, &mapping.upstream.get_column(*index).data_type) {
+                return Err(format!("column \"{name}\" had another type for a while"));
+            }
             let Some(column_index) = find_column_index(&columns[tuple_index]) else { return Ok(tuple_index) };
             let (earlier, later) = columns.split_at(tuple_index);
             let is_in_order = tuple_index <= column_index

@@ -261,7 +261,8 @@ impl Tables {
         let mapping = self.mappings.current.find_table(name)?;
         let Some(copy) = self.find_copy(name, true) else { return Some(mapping.describe_missing_rows()) };
         let is_altered = self.check.altered_table_ids.contains(&mapping.upstream.id);
-        let collation_reason = copy.revision.collation_change_lsn.map(|_| "the collation of a column may have changed");
+        let collation_reason =
+            copy.revision.collation_change_lsn.map(|_| "the collation or type of a column may have changed");
         copy.find_wait_reason().or(collation_reason).or(is_altered.then_some("an open transaction has altered it"))
     }
 
