@@ -1,4 +1,4 @@
-# With 5,000 tables, each new column stops deliveries (open)
+# With 5,000 tables, each new column stops deliveries
 
 **Found** as a lead by an independent model that tested the PostgreSQL source.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The source reads the catalog again before it continues. That query took about 1 s of the time.
 
-**Fix.** None was tried.
+**Fix.** The source describes only the tables whose names occur in the queries.
 
-**Test.** None, since only the elapsed time shows it.
+**Test.** `describe_the_other_tables_only_if_a_query_needs_them`. The time was not measured again.
+
+**Limits.** All tables are still read while a query or table has an error, or a query names an enum that only another table has.

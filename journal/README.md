@@ -126,7 +126,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | A4 | fixed | [a generated interval ignores its precision](A4-generated-interval-modifier.md) |
 | A5 | fixed | [a NOT NULL constraint is applied to earlier versions](A5-early-not-null.md) |
 | A6 | fixed | [a primary key that is not valid merges rows](A6-invalid-primary-key.md) |
-| A7 | **partly fixed** | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
+| A7 | fixed | [three catalog changes give wrong rows](A7-hidden-catalog-changes.md) |
 | A8 | fixed | [a source follows a former primary while its probe fails](A8-failed-probe.md) |
 | A9 | fixed | [clients see a commit that PostgreSQL's sessions do not](A9-invisible-commit.md) |
 | A10 | **partly fixed** | [an LSN is mapped onto another server's history](A10-lsn-of-another-server.md) |
@@ -250,7 +250,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N28 | fixed | [a deploy fails with "already member of publication"](N28-table-published-twice.md) |
 | N29 | fixed | [a migration in an earlier schema stalls all tables](N29-name-probe.md) |
 | N30 | fixed | [a wider primary key is copied](N30-wider-primary-key.md) |
-| N31 | **partly fixed** | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
+| N31 | fixed | [one row above 128 MiB stops all tables](N31-row-above-frame-limit.md) |
 | N32 | fixed | [a standby checks queries that a deploy has replaced](N32-standby-checks-replaced-queries.md) |
 | N33 | fixed | [a collation in an inaccessible schema stops all queries](N33-inaccessible-collation.md) |
 | N34 | **partly fixed** | [a migration in two transactions ends subscriptions](N34-migration-in-two-transactions.md) |
@@ -348,6 +348,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
 | N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
+| N340 | fixed | [a widened generated `varchar` or array stops its table](N340-widened-generated-text.md) |
+| N341 | fixed | [a generated text of a floating-point number differs](N341-generated-float-text.md) |
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
 | N361 | fixed | [a large result alternates between the replicas](N361-result-alternates-between-replicas.md) |
 | N362 | fixed | [a gateway behind a slow link declares itself cut off](N362-slow-link-counts-as-isolation.md) |
@@ -356,6 +358,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N384 | fixed | [`-- allow query: GUARD` was ignored](N384-other-keys-before-a-guard.md) |
 | N385 | fixed | [`check` accepted a guard whose parameter removed no row](N385-untested-parameter.md) |
 | N387 | fixed | [a one-shot query with `previous` was refused by an older application](N387-previous-before-a-deploy.md) |
+| N410 | fixed | [the WAL proof credits a run with the WAL of another](N410-proof-of-another-run.md) |
+| N411 | fixed | [a silent first host pauses the stream at every probe](N411-silent-first-host.md) |
+| N412 | fixed | [rows are parsed with old types during the migration timeout](N412-old-types-during-migration.md) |
+| N413 | fixed | [a transaction widens a column and writes to it](N413-widen-and-write.md) |
+| N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
 
 ### Without a number
 
@@ -379,7 +386,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | fixed | [`current_role` could read a column](Q-keywords-read-as-names.md) |
 | fixed | [A copy of rows above 4 MiB does not give way to DDL](Q-large-rows-block-ddl.md) |
 | fixed | [Names were not truncated to 63 bytes](Q-long-names.md) |
-| **open** | [With 5,000 tables, each new column stops deliveries](Q-many-tables.md) |
+| fixed | [With 5,000 tables, each new column stops deliveries](Q-many-tables.md) |
+| fixed | [A small generated value fails if its input exceeds 16 MiB](Q-large-generated-input.md) |
+| fixed | [A virtual generated `varchar` is truncated where PostgreSQL fails](Q-virtual-varchar.md) |
+| fixed | [A type is changed and changed back without a rewrite](Q-reverted-type-change.md) |
 | fixed | [A primary whose list of log servers lacked the leader never became active](Q-partial-server-list.md) |
 | fixed | [Two results differed from PostgreSQL 18](Q-postgres-18-results.md) |
 | fixed | [A new query gets 404 right after `livejoin deploy`](Q-query-unknown-after-deploy.md) |

@@ -136,6 +136,19 @@ pub(crate) struct CatalogType {
     pub has_former_label: bool,
 }
 
+/// The tables that a `Catalog` describes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CatalogScope {
+    AllTables,
+    /// At least those whose names occur in the queries.
+    NamedTables,
+}
+
+/// Returns the words of `sql` in lower case. `catalog.sql` has the same definition of a word.
+fn list_words(sql: &str) -> BTreeSet<String> {
+    sql.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').map(str::to_ascii_lowercase).collect()
+}
+
 /// Replaces the placeholders `:event_trigger` and `:publication` in `sql`, and those named after an SQL file.
 pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
     sql.replace(":relation_revision", include_str!("relation_revision.sql"))
@@ -149,23 +162,28 @@ pub(crate) fn expand_sql(sql: &str, publication: &SlotName) -> String {
 impl Catalog {
     /// Waits for locked tables only if a query of `source` reads a generated column of one.
     pub async fn read(connection: &mut Connection, publication: &SlotName, source: &ApplicationSource) -> Result<Self> {
-        let catalog = Self::read_without_waiting(connection, publication, source, &KnownExpressions::new()).await?;
-        if catalog.tables.iter().any(CatalogTable::has_locked_expression)
-            && Mapping::build_partial(catalog.clone(), source, &Schema::default())?.lacks_locked_expression()
-        {
-            return Self::query_catalog(connection, publication, source, None).await;
-        }
-        Ok(catalog)
+        Self::read_scope(connection, publication, source, CatalogScope::AllTables, None).await
     }
 
-    /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing.
-    pub async fn read_without_waiting(
+    /// The generation expressions of exclusively locked tables are from `known_expressions`, or missing. Without
+    /// `known_expressions`, it waits as `read` does.
+    pub async fn read_scope(
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
-        known_expressions: &KnownExpressions,
+        scope: CatalogScope,
+        known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
-        Self::query_catalog(connection, publication, source, Some(known_expressions)).await
+        let no_expressions = KnownExpressions::new();
+        let expressions = known_expressions.unwrap_or(&no_expressions);
+        let catalog = Self::query_catalog(connection, publication, source, scope, Some(expressions)).await?;
+        if known_expressions.is_none()
+            && catalog.tables.iter().any(CatalogTable::has_locked_expression)
+            && Mapping::build_partial(catalog.clone(), source, &Schema::default())?.lacks_locked_expression()
+        {
+            return Self::query_catalog(connection, publication, source, scope, None).await;
+        }
+        Ok(catalog)
     }
 
     /// Without `known_expressions`, it waits for every locked table that has a generated column.
@@ -173,11 +191,15 @@ impl Catalog {
         connection: &mut Connection,
         publication: &SlotName,
         source: &ApplicationSource,
+        scope: CatalogScope,
         known_expressions: Option<&KnownExpressions>,
     ) -> Result<Self> {
+        let words = serde_json::to_string(&list_words(&source.queries_sql)).expect("the words are strings");
         let names = serde_json::to_string(&source.list_qualified_names()).expect("the names are strings");
         let sql = expand_sql(include_str!("catalog.sql"), publication)
             .replace(":skips_locked", &known_expressions.is_some().to_string())
+            .replace(":has_all_tables", &(scope == CatalogScope::AllTables).to_string())
+            .replace(":query_words", &quote_literal(&words))
             .replace(":qualified_names", &quote_literal(&names));
         let mut catalog: Self = connection.query_json_on_role_path(&sql).await?;
         for CatalogColumn { generation, revision, .. } in catalog.tables.iter_mut().flat_map(|table| &mut table.columns)

@@ -1,5 +1,6 @@
 -- Describes the tables on the search path, those among the JSON array of [schema, name], and the
--- publication named :publication, as one JSON value.
+-- publication named :publication, as one JSON value. Unless :has_all_tables, it omits the tables whose name is a word that
+-- the JSON array of the queries' words lacks.
 --
 -- Revisions are built from object ids and the `xmin` of catalog rows, so that a change is noticed even after it has been
 -- reverted. `revision.rs` compares them.
@@ -156,5 +157,7 @@ SELECT json_build_object(
         WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition
             AND (c.oid IN (TABLE visible) OR (n.nspname, c.relname) IN (
                 SELECT (pair ->> 0)::name, (pair ->> 1)::name FROM json_array_elements(:qualified_names) pair))
+            AND (:has_all_tables OR c.relname::text COLLATE "C" ~ '[^A-Za-z0-9_]'
+                OR lower(c.relname::text COLLATE "C") IN (SELECT json_array_elements_text(:query_words)))
             AND n.nspname NOT IN ('pg_catalog', 'information_schema')
         ORDER BY c.relname, n.nspname))

@@ -146,6 +146,36 @@ fn abandon_a_copy_of_large_rows_for_a_waiting_statement() {
     cluster.wait_for_log_message("switching to the copy");
 }
 
+/// Locks `prices` so that the slot's creation, which waits for two sets of transactions, does not wait for the lock.
+fn check_reload_beside_later_lock(prices_sql: &str) {
+    let database = Database::start(SCHEMA);
+    let cluster = Cluster::start(&database.server.get_url(), &build_queries(prices_sql), SMALL_CLUSTER);
+    let prices = Recorder::start_for_query(&cluster, "prices");
+    let mut script = Script::attach(database, cluster, QUERY);
+    let mut transaction = OpenTransaction::start(&script.database, "SELECT txid_current()");
+    script.cluster.kill_source(|| {
+        script.database.execute("DROP PUBLICATION livejoin; CREATE PUBLICATION livejoin FOR TABLE items, prices");
+    });
+    for sql in ["SELECT txid_current()", "LOCK prices; INSERT INTO prices VALUES (1, 10)"] {
+        transaction.wait_for_blocked_source(&script.cluster);
+        std::mem::replace(&mut transaction, OpenTransaction::start(&script.database, sql)).commit();
+    }
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1)");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    transaction.commit();
+    prices.wait_for_rows(&script.cluster, &query_rows(&mut script.client, prices_sql));
+}
+
+#[test]
+fn omit_a_locked_table_from_a_reload() {
+    check_reload_beside_later_lock("SELECT net FROM prices");
+}
+
+#[test]
+fn omit_a_locked_table_with_a_read_generated_column_from_a_reload() {
+    check_reload_beside_later_lock(GROSS_QUERY);
+}
+
 #[test]
 #[should_panic(expected = "H24: a reload of all tables waits for the lock on one")]
 fn reload_the_other_tables_while_one_is_locked() {

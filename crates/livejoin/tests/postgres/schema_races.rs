@@ -718,7 +718,6 @@ fn deliver_no_version_under_a_collation_that_was_reverted_between_two_checks() {
 }
 
 #[test]
-#[should_panic(expected = "A7: a vacuumed index entry hides that the table was shadowed again")]
 fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() {
     const STATEMENTS: [&str; 3] = [
         "CREATE TABLE postgres.items (LIKE public.items)",
@@ -729,6 +728,9 @@ fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() 
     // Keeps the first entries in the index after the slot has released them.
     let snapshot_holder = OpenTransaction::start(&script.database, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     check_reverted_change(&mut script, &STATEMENTS.repeat(3));
+    script.check_followed(
+        "CREATE TABLE postgres.unread (); ALTER TABLE items ADD extra integer; UPDATE items SET id = id + 1",
+    );
     // The view shows a `catalog_xmin` before it takes effect, so the slot must advance twice.
     for _ in 0..2 {
         let xid = query_integer(&mut script.client, "SELECT txid_current()");
@@ -746,8 +748,38 @@ fn copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed() 
     let [.., lsn] = STATEMENTS.map(|sql| script.commit_transaction(sql));
     send_signal(&source, Signal::CONT);
     script.wait_until_settled(lsn);
-    assert!(
-        script.cluster.count_copies() > copy_count,
-        "A7: a vacuumed index entry hides that the table was shadowed again"
-    );
+    assert!(script.cluster.count_copies() > copy_count);
+    script.check_results();
+}
+
+#[test]
+fn copy_after_a_row_was_written_under_a_type_that_was_reverted_without_a_rewrite() {
+    let schema_sql = format!("{UNPARTITIONED_SCHEMA} ALTER TABLE items ADD amount integer");
+    let mut script = Script::start(&schema_sql, "SELECT id, amount::text FROM items ORDER BY id", &[]);
+    let statements = [
+        "ALTER TABLE items ALTER amount TYPE oid",
+        "UPDATE items SET amount = -1",
+        "ALTER TABLE items ALTER amount TYPE integer",
+    ];
+    check_reverted_change(&mut script, &statements);
+    script.check_results();
+}
+
+#[test]
+fn deliver_no_version_under_a_type_that_was_reverted_between_two_checks() {
+    let schema_sql =
+        format!("{UNPARTITIONED_SCHEMA} ALTER TABLE items ADD due timestamp; UPDATE items SET due = '2020-01-01'");
+    let mut script = Script::start(&schema_sql, "SELECT o.id, i.due::text FROM items i, other.items o", &[]);
+    let source = pause_source(&mut script);
+    script.commit_transaction("ALTER TABLE items ALTER due TYPE timestamptz");
+    // Each of these fills a batch of the stream.
+    for _ in 0..20 {
+        script.commit_transaction(
+            "UPDATE other.items SET id = id + 1; SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1 << 21))",
+        );
+    }
+    let lsn = script.commit_transaction("ALTER TABLE items ALTER due TYPE timestamp");
+    send_signal(&source, Signal::KILL);
+    script.wait_until_settled(lsn);
+    script.check_results();
 }

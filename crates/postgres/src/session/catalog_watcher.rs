@@ -16,7 +16,7 @@ use super::refusal_timer::RefusalTimer;
 use super::revert_guard::TableStates;
 use super::schema_guard::SchemaGuard;
 use super::target::Target;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, CatalogScope};
 use crate::connection::Connection;
 use crate::error::{Result, SourceError};
 use crate::generated::KnownExpressions;
@@ -33,7 +33,7 @@ const RETRY_INTERVAL_MIN: Duration = Duration::from_secs(1);
 const RETRY_DURATION_FACTOR: u32 = 10;
 
 /// PostgreSQL locks a table to print its generation expression, and the stream must not wait for that.
-const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
+pub(super) const LOCK_TIMEOUT_SQL: &str = "SET LOCAL lock_timeout = 100";
 
 pub(super) struct CatalogWatcher {
     guard: SchemaGuard,
@@ -178,7 +178,7 @@ pub(super) async fn compile_sources(
     }
     let target_mapping = target.as_ref().and_then(|(_, result)| result.as_ref().ok().cloned());
     let mappings = Vec::from_iter([&*current].into_iter().chain(target_mapping.as_deref()));
-    let guard = SchemaGuard::read(connection, &mappings, &config.slot_name, table_states).await?;
+    let guard = SchemaGuard::read(connection, &mappings, config, table_states).await?;
     connection.execute("COMMIT").await?;
     let mut has_met_lock = mappings.iter().flat_map(|it| &it.tables).any(|it| it.upstream.has_locked_expression());
 
@@ -225,16 +225,59 @@ pub(super) async fn read_mapping(
     is_strict: bool,
     known_expressions: Option<&KnownExpressions>,
 ) -> Result<Arc<Mapping>> {
-    let catalog = match known_expressions {
-        Some(expressions) => Catalog::read_without_waiting(connection, &config.slot_name, source, expressions).await?,
-        None => Catalog::read(connection, &config.slot_name, source).await?,
+    let mut read_scope = async |scope| {
+        let catalog = Catalog::read_scope(connection, &config.slot_name, source, scope, known_expressions).await?;
+        // The session's thread has to send heartbeats meanwhile.
+        let (files, previous) = (source.clone(), previous.clone());
+        let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));
+        compilation.await.expect("the compiler does not panic")
     };
-    // The session's thread has to send heartbeats meanwhile.
-    let (files, previous) = (source.clone(), previous.clone());
-    let compilation = tokio::task::spawn_blocking(move || Mapping::build_partial(catalog, &files, &previous));
-    let mapping = compilation.await.expect("the compiler does not panic")?;
+    // The stream waits meanwhile, and describing 10,000 tables takes seconds. Only an error can depend on the other tables:
+    // they may have a query's enum, the partition column, or the name to suggest.
+    let mut mapping = read_scope(CatalogScope::NamedTables).await?;
+    if mapping.check_complete(source).is_err() {
+        mapping = read_scope(CatalogScope::AllTables).await?;
+    }
     if is_strict && !mapping.lacks_locked_expression() {
         mapping.check_complete(source)?;
     }
     Ok(Arc::new(mapping))
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_test_postgres::TestPostgres;
+
+    use super::*;
+
+    #[test]
+    fn describe_the_other_tables_only_if_a_query_needs_them() {
+        let server = TestPostgres::start();
+        let sql = r#"CREATE TYPE level AS ENUM ('low'); CREATE TABLE items (id integer PRIMARY KEY);
+            CREATE TABLE "Tags" (LIKE items INCLUDING ALL); CREATE TABLE "a b" (LIKE items INCLUDING ALL);
+            CREATE TABLE unread (id integer PRIMARY KEY, value level)"#;
+        server.connect().batch_execute(sql).unwrap();
+        let config = SessionConfig {
+            url: server.get_url().parse().unwrap(),
+            slot_name: "test".parse().unwrap(),
+            commit_interval: Duration::ZERO,
+            migration_timeout: Duration::ZERO,
+        };
+        let cases = [
+            ("SELECT id FROM ITEMS", &["a b", "items"][..]),
+            (r#"SELECT id FROM public."Tags" JOIN "a b" USING (id)"#, &["Tags", "a b"]),
+            ("SELECT id, 'low'::level AS value FROM items", &["Tags", "a b", "items", "unread"]),
+        ];
+        for (query_sql, expected_names) in cases {
+            let queries_sql = format!("-- name: result\n{query_sql};");
+            let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
+            let read_schema = async {
+                let mut connection = Connection::open_for_queries(&config.url, "test").await?;
+                let mapping = read_mapping(&mut connection, &config, &source, &Schema::default(), true, None).await?;
+                Ok(mapping.application.get_schema().clone())
+            };
+            let schema = livejoin_runtime::block_on_local(read_schema).unwrap();
+            assert_eq!(Vec::from_iter(schema.tables.iter().map(|table| &table.name)), expected_names, "{query_sql}");
+        }
+    }
 }

@@ -6,6 +6,7 @@
 mod backfill;
 mod catalog_watcher;
 pub(crate) mod continuity;
+mod invalidation_probe;
 mod link;
 mod name_guard;
 mod publication;

@@ -7,15 +7,16 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use livejoin_data::Schema;
 
 use super::Session;
-use super::catalog_watcher::read_mapping;
+use super::catalog_watcher::{LOCK_TIMEOUT_SQL, read_mapping};
 use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
 use super::stream::{read_xid_snapshot, wait_for_visibility};
 use super::table_reader::{TableReader, check_copied_tables};
 use crate::connection::{format_id_array, get_lsn};
 use crate::error::{Reload, Result, SourceError};
+use crate::generated::KnownExpressions;
 use crate::mapping::{Mapping, TableMapping};
-use crate::setup::publish_tables;
+use crate::setup::{LOCK_NOT_AVAILABLE, publish_tables};
 use crate::source::{ServerIdentity, Sources};
 
 /// Each fetch is staged at a position of its own, below the snapshot's LSN. This much WAL before the snapshot
@@ -61,9 +62,13 @@ impl Session<'_> {
         let unused_ids = Schema { next_table_id, ..Schema::default() };
         let (source, is_strict) = (&sources.current, sources.is_first_deploy);
         let refusals = mapping.application.get_schema().query_refusals.clone();
-        let mapping = read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, None).await?;
+        // A reload omits a locked table, so that the queries of the others continue.
+        let no_expressions = (!is_strict).then(KnownExpressions::new);
+        let mapping =
+            read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, no_expressions.as_ref())
+                .await?;
         let mapping = mapping.refuse_queries(refusals);
-        let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
+        let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], self.config, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
@@ -76,6 +81,9 @@ impl Session<'_> {
         *started_at = Some(Instant::now());
         let mut progress =
             Progress::new(mapping.list_replicable_tables().map(|it| it.upstream.estimated_row_count).sum());
+        if !is_strict {
+            self.replication.execute(LOCK_TIMEOUT_SQL).await?;
+        }
         for table in list_parents_first(&mapping) {
             // The rollback releases the table's locks. Holding them while waiting for the next table could deadlock.
             self.replication.execute("SAVEPOINT table_copy").await?;
@@ -162,10 +170,12 @@ impl Session<'_> {
     }
 }
 
-/// Returns whether `error` is from a migration, or from a row that cannot be stored.
+/// Returns whether `error` is from a migration, a lock, or a row that cannot be stored.
 fn is_error_of_one_table(error: &SourceError) -> bool {
     matches!(error, SourceError::CatalogChanged | SourceError::LockRequested | SourceError::Reload(_))
-        || error.get_sql_state().is_some_and(|state| UNDEFINED_NAME_STATES.contains(&state))
+        || error
+            .get_sql_state()
+            .is_some_and(|state| state == LOCK_NOT_AVAILABLE || UNDEFINED_NAME_STATES.contains(&state))
 }
 
 /// Returns the replicable tables. A parent that is copied after its children has to read each of them again, to route it.
