@@ -51,13 +51,19 @@ export function stringifyJson(value: unknown, name = ""): string {
   if (isOmitted(value)) return "null";
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
   // `toJSON` would give null, which switches an optional filter off.
-  // `instanceof` would miss a date of another frame.
-  if (Object.prototype.toString.call(value) === "[object Date]" && Number.isNaN(Date.prototype.getTime.call(value)))
-    return '"Invalid Date"';
+  if (isInvalidDate(value)) return '"Invalid Date"';
   if ("toJSON" in value && typeof value.toJSON === "function") return stringifyJson((value as Date).toJSON(), name);
   if (Array.isArray(value)) return `[${Array.from(value, (element) => stringifyJson(element, name)).join(",")}]`;
   const members = Object.entries(value).filter(([, member]) => !isOmitted(member));
   return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${stringifyJson(member, key)}`).join(",")}}`;
+}
+
+function isInvalidDate(value: object): boolean {
+  // `instanceof` would miss a date of another frame.
+  if (Object.prototype.toString.call(value) === "[object Date]")
+    return Number.isNaN(Date.prototype.getTime.call(value));
+  // The dates of Day.js, Luxon and Moment convert to a number as a `Date` does.
+  return "toJSON" in value && typeof value.valueOf === "function" && Number.isNaN(value.valueOf());
 }
 
 function isOmitted(value: unknown): boolean {

@@ -54,3 +54,9 @@ test("a subscription sends and receives every digit", async () => {
   socket.emitEvent("message", { data: `{"type":"subscribed","version":[1,1],"results":[${result}]}` });
   expect(results.at(-1)?.rows).toEqual([{ value: { id: "9007199254740993" } }]);
 });
+
+test("an invalid date of a library is not sent as null, and another object's null is", () => {
+  const createValue = (primitive: unknown) => ({ toJSON: () => null, valueOf: () => primitive });
+  expect(stringifyJson({ since: createValue(NaN) })).toBe('{"since":"Invalid Date"}');
+  expect(stringifyJson([createValue(null), { toJSON: () => null }])).toBe("[null,null]");
+});
