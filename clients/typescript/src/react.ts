@@ -48,7 +48,7 @@ export function useLiveQuery<Params extends object, Row = UntypedRow>(
   params: NoInfer<Params> | null,
 ): QueryResult<Row> {
   const client = useLiveClient();
-  const paramsJson = params && serializeParams(params);
+  const paramsJson = serializeHookParams(params);
   const store = useMemo(() => {
     if (paramsJson === null) return { subscribe: () => () => undefined, getResult: () => LOADING_RESULT };
     const stableParams = new RawJson(paramsJson) as Params;
@@ -73,7 +73,7 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
 ): ListResult<Row> {
   if (!Number.isInteger(pageSize) || pageSize < 1)
     throw new RangeError(`pageSize must be a positive integer, got ${pageSize}`);
-  const listKey = `${query} ${pageSize} ${params && serializeParams(params)}`;
+  const listKey = `${query} ${pageSize} ${serializeHookParams(params)}`;
   const firstPage = {
     listKey,
     loadedCount: pageSize,
@@ -83,7 +83,8 @@ export function useLiveList<Params extends object, Row = UntypedRow>(
   const [storedCounts, setCounts] = useState(firstPage);
   let counts = storedCounts.listKey === listKey ? storedCounts : firstPage;
   // One additional row shows whether the list continues.
-  const addLimit = (rowCount: number) => params && ({ ...params, limit: rowCount + 1 } as Params);
+  const addLimit = (rowCount: number) =>
+    serializeHookParams(params) === null ? null : ({ ...params, limit: rowCount + 1 } as Params);
   const loadedResult = useLiveQuery(query, addLimit(counts.loadedCount));
   const requestedResult = useLiveQuery(query, addLimit(counts.requestedCount));
   const isExtended = counts.requestedCount > counts.loadedCount && requestedResult.rows !== undefined;
@@ -127,6 +128,11 @@ export function useConnectionState(): ConnectionState {
 /** Returns the version of all results. The component renders again after every update. */
 export function useVersion(): Version | undefined {
   return useClientValue((client) => client.getVersion(), undefined);
+}
+
+/** Returns `null` if nothing is to be subscribed. Untyped callers may omit `params`, or pass `condition && params`. */
+function serializeHookParams(params: object | null = {}): string | null {
+  return params ? serializeParams(params) : null;
 }
 
 function useClientValue<Value>(getValue: (client: LiveClient) => Value, serverValue: Value): Value {

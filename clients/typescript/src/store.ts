@@ -302,7 +302,8 @@ export class ResultStore {
 
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {
   const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
-  return { id, query, params, resume };
+  // An untyped caller's `undefined` would make the message invalid, which ends every subscription.
+  return { id, query: String(query as unknown), params, resume };
 }
 
 function formatKey(query: string, paramsJson: string): string {

@@ -190,3 +190,23 @@ test("closing the client keeps a page with dependent queries mounted", async () 
   act(() => client.close());
   expect(container.textContent).toBe("[error]");
 });
+
+test("untyped arguments of a hook never make the message malformed", async () => {
+  function Untyped({ query, params }: { query?: string; params?: unknown }) {
+    useLiveQuery(query as string, params as object);
+    useLiveList("list", params as object, 1);
+    return null;
+  }
+  const { socket } = await renderClient([
+    ...[undefined, false, 0, ""].map((params, index) => <Untyped key={index} query="first" params={params} />),
+    <Untyped key="no query" params={{}} />,
+  ]);
+  expect((await socket.takeMessages()).at(-1)).toEqual({
+    type: "subscribe",
+    subscriptions: [
+      { id: 1, query: "first", params: {} },
+      { id: 2, query: "list", params: { limit: 2 } },
+      { id: 3, query: "undefined", params: {} },
+    ],
+  });
+});
