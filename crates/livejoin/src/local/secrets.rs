@@ -17,7 +17,7 @@ const FILE_HEADER: &str = "# livejoin secrets, format version 1\n";
 
 pub fn read_secret(data_directory: &Path, variable: &str) -> anyhow::Result<String> {
     let path = data_directory.join(SECRETS_FILE_NAME);
-    find_secret(&read_file(&path)?, variable).with_context(|| {
+    find_secret(&read_file(&path)?, variable)?.with_context(|| {
         format!("{variable} is neither set nor in {} (is --data-dir that of `livejoin up`?)", path.display())
     })
 }
@@ -29,7 +29,7 @@ pub(super) fn load_or_generate_secrets(data_directory: &Path) -> anyhow::Result<
     let previous_length = contents.len();
     let mut secrets = Vec::new();
     for variable in [JWT_SECRET_VARIABLE, ADMIN_TOKEN_VARIABLE, CLUSTER_SECRET_VARIABLE] {
-        let secret = find_secret(&contents, variable).unwrap_or_else(|| {
+        let secret = find_secret(&contents, variable)?.unwrap_or_else(|| {
             let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
             contents += &format!("export {variable}={secret}\n");
             secret
@@ -43,10 +43,14 @@ pub(super) fn load_or_generate_secrets(data_directory: &Path) -> anyhow::Result<
     Ok(secrets)
 }
 
-fn find_secret(contents: &str, variable: &str) -> Option<String> {
-    let prefix = format!("export {variable}=");
-    let from_environment = std::env::var(variable).ok().filter(|secret| !secret.is_empty());
-    from_environment.or_else(|| contents.lines().find_map(|line| line.strip_prefix(&prefix)).map(str::to_owned))
+/// Reads `contents` with a shell's quoting, and without its expansions. The last assignment applies.
+fn find_secret(contents: &str, variable: &str) -> anyhow::Result<Option<String>> {
+    if let Some(secret) = std::env::var(variable).ok().filter(|secret| !secret.is_empty()) {
+        return Ok(Some(secret));
+    }
+    let words = shlex::split(&contents.replace('\r', ""))
+        .with_context(|| format!("{SECRETS_FILE_NAME} has an unterminated quotation"))?;
+    Ok(words.iter().rev().find_map(|word| word.strip_prefix(variable)?.strip_prefix('=')).map(str::to_owned))
 }
 
 /// Returns newline-terminated contents.
@@ -66,4 +70,23 @@ fn write_file(path: &Path, contents: &str) -> anyhow::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     Ok(fs::File::open(directory)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_a_secret_as_a_shell_does() {
+        for contents in [
+            "export TEST_SECRET=abc\r\n",
+            "export TEST_SECRET=\"abc\"\n",
+            "  export  TEST_SECRET='abc' # rotated\n",
+            "TEST_SECRET=abc\n",
+            "export TEST_SECRET=old\nexport TEST_SECRET=abc\n# export TEST_SECRET=other\n",
+        ] {
+            assert_eq!(find_secret(contents, "TEST_SECRET").unwrap().as_deref(), Some("abc"), "{contents}");
+        }
+        assert!(find_secret("export TEST_SECRET='abc\n", "TEST_SECRET").is_err());
+    }
 }
