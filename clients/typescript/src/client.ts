@@ -47,7 +47,7 @@ export interface FetchOptions {
 }
 
 type QueryResponse =
-  | { version: Version; columns: Column[]; rows: Json[][]; stale?: Staleness }
+  | { version: Version; log_tag?: number; columns: Column[]; rows: Json[][]; stale?: Staleness }
   | { error: { code: string; message: string } };
 
 /** One connection, and any number of live queries that are all at the same version. It connects on first use. */
@@ -118,12 +118,12 @@ export class LiveClient {
       query,
       params,
       minimum_version: minimumVersion,
-      previous: this.#store.highestVersion,
+      previous: this.#store.seenVersion.highest,
     });
     const headers = { authorization: `Bearer ${await runAbortable(() => this.#tokens.getUsableToken(), signal)}` };
     const url = new URL("v1/query", this.#connection?.url ?? this.#urls[Math.floor(Math.random() * this.#urls.length)]);
     const answer = await fetch(url, { method: "POST", headers, body, signal })
-      .then(async (response) => parseJson(await response.text()) as QueryResponse)
+      .then(readQueryResponse)
       .catch((cause: unknown) => {
         signal?.throwIfAborted();
         throw wrapError(cause, "disconnected", `POST ${url.href} failed`);
@@ -132,6 +132,9 @@ export class LiveClient {
       if (answer.error.code === "unauthorized") this.#tokens.invalidateToken();
       throw new LiveError(answer.error.code, answer.error.message);
     }
+    // A gateway of an earlier release names no log.
+    if (answer.log_tag !== undefined)
+      this.#store.seenVersion.recordOneShotVersion({ log_tag: answer.log_tag, version: answer.version });
     const rows = answer.rows.map(buildRowFactory(answer.columns)) as Row[];
     return { version: answer.version, rows, ...(answer.stale && { staleness: answer.stale }) };
   }
@@ -199,7 +202,7 @@ export class LiveClient {
         this.#state = { status: "connected" };
         this.#store.handleConnect();
         this.#requestQueue.handleConnect();
-        this.#connection?.sendMessage({ type: "describe", previous: this.#store.highestVersion });
+        this.#connection?.sendMessage({ type: "describe", previous: this.#store.seenVersion.highest });
         this.#finishChange();
       },
       handleMessage: (message) => this.#handleMessage(message),
@@ -230,7 +233,7 @@ export class LiveClient {
       this.#store.applyResults(message);
       this.#waiters.handleVersion(message.version);
     } else if (message.type === "description") {
-      this.#store.logTag = message.log_tag;
+      this.#store.seenVersion.connectionLogTag = message.log_tag;
       this.#requestQueue.confirmLimits(message);
     } else if (message.type === "stale") {
       const staleness = { cause: message.cause, message: message.message };
@@ -300,6 +303,13 @@ function parseGatewayUrl(text: string): URL {
   const url = new URL(text.replace(/^ws/, "http"));
   url.pathname = url.pathname.replace(/\/?(v1\/live)?$/, "/");
   return url;
+}
+
+/** Rejects if the body is neither a result nor an error of a gateway, such as a proxy's own error. */
+async function readQueryResponse(response: Response): Promise<QueryResponse> {
+  const body = parseJson(await response.text()) as { rows?: unknown; error?: { code?: unknown } | null } | null;
+  if (response.ok ? Array.isArray(body?.rows) : typeof body?.error?.code === "string") return body as QueryResponse;
+  throw new Error(`the response with status ${response.status} is not from a gateway`);
 }
 
 /** Rejects once `signal` aborts. The task continues, since other callers may share it. */

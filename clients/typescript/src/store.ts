@@ -12,12 +12,13 @@ import { Listeners } from "./listeners.js";
 import {
   type ClientMessage,
   type GatewayLimits,
-  type LogVersion,
   type ResultsMessage,
   type SubscribeEntry,
+  compareVersions,
 } from "./protocol.js";
 import { countSubscribeBytes } from "./request-queue.js";
 import { type RowSet, applyDelta, replaceRows } from "./rows.js";
+import { SeenVersion } from "./seen-version.js";
 import type { LoadingResult, QueryResult, ResetEvent, Staleness, Unsubscribe, Version } from "./types.js";
 
 export const LOADING_RESULT: LoadingResult = Object.freeze({ status: "loading" });
@@ -41,6 +42,8 @@ interface Subscription {
   handle?: string;
   /** Set while updates do not move its rows: from a disconnect or a suspension until `subscribed`. */
   hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
+  /** Set while its first rows are not shown, because they are below this version of a one-shot answer. */
+  minimumVersion?: Version;
   /** Whether the next `subscribe` message should include it. */
   isRequestDue: boolean;
   /** Its id on the current connection. Ids are never reused, since late messages may name an ended subscription. */
@@ -52,10 +55,7 @@ interface Subscription {
 
 export class ResultStore {
   version: Version | undefined;
-  /** From the newest `description`. */
-  logTag: number | undefined;
-  /** The highest version that the client has seen. It outlasts the rows, so that a reconnect never goes back. */
-  highestVersion: LogVersion | undefined;
+  readonly seenVersion = new SeenVersion();
   readonly resetListeners = new Listeners<ResetEvent>();
   readonly #subscriptionsByKey = new Map<string, Subscription>();
   readonly #subscriptionsById = new Map<number, Subscription>();
@@ -64,6 +64,8 @@ export class ResultStore {
   readonly #endedIds: number[] = [];
   readonly #scheduleRequests: () => void;
   #nextId = 1;
+  /** The version for the next `sync`. Without one, a quiet connection would not reach a `minimumVersion`. */
+  #dueSyncVersion: Version | undefined;
   #connectionStaleness: Staleness | undefined;
 
   /** `scheduleRequests` is called when `takeRequests` has something new to return. */
@@ -115,6 +117,8 @@ export class ResultStore {
     const requests: ClientMessage[] = [];
     if (this.#endedIds.length > 0) requests.push({ type: "unsubscribe", ids: this.#endedIds.splice(0) });
     if (subscriptions.length > 0) requests.push({ type: "subscribe", subscriptions });
+    if (this.#dueSyncVersion) requests.push({ type: "sync", version: this.#dueSyncVersion });
+    this.#dueSyncVersion = undefined;
     return requests;
   }
 
@@ -132,15 +136,24 @@ export class ResultStore {
       return { subscription, delta, rowSet: applyDelta(previous, delta) };
     });
     this.version = version;
-    if (this.logTag !== undefined) this.highestVersion = { log_tag: this.logTag, version };
+    this.seenVersion.recordConnectionVersion(version);
+    const unreachedVersion = this.seenVersion.getUnreachedVersion();
     for (const { subscription, delta, rowSet } of changes) {
+      if (!subscription.rowSet && unreachedVersion)
+        subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
       subscription.rowSet = rowSet;
       subscription.hold = subscription.accessRetry = undefined;
       this.#publishRows(subscription);
       subscription.handle = delta.handle ?? subscription.handle;
       const { query, params } = subscription;
-      if (delta.reset)
+      if (delta.reset && !subscription.minimumVersion)
         this.#resets.push({ query, params: parseJson(params.text) as object, reason: delta.reset, version });
+    }
+    for (const subscription of this.#subscriptionsById.values()) {
+      const { minimumVersion, hold } = subscription;
+      if (!minimumVersion || hold || compareVersions(version, minimumVersion) < 0) continue;
+      subscription.minimumVersion = undefined;
+      this.#publishRows(subscription);
     }
   }
 
@@ -173,18 +186,20 @@ export class ResultStore {
   handleDisconnect(error: LiveError, isRefusal: boolean): void {
     this.#subscriptionsById.clear();
     this.#endedIds.length = 0;
-    this.#connectionStaleness = undefined;
+    this.#connectionStaleness = this.#dueSyncVersion = undefined;
     for (const subscription of this.#subscriptionsByKey.values()) {
       Object.assign(subscription, { id: undefined, isRequestDue: true });
       clearTimeout(subscription.accessRetry?.timer);
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
+      if (subscription.minimumVersion) dropRows(subscription);
       if (isRefusal) this.#failSubscription(subscription, error);
       else this.#holdRows(subscription, DISCONNECTED);
     }
   }
 
   handleConnect(): void {
+    this.seenVersion.handleConnect();
     // Without a resume token, the new gateway may be behind the old one.
     const subscriptions = [...this.#subscriptionsByKey.values()];
     if (subscriptions.every(({ rowSet }) => !rowSet)) this.version = undefined;
@@ -271,7 +286,7 @@ export class ResultStore {
       this.#scheduleRequests();
       this.notifyListeners();
     };
-    subscription.rowSet = subscription.handle = subscription.hold = undefined;
+    dropRows(subscription);
     this.#setResult(subscription, { status: "error", error, retry });
   }
 
@@ -284,7 +299,7 @@ export class ResultStore {
   /** Replaces the result if its rows or its staleness have changed. */
   #publishRows(subscription: Subscription): void {
     const { rowSet, result } = subscription;
-    if (!rowSet) return;
+    if (!rowSet || subscription.minimumVersion) return;
     const { rows, keys } = rowSet;
     const staleness = subscription.hold?.staleness ?? this.#connectionStaleness;
     if (result.rows === rows && result.keys === keys && result.staleness === staleness) return;
@@ -298,6 +313,10 @@ export class ResultStore {
     subscription.result = result;
     this.#changedSubscriptions.add(subscription);
   }
+}
+
+function dropRows(subscription: Subscription): void {
+  subscription.rowSet = subscription.handle = subscription.hold = subscription.minimumVersion = undefined;
 }
 
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {

@@ -153,6 +153,14 @@ async fn answer_http_requests_with_statuses_and_cors_headers() {
 }
 
 #[tokio::test]
+async fn answer_a_plain_get_with_the_status_of_a_refused_handshake() {
+    let cluster = start_cluster(TempDir::new().unwrap(), &["--max-connections=1".into()]).await;
+    let _client = Client::subscribe_notes(cluster.connect_gateway().await, sign_with_secret()).await;
+    let url = format!("http://{}/v1/live", cluster.get_gateway_address());
+    assert_eq!(create_http_client().get(url).send().await.unwrap().status(), 503);
+}
+
+#[tokio::test]
 async fn close_with_a_code_after_bad_frames_and_on_shutdown() {
     let cluster = start_cluster(TempDir::new().unwrap(), &[]).await;
     for (message, expected_code) in

@@ -255,6 +255,8 @@ impl Subscription {
     pub fn encode_rows(&self, services: &Services, version: Version) -> Result<Vec<u8>, MergeError> {
         let mut body = br#"{"version":"#.to_vec();
         append_json(&mut body, &version);
+        body.extend_from_slice(br#","log_tag":"#);
+        append_json(&mut body, &services.log_tag);
         if let Some(cause) = services.find_staleness(Some(version)) {
             body.extend_from_slice(br#","stale":"#);
             append_json(&mut body, &Staleness::from(cause));

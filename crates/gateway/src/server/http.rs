@@ -76,9 +76,10 @@ async fn handle_request(server: Rc<Server>, request: Request<Incoming>) -> Resul
 }
 
 fn upgrade_connection(server: Rc<Server>, request: Request<Incoming>) -> Result<Response, ClientError> {
+    // First, since the TypeScript client sends a plain GET to learn whether a handshake would be admitted.
+    server.gateway.inspect_node(|gateway| gateway.check_admission())?;
     let response = tungstenite::handshake::server::create_response_with_body(&request, Full::default)
         .map_err(|error| ClientError::new(error_code::INVALID_MESSAGE, error))?;
-    server.gateway.inspect_node(|gateway| gateway.check_admission())?;
     let upgrade = hyper::upgrade::on(request);
     tokio::task::spawn_local(async move {
         if let Ok(upgraded) = upgrade.await {
