@@ -355,14 +355,20 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N362 | fixed | [a gateway behind a slow link declares itself cut off](N362-slow-link-counts-as-isolation.md) |
 | N363 | **open** | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
 | N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
+| N381 | fixed | [results after `fetchRows` could be older than its answer](N381-version-of-a-one-shot-answer.md) |
+| N382 | fixed | [a hook without parameters ended all subscriptions](N382-undefined-hook-parameters.md) |
+| N383 | fixed | [Firefox reconnected up to 60 s late after a gateway's refusals](N383-probe-of-a-refusing-gateway.md) |
 | N384 | fixed | [`-- allow query: GUARD` was ignored](N384-other-keys-before-a-guard.md) |
 | N385 | fixed | [`check` accepted a guard whose parameter removed no row](N385-untested-parameter.md) |
+| N386 | fixed | [an invalid date of a date library was sent as NULL](N386-invalid-date-objects.md) |
 | N387 | fixed | [a one-shot query with `previous` was refused by an older application](N387-previous-before-a-deploy.md) |
 | N410 | fixed | [the WAL proof credits a run with the WAL of another](N410-proof-of-another-run.md) |
 | N411 | fixed | [a silent first host pauses the stream at every probe](N411-silent-first-host.md) |
 | N412 | fixed | [rows are parsed with old types during the migration timeout](N412-old-types-during-migration.md) |
 | N413 | fixed | [a transaction widens a column and writes to it](N413-widen-and-write.md) |
 | N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
+| N400 | **open** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
+| N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 
 ### Without a number
 
@@ -434,6 +440,5 @@ Seen once or suspected, and not examined since:
 - The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
 - Connected tabs got `query_changed` for unchanged queries in 13 of 227 deploys that copied a table beside a `TRUNCATE`. Some look like [N151](N151-resume-across-a-copy.md).
-- `livejoin up` may leave [a secret in its arguments](K11-exposed-secrets.md) if an `--engine-arg` stands between `--primary-arg=--admin-token` and its value.
 - Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
   gives an error for infinite intervals.

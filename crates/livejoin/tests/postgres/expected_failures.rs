@@ -49,3 +49,25 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
     let rows = query_rows_after_commit(&cluster, lost_parameters.split_once('&').unwrap().0);
     assert_eq!(rows, None, "A10: an LSN without server_start confirms a lost commit");
 }
+
+#[test]
+#[should_panic(expected = "N400: a commit that the restored database has is reported as rewound")]
+fn confirm_a_restored_commit_above_the_position_of_the_slot() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let kept_parameters = insert_row(&database, 1, 0);
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let copy = create_disk_copy(&database);
+    cluster.restart(QUERY, || {
+        database.server.stop("fast");
+        database.server = copy;
+        database.server.resume_on_port(database.port.get_address().port());
+        // A base backup has no slot.
+        let sql = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+        database.server.connect().batch_execute(sql).unwrap();
+    });
+    let expected_rows = query_rows_after_commit(&cluster, &insert_row(&database, 2, 0));
+    assert_eq!(expected_rows, Some(json!([[1], [2]])));
+    let rows = query_rows_after_commit(&cluster, &kept_parameters);
+    assert_eq!(rows, expected_rows, "N400: a commit that the restored database has is reported as rewound");
+}
