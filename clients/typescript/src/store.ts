@@ -322,7 +322,7 @@ function dropRows(subscription: Subscription): void {
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {
   const resume = handle !== undefined && hold?.version ? { handle, version: hold.version } : undefined;
   // An untyped caller's `undefined` would make the message invalid, which ends every subscription.
-  return { id, query: String(query as unknown), params, resume };
+  return { id, query: typeof query === "string" ? query : "", params, resume };
 }
 
 function formatKey(query: string, paramsJson: string): string {

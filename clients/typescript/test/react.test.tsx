@@ -206,7 +206,7 @@ test("untyped arguments of a hook never make the message malformed", async () =>
     subscriptions: [
       { id: 1, query: "first", params: {} },
       { id: 2, query: "list", params: { limit: 2 } },
-      { id: 3, query: "undefined", params: {} },
+      { id: 3, query: "", params: {} },
     ],
   });
 });
