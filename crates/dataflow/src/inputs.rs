@@ -17,6 +17,13 @@ use crate::storage::UnmergedChanges;
 use crate::tuple::Source;
 use crate::{DataflowError, Limits};
 
+/// The layout with which an input was loaded.
+struct LoadedLayout<'a> {
+    input: InputId,
+    layout: &'a Layout,
+    is_stored: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Inputs {
     /// Keys into [`Resources::arrangements`].
@@ -24,6 +31,10 @@ pub(crate) struct Inputs {
     /// The loaded inputs that get an arrangement at their first use.
     empty_inputs: BTreeMap<InputId, EmptyInput>,
     layouts: FxHashMap<InputKind, Arc<Layout>>,
+    /// The arrangements that are loaded beside those of `arrangements`, to replace them.
+    replacements: FxHashMap<InputId, usize>,
+    /// The columns that remain of each stored input after an application has read fewer: its base drops the others.
+    narrowed_layouts: FxHashMap<InputId, Arc<Layout>>,
     /// The inputs whose indexes still follow an earlier application.
     unindexed_inputs: Vec<InputId>,
     compactor: Compactor,
@@ -35,13 +46,37 @@ pub(crate) struct Inputs {
 }
 
 impl Inputs {
-    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>) {
+    pub fn set_programs<'a>(&mut self, programs: impl Iterator<Item = &'a Program>, resources: &Resources) {
         let mut layouts = FxHashMap::<InputKind, Layout>::default();
         for input in programs.flat_map(|program| &program.inputs) {
             layouts.entry(input.kind).or_default().merge(&input.layout);
         }
         self.layouts = layouts.into_iter().map(|(kind, layout)| (kind, Arc::new(layout))).collect();
         self.unindexed_inputs = self.arrangements.keys().copied().collect();
+        let stored_inputs = self.iter_loaded_layouts(resources).filter(|it| it.is_stored);
+        let narrowed_layouts = stored_inputs.filter_map(|LoadedLayout { input, layout, .. }| {
+            let previous = self.get_readable_layout(input, layout);
+            let layout = self.get_layout(input);
+            (previous.has_columns_of(&layout) && !layout.has_columns_of(previous)).then_some((input, layout))
+        });
+        self.narrowed_layouts.extend(narrowed_layouts.collect::<Vec<_>>());
+    }
+
+    /// Returns a layout whose columns all rows of `input` have, in memory and in its base.
+    fn get_readable_layout<'a>(&'a self, input: InputId, loaded_layout: &'a Layout) -> &'a Layout {
+        self.narrowed_layouts.get(&input).map_or(loaded_layout, Arc::as_ref)
+    }
+
+    fn iter_loaded_layouts<'a>(&'a self, resources: &'a Resources) -> impl Iterator<Item = LoadedLayout<'a>> {
+        let layouts = self.arrangements.iter().map(|(&input, &arrangement)| {
+            let arrangement = &resources.arrangements[arrangement];
+            LoadedLayout { input, layout: arrangement.get_layout(), is_stored: arrangement.residency.is_some() }
+        });
+        layouts.chain(self.empty_inputs.iter().map(|(&input, empty_input)| LoadedLayout {
+            input,
+            layout: &empty_input.layout,
+            is_stored: empty_input.is_base_complete.is_some(),
+        }))
     }
 
     pub fn find_arrangement(&self, input: InputId) -> Option<usize> {
@@ -79,10 +114,11 @@ impl Inputs {
     }
 
     pub fn list_stale_inputs(&self, resources: &Resources) -> Vec<InputId> {
-        let layouts = self.arrangements.iter().map(|(input, &it)| (input, resources.arrangements[it].get_layout()));
-        let layouts = layouts.chain(self.empty_inputs.iter().map(|(input, it)| (input, &it.layout)));
-        let stale_inputs = layouts.filter(|&(&input, layout)| !layout.has_columns_of(&self.get_layout(input)));
-        let mut stale_inputs: Vec<_> = stale_inputs.map(|(&input, _)| input).collect();
+        let is_stale = |it: &LoadedLayout| {
+            !self.get_readable_layout(it.input, it.layout).has_columns_of(&self.get_layout(it.input))
+        };
+        let mut stale_inputs: Vec<_> =
+            self.iter_loaded_layouts(resources).filter(is_stale).map(|it| it.input).collect();
         stale_inputs.sort_unstable();
         stale_inputs
     }
@@ -97,7 +133,8 @@ impl Inputs {
         let arrangements = program.inputs.iter().map(|definition| {
             let input = definition.kind.get_input(partition);
             let (arrangement, _) = self.find_loaded(input, resources)?;
-            let has_columns = resources.arrangements[arrangement].get_layout().has_columns_of(&definition.layout);
+            let layout = self.get_readable_layout(input, resources.arrangements[arrangement].get_layout());
+            let has_columns = layout.has_columns_of(&definition.layout);
             has_columns.then_some(arrangement).ok_or(DataflowError::StaleInput { input })
         });
         arrangements.collect()
@@ -105,8 +142,42 @@ impl Inputs {
 
     pub fn load_rows<'a>(&mut self, input: InputId, rows: impl Iterator<Item = Change<'a>>, resources: &mut Resources) {
         let arrangement = self.ensure_loading(input, resources);
+        self.insert_rows(arrangement, rows, resources);
+    }
+
+    fn insert_rows<'a>(
+        &mut self,
+        arrangement: usize,
+        rows: impl Iterator<Item = Change<'a>>,
+        resources: &mut Resources,
+    ) {
         rows.for_each(|row| self.stage_change(arrangement, None, row, resources));
         self.apply_staged_changes(resources);
+    }
+
+    pub fn load_replacement_rows<'a>(
+        &mut self,
+        input: InputId,
+        rows: impl Iterator<Item = Change<'a>>,
+        resources: &mut Resources,
+    ) {
+        let layout = self.get_layout(input);
+        let create_arrangement = || resources.arrangements.insert(Arrangement::new(layout));
+        let arrangement = *self.replacements.entry(input).or_insert_with(create_arrangement);
+        self.insert_rows(arrangement, rows, resources);
+    }
+
+    pub fn cancel_replacement(&mut self, input: InputId, resources: &mut Resources) {
+        if let Some(arrangement) = self.replacements.remove(&input) {
+            self.discarded_rows.push(resources.arrangements.remove(arrangement).into_rows());
+        }
+    }
+
+    pub fn apply_replacement(&mut self, input: InputId) {
+        let arrangement = self.replacements.remove(&input).expect("the input has a replacement");
+        let previous = self.arrangements.insert(input, arrangement);
+        assert!(previous.is_none(), "input {input:?} must be dropped before it is replaced");
+        self.unindexed_inputs.push(input);
     }
 
     pub fn finish_load(&mut self, input: InputId, version: Version, oldest_position: u64, resources: &mut Resources) {
@@ -173,6 +244,7 @@ impl Inputs {
     pub fn remove_input(&mut self, input: InputId, resources: &mut Resources) {
         self.apply_staged_changes(resources);
         self.empty_inputs.remove(&input);
+        self.narrowed_layouts.remove(&input);
         if let Some(arrangement) = self.arrangements.remove(&input) {
             let arrangement = resources.arrangements.remove(arrangement);
             self.history_bytes -= arrangement.history.get_retained_bytes();

@@ -29,6 +29,10 @@ impl StoredLayout {
         self.layout.iter_used_columns().collect()
     }
 
+    pub fn has_columns_of(&self, other: &Self) -> bool {
+        self.layout.has_columns_of(&other.layout)
+    }
+
     /// Returns `row` with NULL for every other column.
     pub fn select_columns<'a>(&self, row: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
         self.layout.select_columns(Row::new(row), buffer)

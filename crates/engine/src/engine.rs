@@ -171,6 +171,7 @@ impl Engine {
                 (ReaderEvent::Forked { version, .. }, replica) => {
                     if let Some(replica) = replica {
                         replica.newest_fork = version;
+                        replica.cancel_discarded_replacements(&mut self.reader, version);
                     }
                     self.gateways.invalidate_contexts();
                 }
@@ -204,7 +205,17 @@ impl Engine {
                     replica.queue_rewind(input, VersionRange { previous, version }, now);
                 }
                 (ReaderEvent::Invalidated { input, cause }, Some(replica)) => {
-                    replica.drop_input(&mut self.gateways, input, cause);
+                    replica.drop_input(&mut self.reader, &mut self.gateways, input, cause);
+                }
+                (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica))
+                    if replica.replacements.has_snapshot(input, snapshot) =>
+                {
+                    replica.load_replacement_rows(input, rows);
+                }
+                (ReaderEvent::SnapshotEnded { snapshot, input, outcome }, Some(replica))
+                    if replica.replacements.has_snapshot(input, snapshot) =>
+                {
+                    replica.finish_replacement_load(&mut self.reader, input, outcome);
                 }
                 (ReaderEvent::SnapshotRows { snapshot, input, rows }, Some(replica)) => {
                     replica.past_results.handle_rows(&mut self.reader, snapshot, input, &rows);
@@ -323,8 +334,9 @@ impl Engine {
             replica.postpone_background_work(now);
         }
         replica.update_takeover(self.fetches.queue.get_takeover_count() >= FETCH_BACKLOG_COUNT_MIN, now);
+        let reload_deadline = replica.reload_stale_inputs(reader, gateways, self.memory.pressure, now).then_some(now);
         let input_deadline = replica.maintain_inputs(reader, now);
-        [step_deadline, fetch_deadline, input_deadline].into_iter().flatten().min()
+        [step_deadline, fetch_deadline, reload_deadline, input_deadline].into_iter().flatten().min()
     }
 
     /// Sends the batches that are due, and returns when to call again.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use livejoin_data::{InputId, PartitionId, Schema};
 use livejoin_dataflow::Dataflow;
-use livejoin_reader::{InputSource, InvalidationCause, LogReader, Priority};
+use livejoin_reader::{InputSource, LogReader, Priority};
 use livejoin_sql::Application;
 use rustc_hash::FxHashSet;
 
@@ -171,16 +171,18 @@ impl InputManager {
         None
     }
 
-    /// Starts the reloads that fetches need, and a few others.
-    pub fn reload_stale_inputs(&mut self, reader: &mut LogReader) {
-        while let Some(input) = self.urgently_stale.pop() {
-            self.start_reload(reader, input);
-        }
-        while self.reloading.len() < RELOAD_COUNT_MAX
-            && let Some(input) = self.stale.pop_first()
-        {
-            self.start_reload(reader, input);
-        }
+    /// Returns the next stale input for the caller to reload: those that fetches need, and a few others.
+    pub fn pop_stale_input(&mut self) -> Option<InputId> {
+        let has_room = self.reloading.len() < RELOAD_COUNT_MAX;
+        let input = self.urgently_stale.pop().or_else(|| has_room.then(|| self.stale.pop_first())?)?;
+        self.reloading.insert(input);
+        Some(input)
+    }
+
+    /// Queues `input` again after its reload was cancelled. A deploy then replaces the queue.
+    pub fn handle_reload_cancelled(&mut self, input: InputId) {
+        self.reloading.remove(&input);
+        self.stale.insert(input);
     }
 
     /// Stops following a few expired inputs that have no plan, and returns them for the caller to discard.
@@ -218,11 +220,6 @@ impl InputManager {
         if let InputId::Stream(stream) = input {
             self.changed_partitions.insert(stream.partition);
         }
-    }
-
-    fn start_reload(&mut self, reader: &mut LogReader, input: InputId) {
-        self.reloading.insert(input);
-        reader.reload_input(input, InvalidationCause::Requested);
     }
 
     fn extend_lease(&mut self, input: InputId, now: Instant) {

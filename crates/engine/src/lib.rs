@@ -23,6 +23,7 @@ mod past_read;
 mod past_results;
 mod record_parts;
 mod releases;
+mod replacements;
 mod replica;
 mod send_window;
 mod server;

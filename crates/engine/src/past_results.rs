@@ -314,7 +314,11 @@ mod tests {
         }
         let mut fetches = Vec::new();
         while let Some((&snapshot, read)) = results.reads.first_key_value() {
-            results.handle_input_ended(snapshot, read.key.inputs[0], SnapshotOutcome::Complete);
+            results.handle_input_ended(
+                snapshot,
+                read.key.inputs[0],
+                SnapshotOutcome::Complete { last_change_position: 0 },
+            );
             while results.has_runnable_read() {
                 fetches.append(&mut results.evaluate_results());
             }

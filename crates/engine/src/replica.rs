@@ -21,6 +21,7 @@ use crate::gateways::{Gateways, Subscriber};
 use crate::input_manager::InputManager;
 use crate::metrics::EngineMetrics;
 use crate::past_results::PastResults;
+use crate::replacements::Replacements;
 use crate::views::Views;
 
 /// The rows that the dataflow processes between two reads of the sockets: a few milliseconds of work.
@@ -46,13 +47,14 @@ pub(crate) struct Replica {
     pub bases: Option<Bases>,
     pub views: Views,
     pub inputs: InputManager,
+    pub replacements: Replacements,
     pub past_results: PastResults,
     /// The version of the newest fork that the reader has seen. A lagging input may still be below it.
     pub newest_fork: Version,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     takeover_end: Option<Instant>,
-    metrics: EngineMetrics,
+    pub metrics: EngineMetrics,
 }
 
 impl Replica {
@@ -72,6 +74,7 @@ impl Replica {
             past_results: PastResults::new(log_id, config.limits, resume_bytes_max),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             inputs: InputManager::default(),
+            replacements: Replacements::new(config.pending_bytes_max),
             newest_fork: Version::INITIAL,
             history_samples: VecDeque::new(),
             takeover_end: None,
@@ -91,6 +94,7 @@ impl Replica {
         for input in self.bases.iter_mut().flat_map(|bases| bases.update_layouts(&self.dataflow, &stale_inputs)) {
             reader.reload_input(input, InvalidationCause::Requested);
         }
+        self.cancel_outdated_replacements(reader, &stale_inputs);
         self.inputs.set_stale_inputs(stale_inputs);
         self.past_results.handle_deploy();
         self.application = application;
@@ -210,12 +214,10 @@ impl Replica {
         self.bases.iter_mut().for_each(|bases| bases.postpone_eviction(end));
     }
 
-    /// Releases the inputs whose lease has expired, and reloads stale ones. Returns when to call again.
-    ///
-    /// A reload discards the input's frontier, so the reader's events must be applied before the dataflow runs again.
+    /// Releases the inputs whose lease has expired, and starts background work. Returns when to call again.
     pub fn maintain_inputs(&mut self, reader: &mut LogReader, now: Instant) -> Option<Instant> {
-        self.inputs.reload_stale_inputs(reader);
         for input in self.inputs.release_expired_inputs(reader, &self.dataflow, now) {
+            self.cancel_replacement(reader, input);
             assert!(self.discard_input(input).is_empty(), "input {input:?} has views but no plan");
         }
         let storage_deadline =
@@ -226,7 +228,7 @@ impl Replica {
     }
 
     /// Returns the views that end.
-    fn discard_input(&mut self, input: InputId) -> Vec<ViewId> {
+    pub fn discard_input(&mut self, input: InputId) -> Vec<ViewId> {
         self.backlog.remove_input(input);
         self.bases.iter_mut().for_each(|bases| bases.remove_input(input));
         self.dataflow.drop_input(input)
@@ -242,11 +244,12 @@ impl Replica {
     }
 
     pub fn queue_rewind(&mut self, input: InputId, range: VersionRange, now: Instant) {
+        self.replacements.add_record(input, range, &[]);
         self.activate_input(input, now);
         self.backlog.queue_rewind(input, range);
     }
 
-    fn activate_input(&mut self, input: InputId, now: Instant) {
+    pub fn activate_input(&mut self, input: InputId, now: Instant) {
         if let Some(bases) = &mut self.bases {
             bases.activate_input(&mut self.dataflow, &mut self.backlog, input, now);
         }
@@ -260,6 +263,7 @@ impl Replica {
         parts: &[Bytes],
         now: Instant,
     ) {
+        self.replacements.add_record(input, range, parts);
         if let Some(bases) = &mut self.bases {
             bases.limit_changes(&self.dataflow, reader, input, parts.iter().map(Bytes::len).sum());
             if bases.try_keep_record(&self.dataflow, input, range, parts, now) {
@@ -303,15 +307,22 @@ impl Replica {
         reader.reload_input(input, InvalidationCause::FrontierViolation);
     }
 
-    pub fn drop_input(&mut self, gateways: &mut Gateways, input: InputId, cause: InvalidationCause) {
+    pub fn drop_input(
+        &mut self,
+        reader: &mut LogReader,
+        gateways: &mut Gateways,
+        input: InputId,
+        cause: InvalidationCause,
+    ) {
         let is_violation = cause == InvalidationCause::FrontierViolation;
         let cause = if is_violation { EndCause::FrontierViolation } else { EndCause::Invalidated };
+        self.cancel_replacement(reader, input);
         let ended_views = self.discard_input(input);
         self.end_views(gateways, ended_views, &cause);
         self.inputs.handle_input_invalidated(input);
     }
 
-    fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
+    pub fn end_views(&mut self, gateways: &mut Gateways, ids: Vec<ViewId>, cause: &EndCause) {
         self.metrics.invalidated_views.inc_by(ids.len() as u64);
         ids.into_iter().for_each(|id| self.views.end_view(gateways, id, cause));
     }

@@ -95,7 +95,8 @@ pub enum ReaderEvent {
 /// How one input of a snapshot has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotOutcome {
-    Complete,
+    /// The rows are valid at every position from `last_change_position` to that of the snapshot's version.
+    Complete { last_change_position: u64 },
     /// No rows were read. The changes follow the consumer's held rows, and may precede the snapshot's version.
     CaughtUp,
     /// The snapshot's version is below the retention window.

@@ -515,7 +515,9 @@ impl LogReader {
                 (None, LoadResult::Expired) => self.reload_input(input, InvalidationCause::Lag),
                 (Some(snapshot), result) => {
                     let outcome = match result {
-                        LoadResult::Complete { .. } => SnapshotOutcome::Complete,
+                        LoadResult::Complete { last_change_position } => {
+                            SnapshotOutcome::Complete { last_change_position }
+                        }
                         LoadResult::Expired => SnapshotOutcome::Expired,
                         LoadResult::CaughtUp { changes, .. } => {
                             let create_event = |changes| ReaderEvent::SnapshotChanges { snapshot, input, changes };

@@ -38,4 +38,4 @@ pub use catalog::{BaseHandle, BaseVersion};
 pub use config::{StoreConfig, open_directory};
 pub use error::StoreError;
 pub use metrics::StoreMetrics;
-pub use store::{Store, StoreEvent};
+pub use store::{ReplacementBase, Store, StoreEvent};

@@ -49,6 +49,10 @@ pub(crate) struct Load {
     written_chunks: BTreeMap<usize, WrittenChunk>,
     /// Whether the job that follows the last chunk is running.
     pub is_finishing: bool,
+    /// Whether the input keeps its current base meanwhile.
+    pub is_replacement: bool,
+    /// The result of a replacement, until the caller takes it.
+    pub replacement_layers: Option<Layers>,
 }
 
 #[derive(Default)]
@@ -62,7 +66,7 @@ pub(crate) struct Loads {
 }
 
 impl Loads {
-    pub fn start_load(&mut self, input: InputId, layout: Arc<Layout>) {
+    pub fn start_load(&mut self, input: InputId, layout: Arc<Layout>, is_replacement: bool) {
         self.last_load_id += 1;
         let load = Load {
             id: self.last_load_id,
@@ -72,6 +76,8 @@ impl Loads {
             queued_chunks: VecDeque::new(),
             written_chunks: BTreeMap::new(),
             is_finishing: false,
+            is_replacement,
+            replacement_layers: None,
         };
         self.loads.insert(input, load);
     }
@@ -80,8 +86,9 @@ impl Loads {
         self.loads.get_mut(&input)
     }
 
+    /// Ignores a replacement.
     pub fn find_load_id(&self, input: InputId) -> Option<u64> {
-        Some(self.loads.get(&input)?.id)
+        Some(self.loads.get(&input).filter(|load| !load.is_replacement)?.id)
     }
 
     pub fn iter_inputs(&self) -> impl Iterator<Item = InputId> {

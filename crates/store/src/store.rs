@@ -15,7 +15,7 @@ use crate::catalog::{Base, Catalog};
 use crate::file::SharedState;
 use crate::jobs::{Completion, Jobs};
 use crate::layer::Layers;
-use crate::layout::LayoutCache;
+use crate::layout::{Layout, LayoutCache};
 use crate::load::Loads;
 use crate::manifest::{ManifestWriter, Recovery};
 use crate::merge::find_compaction_start;
@@ -51,6 +51,13 @@ pub enum StoreEvent {
         input: InputId,
         cause: StoreError,
     },
+}
+
+/// A base that is on disk, but not in use yet. Dropping it deletes its files.
+pub struct ReplacementBase {
+    load_id: u64,
+    layout: Arc<Layout>,
+    base: Base,
 }
 
 /// No method blocks. Call [`Store::poll`] after any other method, after each job of the disk, and at
@@ -124,7 +131,8 @@ impl Store {
     /// A new index is built when it is first read.
     pub fn set_layout(&mut self, input: InputId, layout: &StoredLayout) -> Option<BaseVersion> {
         let layout = self.layouts.get_layout(input, layout);
-        if let Some(load) = self.loads.find_load(input).filter(|load| load.layout.format.is_superset(&layout.format)) {
+        let load = self.loads.find_load(input).filter(|load| !load.is_replacement);
+        if let Some(load) = load.filter(|load| load.layout.format.is_superset(&layout.format)) {
             load.layout = layout;
             return load.version;
         }
@@ -135,7 +143,45 @@ impl Store {
     pub fn start_load(&mut self, input: InputId, layout: &StoredLayout) {
         assert!(self.is_open, "input {input:?} is loaded before the store is open");
         self.remove(input);
-        self.loads.start_load(input, self.layouts.get_layout(input, layout));
+        self.loads.start_load(input, self.layouts.get_layout(input, layout), false);
+    }
+
+    /// Starts a load of `input` during which its current base is still read and merged. `add_rows` and `finish_load`
+    /// continue it, and no event ends it. Returns false, and changes nothing, while `input` has another load.
+    pub fn start_replacement(&mut self, input: InputId, layout: &StoredLayout) -> bool {
+        let can_start = self.loads.find_load(input).is_none();
+        if can_start {
+            self.loads.start_load(input, self.layouts.get_layout(input, layout), true);
+        }
+        can_start
+    }
+
+    pub fn cancel_replacement(&mut self, input: InputId) {
+        if self.loads.find_load(input).is_some_and(|load| load.is_replacement) {
+            self.loads.remove_load(input);
+        }
+    }
+
+    /// Ends the replacement of `input` if all its rows are on disk.
+    pub fn take_replacement(&mut self, input: InputId) -> Option<ReplacementBase> {
+        let layers = self.loads.find_load(input)?.replacement_layers.take()?;
+        let load = self.loads.remove_load(input)?;
+        Some(ReplacementBase { load_id: load.id, layout: load.layout, base: Base { version: load.version?, layers } })
+    }
+
+    /// Removes `input`, and gives it the base of `replacement`. Returns whether that has no rows.
+    pub fn apply_replacement(&mut self, input: InputId, replacement: ReplacementBase) -> bool {
+        let ReplacementBase { load_id, layout, base } = replacement;
+        let is_empty = base.layers.is_empty();
+        self.remove(input);
+        self.catalog.add_loaded_input(input, load_id, layout, base);
+        self.merges.schedule_input(input, &self.catalog);
+        is_empty
+    }
+
+    /// Returns whether writes wait for a retry, as on a full disk.
+    pub fn are_writes_paused(&self) -> bool {
+        self.writes_paused_until.is_some()
     }
 
     /// Takes puts encoded by `livejoin_data::append_change`, in any order. The last row of a primary key counts.
@@ -226,15 +272,16 @@ impl Store {
             return;
         }
         while let Some(input) = self.runnable_inputs.pop_first() {
-            match self.loads.find_load(input) {
-                Some(load) => match load.find_finished_layers() {
+            let has_base = self.loads.find_load_id(input).is_none();
+            if let Some(load) = self.loads.find_load(input).filter(|load| load.replacement_layers.is_none()) {
+                match load.find_finished_layers() {
                     Some(layers) => self.add_loaded_input(input, layers),
                     None => load.submit_jobs(input, &self.jobs),
-                },
-                None => {
-                    self.reads.resume_reads(input);
-                    self.merges.schedule_input(input, &self.catalog);
                 }
+            }
+            if has_base {
+                self.reads.resume_reads(input);
+                self.merges.schedule_input(input, &self.catalog);
             }
         }
         let merged_inputs = self.merges.submit_jobs(now, &mut self.catalog, &self.jobs);
@@ -370,6 +417,10 @@ impl Store {
     }
 
     fn add_loaded_input(&mut self, input: InputId, layers: Layers) {
+        if let Some(load) = self.loads.find_load(input).filter(|load| load.is_replacement) {
+            load.replacement_layers = Some(layers);
+            return;
+        }
         let load = self.loads.remove_load(input).expect("only an existing load ends");
         let base = Base { version: load.version.expect("a load ends after finish_load"), layers };
         self.catalog.add_loaded_input(input, load.id, load.layout, base);

@@ -4,7 +4,7 @@ use livejoin_data::{InputId, PartitionId, StreamId};
 use livejoin_progress::{Frontier, Version};
 
 use super::database::get_record_version;
-use super::fixture::{Fixture, compile_application, evaluate_in_memory};
+use super::fixture::{Fixture, Residence, compile_application, evaluate_in_memory};
 use crate::{DataflowError, Limits, ViewEvent};
 
 const STATUSES: &str =
@@ -77,6 +77,24 @@ fn build_a_new_index_from_stored_rows() {
     assert_eq!(deploy_queries(&mut fixture, by_status), 1);
     fixture.commit("put issues 2 1 1 7 done");
     assert_eq!(fixture.format_result(added), "1");
+}
+
+#[test]
+fn refuse_a_column_that_the_base_has_dropped_since_an_earlier_deploy() {
+    let with_titles = format!("{STATUSES}-- name: titles\nSELECT title FROM issues WHERE team_id = :team;");
+    let mut fixture = Fixture::new(compile_application(&with_titles), Limits::default());
+    fixture.residence = Residence::Stored;
+    fixture.commit("put issues 1 1 1 7 open 1 crash");
+    let unchanged = fixture.subscribe("statuses", "team=1 project=1");
+    deploy_queries(&mut fixture, STATUSES);
+    assert!(fixture.dataflow.list_stale_inputs().is_empty());
+
+    deploy_queries(&mut fixture, &with_titles);
+    let input = fixture.list_inputs("issues")[0];
+    let mut plan = fixture.subscriptions[&unchanged].get_plan();
+    plan.fingerprint = fixture.application.get_query("titles").unwrap().fingerprint;
+    assert_eq!(fixture.dataflow.list_stale_inputs(), [input]);
+    assert_eq!(fixture.dataflow.create_view(plan, &[], &"".into()), Err(DataflowError::StaleInput { input }));
 }
 
 #[test]

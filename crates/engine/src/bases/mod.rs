@@ -24,7 +24,7 @@ use livejoin_dataflow::{Dataflow, ReadRequest, ReadResponse, UnmergedChanges};
 use livejoin_progress::Version;
 use livejoin_protocol::record::LogId;
 use livejoin_reader::LogReader;
-use livejoin_store::{BaseHandle, BaseVersion, Store, StoreError, StoreEvent};
+use livejoin_store::{BaseHandle, BaseVersion, ReplacementBase, Store, StoreError, StoreEvent};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -275,6 +275,26 @@ impl Bases {
         dataflow.attach_base(input, !has_rows);
         self.states.insert(input, InputState::new(BaseState::Sorting));
         self.sorting_count += 1;
+    }
+
+    /// For the load of a replacement, which affects no other state before `apply_replacement`.
+    pub fn get_store_mut(&mut self) -> &mut Store {
+        &mut self.store
+    }
+
+    /// Continues a removed `input` from `replacement`, which holds its rows at `base` with all current columns.
+    pub fn apply_replacement(
+        &mut self,
+        dataflow: &mut Dataflow,
+        input: InputId,
+        replacement: ReplacementBase,
+        base: BaseVersion,
+    ) {
+        let is_empty = self.store.apply_replacement(input, replacement);
+        self.store.set_layout(input, &dataflow.get_stored_layout(input)).expect("a deploy cancels a stale replacement");
+        dataflow.finish_load(input, base.version, base.last_change_position);
+        dataflow.attach_base(input, is_empty);
+        self.states.insert(input, InputState::new(BaseState::Ready));
     }
 
     /// Passes some of the changes since the base of an earlier process to the store. Returns false, and changes nothing,

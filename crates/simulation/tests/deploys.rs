@@ -1,0 +1,88 @@
+//! The delay of unchanged queries during deploys. Slow links replace millions of rows. Times are simulated.
+
+use std::time::Duration;
+
+use livejoin_cluster::Role;
+use livejoin_simulation::{
+    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
+};
+use livejoin_test_network::LinkLimits;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DELIVERY_DELAY_MAX: Duration = Duration::from_secs(2);
+/// Makes a load of the issues take several times `DELIVERY_DELAY_MAX`.
+const LINK_LIMITS: LinkLimits = LinkLimits { bytes_per_second: 24_000, extra_delay: Duration::ZERO };
+
+fn create_issue(id: i64, team_id: i64) -> Operation {
+    Operation::create_insert(Table::Issues, -id, &[(Column::TeamId, team_id), (Column::Priority, 1)])
+}
+
+/// Commits an issue of the tab's team, and returns the time until the tab shows it.
+fn measure_delivery(simulation: &mut Simulation, id: i64) -> Duration {
+    simulation.writers.add_transaction(&mut simulation.history, vec![create_issue(id, 0)]);
+    simulation
+        .run_until_satisfied(|it| (it.writers.get_pending_count() > 0).then(|| "the insert is pending".to_owned()));
+    let committed_at = simulation.get_time();
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    simulation.get_time() - committed_at
+}
+
+/// Subscribes one tab to a query that no deploy changes, in a partition with many issues of another team.
+fn start_simulation(engine_count: usize, in_memory_probability: f64, seed: u64) -> Simulation {
+    let config = SimulationConfig {
+        engine_count,
+        in_memory_probability,
+        partition_count: 1,
+        team_count: 1,
+        tab_count: 1,
+        slice_rows_max: Some(1024),
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, seed);
+    simulation.wait_until_ready();
+    simulation.writers.add_transaction(&mut simulation.history, (1..=8000).map(|id| create_issue(id, 7)).collect());
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.run_for(5 * SECOND);
+    simulation.verify_convergence();
+    for node in simulation.cluster.list_nodes(Role::Engine) {
+        simulation.cluster.network.limit_links(node, LINK_LIMITS);
+    }
+    simulation
+}
+
+#[test]
+fn deliver_to_unchanged_queries_while_a_further_column_is_loaded() {
+    for (seed, (engine_count, in_memory_probability)) in (1..).zip([(1, 0.0), (1, 1.0), (2, 0.0), (2, 1.0)]) {
+        let mut simulation = start_simulation(engine_count, in_memory_probability, seed);
+        simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
+        for id in 10_000..10_030 {
+            let delay = measure_delivery(&mut simulation, id);
+            assert!(delay <= DELIVERY_DELAY_MAX, "seed {seed}: a delivery to an unchanged query took {delay:?}");
+            simulation.run_for(SECOND / 2);
+        }
+
+        // This query reads the further column, of the rows that were committed during the load too.
+        simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
+        simulation.verify_convergence();
+    }
+}
+
+#[test]
+fn keep_results_exact_after_a_fault_during_the_load_of_a_further_column() {
+    let faults = [Fault::Rewind, Fault::Deploy, Fault::WithholdStreams, Fault::DegradeEngineDisk];
+    for (seed, fault) in (0..).zip(faults.iter().flat_map(|fault| [*fault; 2])) {
+        let mut simulation = start_simulation(1, (seed % 2) as f64, seed);
+        simulation.writers.is_generating = true;
+        simulation.run_for(SECOND / 2);
+        simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1));
+        let mut injector = Injector::default();
+        for _ in 0..2 {
+            simulation.run_for(SECOND);
+            injector.inject_fault(&mut simulation, fault);
+        }
+        simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
+        simulation.run_for(SECOND);
+        heal_faults(&mut simulation);
+        simulation.verify_convergence();
+    }
+}
