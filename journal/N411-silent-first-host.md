@@ -11,3 +11,6 @@ last good host was rejected: the probe would never leave a former primary.
 **Test.** `keep_streaming_while_the_first_host_is_silent`.
 
 **Cost and limits.** The first attempt after the host falls silent takes the whole timeout, so the stream pauses once, for 8 s.
+In the original case, 12 of 90 commits took over 2 s, instead of 35.
+
+**Expected failure** for what remains: `keep_streaming_when_the_first_host_falls_silent`.

@@ -158,13 +158,30 @@ fn keep_streaming_while_the_first_host_is_silent() {
     let cluster =
         Cluster::start(&format!("postgresql://postgres@{hosts}/postgres?connect_timeout=3"), QUERY, SMALL_CLUSTER);
     cluster.wait_for_source("streaming");
+    assert!(!is_stream_paused_by_probes(&cluster, &silent_listener));
+}
+
+fn is_stream_paused_by_probes(cluster: &Cluster, silent_listener: &TcpListener) -> bool {
+    let is_paused = || cluster.read_file("up.log").contains("pausing the stream");
     silent_listener.set_nonblocking(true).unwrap();
     let mut sockets = Vec::from_iter(silent_listener.incoming().map_while(Result::ok));
     // Two rounds of the periodic probes.
     let expected_count = sockets.len() + 7;
     cluster.wait_until("the probes have tried the first host", || {
         sockets.extend(silent_listener.incoming().map_while(Result::ok));
-        sockets.len() >= expected_count
+        sockets.len() >= expected_count || is_paused()
     });
-    assert!(!cluster.read_file("up.log").contains("pausing the stream"));
+    is_paused()
+}
+
+#[test]
+#[should_panic(expected = "N411: the stream pauses when the first host falls silent")]
+fn keep_streaming_when_the_first_host_falls_silent() {
+    let database = Database::start(SCHEMA);
+    let first_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
+    let hosts = format!("{},{}", first_port.get_address(), database.port.get_address());
+    let cluster = Cluster::start(&format!("postgresql://postgres@{hosts}/postgres"), QUERY, SMALL_CLUSTER);
+    cluster.wait_for_source("streaming");
+    let is_paused = is_stream_paused_by_probes(&cluster, &TcpListener::bind(first_port.get_address()).unwrap());
+    assert!(!is_paused, "N411: the stream pauses when the first host falls silent");
 }
