@@ -16,6 +16,9 @@ const CONNECTIVES: [&str; 5] = ["if", "by", "when", "only", "unless"];
 /// Words with which a comment refers to a query without requesting it as a guard.
 const REFERENCE_WORDS: [&str; 8] = ["see", "cf", "compare", "like", "unlike", "similar", "related", "name"];
 
+/// `t` is the end of a contraction such as `doesn't`.
+const NEGATIONS: [&str; 6] = ["not", "t", "no", "never", "without", "unless"];
+
 pub(crate) enum Annotation {
     Name(String),
     /// `parameters` are the names after `with`, without colons.
@@ -147,7 +150,11 @@ pub(crate) fn list_intended_guards<'a>(comment: &'a str, query_names: &QueryName
         }
     }
     let sentences = comment.split(['\n', '\r']).flat_map(|line| line.split(". "));
-    names.extend(sentences.filter_map(|sentence| find_final_guard(sentence, query_names)));
+    for sentence in sentences {
+        let remark_starts = [" (", " -", ",", ";"].into_iter().flat_map(|separator| sentence.find(separator));
+        let ends = remark_starts.chain([sentence.len()]);
+        names.extend(ends.filter_map(|end| find_final_guard(&sentence[..end], query_names)));
+    }
     names
 }
 
@@ -158,12 +165,15 @@ fn find_final_guard<'a>(sentence: &'a str, query_names: &QueryNames) -> Option<&
     let sentence = sentence.trim_end_matches(|character: char| !character.is_alphanumeric());
     let (prefix, name) = sentence.split_at(sentence.trim_end_matches(is_name_character).len());
     let words = Vec::from_iter(prefix.split(|character: char| !character.is_alphabetic()).map(normalize_key));
+    let has_separator = prefix.rsplit(char::is_alphanumeric).next().is_some_and(|text| text.contains([':', '=']));
     let signs = [
         words.iter().any(|word| word.starts_with("allow") || is_guard_synonym(word)),
-        prefix.rsplit(char::is_alphanumeric).next().is_some_and(|separator| separator.contains([':', '='])),
+        has_separator,
         !name.chars().all(char::is_lowercase),
     ];
-    let is_reference = words.iter().any(|word| REFERENCE_WORDS.contains(&word.as_str()));
+    let is_negated = words.iter().filter(|word| NEGATIONS.contains(&word.as_str())).count() % 2 == 1;
+    let is_reference =
+        is_negated && !has_separator || words.iter().any(|word| REFERENCE_WORDS.contains(&word.as_str()));
     let sign_count = signs.into_iter().filter(|is_present| *is_present).count();
     (query_names.guards.contains(name) && !is_reference && sign_count >= 2).then_some(name)
 }

@@ -20,12 +20,16 @@ pub(crate) fn may_return_false(plan: &Plan) -> bool {
     !plan.output.is_empty() && plan.output.iter().all(may_be_false)
 }
 
-/// Returns the index of a parameter or claim that has no effect on whether `plan` has a row, unless it is itself selected.
+/// Returns the index of a parameter or claim that has no effect on whether `plan` has a row, unless it is only selected.
 pub(crate) fn find_untested_parameter(plan: &Plan) -> Option<usize> {
     let mut variables = VariableSet::new();
     add_tested_variables(&plan.root, &mut variables);
-    if let Operator::Map { columns, .. } = &plan.root.operator {
-        variables.extend(columns.iter().filter_map(|(_, value)| value.as_variable()));
+    if let Operator::Map { input, columns } = &plan.root.operator {
+        let values = columns.iter().map(|(_, value)| value);
+        let expressions = values.clone().filter(|value| value.as_variable().is_none());
+        let operands: VariableSet = expressions.flat_map(Scalar::list_variables).collect();
+        let is_only_selected = |variable: &Variable| !input.bindings.contains(variable) && !operands.contains(variable);
+        variables.extend(values.filter_map(Scalar::as_variable).filter(is_only_selected));
     }
     plan.parameters.iter().position(|parameter| !variables.contains(parameter))
 }

@@ -353,14 +353,24 @@ fn refuse_a_comment_that_ends_with_a_guard_after_any_key() {
         "-- allowed for: is_member",
         "-- guard_query = is_member with :secret",
         "-- only: is_member.",
+        "-- acl: is_member (members only)",
+        "-- allowIf: is_member -- members only",
+        "-- restrict: is_member, see above",
+        "-- Not public, so requires: is_member",
+        "-- Not allowed without is_member",
         "-- \u{5141}\u{8bb8}\u{ff1a}is_member",
         "-- Board rows. allow is_member",
         "/* Board rows.\n * Allowed for users who pass `is_member`\n */",
     ];
     assert_eq!(Vec::from_iter(annotations.into_iter().filter(|it| has_guard(it).is_some())), [""; 0]);
-    for comment in
-        ["-- See also: is_member", "-- Reads the table of is_member", "-- -- name: is_member", "-- then: other"]
-    {
+    for comment in [
+        "-- See also: is_member",
+        "-- Reads the table of is_member",
+        "-- -- name: is_member",
+        "-- then: other",
+        "-- Public: does not require is_member.",
+        "-- Doesn't require is_member",
+    ] {
         assert_eq!(has_guard(comment), Some(false), "{comment}");
     }
 }
@@ -380,6 +390,8 @@ fn refuse_a_guard_whose_parameter_or_claim_removes_no_row() {
         "SELECT 1 FROM members LEFT JOIN projects p ON p.id = :id AND owner_id = user_id WHERE user_id = :jwt_sub",
         "SELECT DISTINCT 1 FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id",
         "SELECT id, owner_id = :jwt_sub FROM projects WHERE id = :id",
+        "SELECT :jwt_sub AS sub, owner_id = :jwt_sub FROM projects WHERE id = :id",
+        "SELECT :jwt_sub AS sub, is_admin FROM projects p LEFT JOIN members ON user_id = :jwt_sub WHERE p.id = :id",
         "SELECT id FROM projects WHERE id = :id ORDER BY owner_id = :jwt_sub DESC LIMIT 1",
     ] {
         assert!(find_error(guard).is_some_and(|message| message.contains("removes no row")), "{guard}");
