@@ -8,8 +8,14 @@ followed at once. An unchanged `count(*)` of a connected tab got a `query_change
 **Fix.** If the handle does not match at that version, the engine compares it with the result at the position at which the copy became complete.
 A difference is exact from any result with the handle's checksum.
 
-**Test.** `deploy_history::resume_an_unchanged_query_across_a_deploy_that_copies_its_table` in `crates/livejoin/tests/postgres`.
+That left the tabs that had missed a change from before the switch. It included connected ones, whose view ends before it delivers its last change: 5 of 100 deploys
+under continuous inserts. A `TRUNCATE`, which was suspected, is not needed. So the engine keeps the application from before each switch, and as a third attempt
+evaluates the query on the replaced table, which the log retains. None of 120 such deploys then caused a reset.
 
-**Cost and limit.** One more evaluation before such a reset. A tab that has missed a change from before the switch is still reset.
+**Tests.** `resume_an_unchanged_query_across_a_deploy_that_copies_its_table` and `resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table`
+in `crates/livejoin/tests/postgres`.
 
-**Expected failure** for what remains: `resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table`.
+**Cost and limit.** Up to two more evaluations, of which one reads the view's inputs from the log, and 16 applications in memory. An engine that started after the
+switch, or has seen 16 later ones, lacks the earlier application and still resets.
+
+**Expected failure** for what remains: `resume_across_a_missed_change_a_copy_and_a_restart`.

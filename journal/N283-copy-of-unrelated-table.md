@@ -12,5 +12,4 @@ so no difference is applied to other rows.
 
 **Test.** `resume_across_the_completion_of_a_routing_and_the_copy_of_an_unrelated_table`.
 
-**Cost.** Such a resume reads whole tables, as in N122. A tab that missed a change of the copied table itself is still reset
-([N151](N151-resume-across-a-copy.md)).
+**Cost.** Such a resume reads whole tables, as in N122. [N151](N151-resume-across-a-copy.md) covers a missed change of the copied table itself.

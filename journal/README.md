@@ -431,6 +431,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | refuted by reading | Two clusters with one slot name give wrong rows: each reloads instead |
 | refuted by reading | The rename of `secrets.env` has no directory sync |
 | refuted | A refused edit leaves its new guard undeployed: a refused deploy must change nothing, and is reported |
+| refuted | A resume with other claims must be reset as `query_changed`: its token does not match the result, for which the protocol specifies `expired` |
 | not reproduced | A reset on a silent log stalls: the slowest of 985 took 47 ms |
 
 Seen once or suspected, and not examined since:
@@ -440,6 +441,5 @@ Seen once or suspected, and not examined since:
 - [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.
 - The text of an extension's type [may depend on a setting](Q-range-text-in-utc.md) that the source does not recognize.
 - [One delivery on healthy nodes took 2.36 s](fault-schedules-on-one-machine.md#runs), probably for lack of CPU time. Two further runs did not repeat it.
-- Connected tabs got `query_changed` for unchanged queries in 13 of 227 deploys that copied a table beside a `TRUNCATE`. Some look like [N151](N151-resume-across-a-copy.md).
 - Against PostgreSQL 18, five comparisons in `crates/data` fail. The tests evaluate as version 15, the ICU version differs, and livejoin
   gives an error for infinite intervals.

@@ -69,6 +69,8 @@ pub(crate) struct PendingFetch {
     pub avoids_later_routings: bool,
     /// The reset at the resume point, while the handle is compared with the result after a later copy of a table.
     reset_before_copy: Option<ResetReason>,
+    /// Whether the handle differs from that result too, and is compared with the tables that the copy has replaced.
+    pub reads_replaced_tables: bool,
 }
 
 impl PendingFetch {
@@ -219,6 +221,7 @@ impl Fetches {
             past_result: None,
             avoids_later_routings: false,
             reset_before_copy: None,
+            reads_replaced_tables: false,
         };
         self.queue.push_fetch(fetch);
     }
@@ -625,7 +628,7 @@ impl Resume {
     /// A reset has no difference.
     ///
     /// The copy of a table has no history. But a difference is exact from any result with the handle's checksum, and that
-    /// is usually the result at which the copy became complete.
+    /// is usually the result at which the copy became complete. Otherwise the replaced table is read from the log.
     fn compute_answer(
         &mut self,
         replica: &mut Replica,
@@ -644,11 +647,28 @@ impl Resume {
             }
             fetch.avoids_later_routings = false;
         }
-        self.position = copy_position;
-        Ok(match (self.compare_past_result(replica, fetch)?, fetch.reset_before_copy) {
-            ((FetchKind::Reset(_), _), Some(reason)) => (FetchKind::Reset(reason), None),
-            (answer, _) => answer,
+        let reason = fetch.reset_before_copy.expect("set above");
+        if !fetch.reads_replaced_tables {
+            let resume_position = std::mem::replace(&mut self.position, copy_position);
+            if let answer @ (FetchKind::Resumed, _) = self.compare_past_result(replica, fetch)? {
+                return Ok(answer);
+            }
+            self.position = resume_position;
+            let first_copy = replica.past_results.find_copy_position(&replica.application, self.plan, self.position);
+            if reason != ResetReason::QueryChanged || first_copy.is_none() {
+                return Ok((FetchKind::Reset(reason), None));
+            }
+            fetch.reads_replaced_tables = true;
+            fetch.avoids_later_routings = true;
+        }
+        Ok(match self.compute_past_result(replica, fetch)? {
+            PastResult::Rows(rows) if rows.checksum == self.handle.checksum => self.compute_difference(replica, &rows),
+            _ => (FetchKind::Reset(reason), None),
         })
+    }
+
+    fn compute_difference(&self, replica: &Replica, past_rows: &Delta) -> (FetchKind, Option<Delta>) {
+        (FetchKind::Resumed, Some(Delta::between(past_rows, &replica.dataflow.get_result(self.view))))
     }
 
     fn compare_past_result(
@@ -702,7 +722,7 @@ impl Resume {
         if rows.checksum != self.handle.checksum {
             return Ok((reset, None));
         }
-        Ok((FetchKind::Resumed, Some(Delta::between(&rows, &replica.dataflow.get_result(self.view)))))
+        Ok(self.compute_difference(replica, &rows))
     }
 
     /// Returns whether the view reads a routing that was completed after `position`.

@@ -21,6 +21,8 @@ pub(crate) struct ReadKey {
     pub timeline: u32,
     /// If present, the plans use only the routings that were complete at this position.
     pub routing_position: Option<u64>,
+    /// If present, the plans read the tables that copies replaced at this position.
+    pub copy_position: Option<u64>,
 }
 
 pub(crate) struct Request {

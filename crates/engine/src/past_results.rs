@@ -26,6 +26,7 @@ use crate::past_read::{PastRead, ReadKey, Request};
 const READ_COUNT_MAX: usize = 8;
 /// Bounds the results that one poll computes.
 const EVALUATION_COUNT_MAX: usize = 16;
+const REPLACED_APPLICATION_COUNT_MAX: usize = 16;
 
 /// The result of a view at a past position.
 pub(crate) enum PastResult {
@@ -50,8 +51,10 @@ pub(crate) struct PastResults {
     reads: BTreeMap<SnapshotId, PastRead>,
     /// The requests of reads that have exceeded `loaded_bytes_max`.
     refused_requests: Vec<Request>,
-    /// The current application with only its older routings, by `ReadKey::routing_position`.
-    earlier_applications: BTreeMap<u64, Arc<Application>>,
+    /// Applications with only their older routings, by `ReadKey::copy_position` and `ReadKey::routing_position`.
+    earlier_applications: BTreeMap<(Option<u64>, u64), Arc<Application>>,
+    /// The last application before each recent switch to the copy of a table, by the position of that switch.
+    replaced_applications: BTreeMap<u64, Arc<Application>>,
 }
 
 impl PastResults {
@@ -67,7 +70,28 @@ impl PastResults {
             reads,
             refused_requests,
             earlier_applications,
+            replaced_applications: BTreeMap::new(),
         }
+    }
+
+    /// Keeps `previous` if `next` switches to the copy of a table, since only the tables of `previous` have a history.
+    pub fn retain_replaced_application(&mut self, previous: &Arc<Application>, next: &Application) {
+        let copy_position = next.get_schema().complete_position;
+        if copy_position > previous.get_schema().complete_position {
+            self.replaced_applications.entry(copy_position).or_insert_with(|| previous.clone());
+        }
+        // The key of a request may name any of them.
+        let is_idle = self.waiting.is_empty() && self.retries.is_empty() && self.reads.is_empty();
+        while is_idle && self.replaced_applications.len() > REPLACED_APPLICATION_COUNT_MAX {
+            self.replaced_applications.pop_first();
+        }
+    }
+
+    /// Returns the first switch above `position`, if the query of `plan` then read a table that `current` has replaced.
+    pub fn find_copy_position(&self, current: &Application, plan: PlanId, position: u64) -> Option<u64> {
+        let (&copy_position, application) = self.replaced_applications.range(position + 1..).next()?;
+        let mut tables = application.get_query_by_fingerprint(plan.fingerprint)?.list_used_columns().into_keys();
+        tables.any(|table| current.get_schema().get_table(table).is_none()).then_some(copy_position)
     }
 
     pub fn handle_deploy(&mut self) {
@@ -75,24 +99,42 @@ impl PastResults {
         self.reads.values_mut().for_each(|read| read.is_outdated = true);
     }
 
-    fn select_application(&mut self, current: &Arc<Application>, routing_position: Option<u64>) -> Arc<Application> {
-        let Some(position) = routing_position else { return current.clone() };
-        let compile_application = || match withdraw_routings(current.get_schema(), position) {
-            Some(schema) => Arc::new(current.replace_schema(schema)),
-            None => current.clone(),
+    fn get_application(&self, current: &Arc<Application>, copy_position: Option<u64>) -> Arc<Application> {
+        copy_position.map_or(current, |position| &self.replaced_applications[&position]).clone()
+    }
+
+    fn select_application(
+        &mut self,
+        current: &Arc<Application>,
+        copy_position: Option<u64>,
+        routing_position: Option<u64>,
+    ) -> Arc<Application> {
+        let application = self.get_application(current, copy_position);
+        let Some(position) = routing_position else { return application };
+        let compile_application = || match withdraw_routings(application.get_schema(), position) {
+            Some(schema) => Arc::new(application.replace_schema(schema)),
+            None => application,
         };
-        self.earlier_applications.entry(position).or_insert_with(compile_application).clone()
+        self.earlier_applications.entry((copy_position, position)).or_insert_with(compile_application).clone()
     }
 
     /// Takes `fetch` until `evaluate_results` returns it with its past result.
     pub fn add_fetch(&mut self, fetch: PendingFetch, plan: PlanId, application: &Arc<Application>, as_of: Version) {
+        let copy_position =
+            fetch.reads_replaced_tables.then(|| self.find_copy_position(application, plan, as_of.position)).flatten();
+        let application = &self.get_application(application, copy_position);
         // All positions between the completions of two routings share their reads.
         let completions = application.get_schema().routings.iter().map(|routing| routing.complete_position);
         let last_completion = completions.filter(|position| *position <= as_of.position).max().unwrap_or(0);
         let routing_position = fetch.avoids_later_routings.then_some(last_completion);
-        let application = self.select_application(application, routing_position);
+        let application = self.select_application(application, copy_position, routing_position);
         let query = application.get_query_by_fingerprint(plan.fingerprint).expect("routings change no fingerprint");
-        let key = ReadKey { inputs: query.get_inputs(plan.partition), timeline: as_of.timeline, routing_position };
+        let key = ReadKey {
+            inputs: query.get_inputs(plan.partition),
+            timeline: as_of.timeline,
+            routing_position,
+            copy_position,
+        };
         if !self.waiting.contains_key(&key) {
             self.queue.push_back(key.clone());
         }
@@ -140,7 +182,7 @@ impl PastResults {
             let bases = bases.filter(|_| requests.iter().all(|request| !request.has_base_failed));
             // A base has only the columns that the current plans read from its input.
             let bases = bases.filter(|_| key.routing_position.is_none());
-            let application = self.select_application(application, key.routing_position);
+            let application = self.select_application(application, key.copy_position, key.routing_position);
             let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
             for &input in &key.inputs {
                 let base = bases.and_then(|bases| find_base(bases, reader, input, version, through));

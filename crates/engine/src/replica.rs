@@ -87,6 +87,7 @@ impl Replica {
     }
 
     pub fn set_application(&mut self, reader: &mut LogReader, gateways: &mut Gateways, application: Arc<Application>) {
+        self.past_results.retain_replaced_application(&self.application, &application);
         let ended_views = self.dataflow.set_application(application.clone());
         self.end_views(gateways, ended_views, &EndCause::QueryChanged);
         self.views.set_queries(&application, self.log_tag);

@@ -99,7 +99,7 @@ fn report_no_deploy_as_served_before_the_gateway_has_it() {
 }
 
 /// Returns the result of a resume whose token precedes `missed_statements` and a deploy that copies the table.
-fn resume_across_copy(missed_statements: &[&str]) -> Value {
+fn resume_across_copy(missed_statements: &[&str], has_restart: bool) -> Value {
     const QUERY: &str = "SELECT count(*) AS row_count FROM items";
     let mut script = Script::start(&format!("{SCHEMA} ALTER TABLE items ADD title text;"), QUERY, &[]);
     let subscribe = |cluster: &Cluster, resume| {
@@ -108,11 +108,15 @@ fn resume_across_copy(missed_statements: &[&str]) -> Value {
     let first_response = subscribe(&script.cluster, Value::Null);
     missed_statements.iter().for_each(|sql| script.check_followed(sql));
     let (directory, copy_count) = (script.cluster.get_path(""), script.cluster.count_copies());
-    write_query(&directory, &format!("{QUERY};\n-- name: titles\nSELECT title FROM items"));
+    let queries = format!("{QUERY};\n-- name: titles\nSELECT title FROM items");
+    write_query(&directory, &queries);
     assert!(create_command(&directory).args(["deploy", "--app=."]).status().unwrap().success());
     let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1)");
     wait_for_result_position(&script.cluster, lsn);
     assert!(script.cluster.count_copies() > copy_count);
+    if has_restart {
+        script.cluster.restart(&queries, || {});
+    }
 
     let resume = json!({"handle": first_response["results"][0]["handle"], "version": first_response["version"]});
     subscribe(&script.cluster, resume)["results"][0].take()
@@ -120,13 +124,21 @@ fn resume_across_copy(missed_statements: &[&str]) -> Value {
 
 #[test]
 fn resume_an_unchanged_query_across_a_deploy_that_copies_its_table() {
-    let result = resume_across_copy(&[]);
+    let result = resume_across_copy(&[], false);
     assert_eq!(result["resumed"], true, "{result}");
 }
 
 #[test]
-#[should_panic(expected = "N151: a resume that has missed a change before the copy is reset")]
 fn resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table() {
-    let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"]);
-    assert_eq!(result["resumed"], true, "N151: a resume that has missed a change before the copy is reset: {result}");
+    let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"], false);
+    assert_eq!(result["resumed"], true, "{result}");
+    assert_eq!(Vec::from_iter(result["update"].as_object().unwrap().values()), [&json!({"row_count": 3})]);
+}
+
+#[test]
+#[should_panic(expected = "N151: a restarted engine resets a resume that has missed a change before the copy")]
+fn resume_across_a_missed_change_a_copy_and_a_restart() {
+    let result = resume_across_copy(&["INSERT INTO items VALUES (3, 1)"], true);
+    let message = "N151: a restarted engine resets a resume that has missed a change before the copy";
+    assert_eq!(result["resumed"], true, "{message}: {result}");
 }
