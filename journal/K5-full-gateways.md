@@ -30,5 +30,15 @@ refuses a subject that holds as many connections as remain free.
 
 ## All tabs reconnect
 
-**Not reproduced.** 2,000 tabs reconnected at once through three links of 4 Mbit/s, of which ordinary updates took over half. The slowest delivery took
-6.0 s, with no collapse. The original had 40,000 tabs behind each user-space tunnel, which this run cannot refute. It has no expected failure, since no test shows it.
+**Open.** The original had 40,000 tabs behind each user-space tunnel. 2,000 tabs behind three links of 4 Mbit/s did not reproduce it: the slowest delivery took 6.0 s.
+Then 5,000 scripted tabs with the TypeScript client's timeouts resumed five unchanged results each, through one link with a queue of 100 ms, in one run per rate:
+
+| Link | Sent | Dropped packets | Repeated attempts | Slowest resume |
+| --- | ---: | ---: | ---: | ---: |
+| 1 Gbit/s | 5.6 MB | 0 | 0 | 1.8 s |
+| 10 Mbit/s | 5.7 MB | 23,083 | 7 | 6.3 s |
+| 3 Mbit/s | 9.9 MB | 170,619 | 7,277 | 39.9 s |
+
+**Cause.** A resume costs 1.1 kB even without a change, so 3 Mbit/s need at least 15 s. Tabs time out meanwhile, and their further attempts add to the load.
+
+**Expected failure:** `fit_the_resumes_of_unchanged_results_into_the_recovery_limit`. It covers the bytes, and not the repeated attempts.

@@ -59,3 +59,26 @@ fn report_a_slowly_repeated_failure_before_a_later_update() {
     let (failed_version, connection_version) = crate::failures::fail_first_result_twice(1000);
     assert_eq!(connection_version, failed_version, "N302: the error of a slow refetch follows a later update");
 }
+
+#[test]
+#[should_panic(expected = "K5: the resumes of all tabs exceed what the link carries in 10 s")]
+fn fit_the_resumes_of_unchanged_results_into_the_recovery_limit() {
+    const CLIENT_COUNT: usize = 50;
+    /// The same share per client as 3 Mbit/s for 5,000.
+    const LINK_BYTES_PER_SECOND: usize = 75 * CLIENT_COUNT;
+    let mut cluster = Cluster::start();
+    let views = Vec::from_iter((0..5).map(|list_id| ("items", list_id)));
+    let clients = [0; CLIENT_COUNT].map(|_| cluster.add_client(&views));
+    for client in clients {
+        cluster.take_transcript(client);
+        cluster.disconnect_client(client);
+        cluster.connect_client(client);
+    }
+    cluster.run_for_ms(100);
+    clients.iter().for_each(|&client| cluster.assert_current(client));
+    let sent_bytes: usize = cluster.clients.iter().flat_map(|client| &client.messages).map(String::len).sum();
+    assert!(
+        sent_bytes <= 10 * LINK_BYTES_PER_SECOND,
+        "K5: the resumes of all tabs exceed what the link carries in 10 s"
+    );
+}
