@@ -12,8 +12,12 @@ hashes the role's settings in `pg_db_role_setting`, and a difference ends the se
 
 The counts need `track_counts` in the source's own session. The source sets it if its role may, and otherwise stops with the remedy.
 
-At first, an older hidden entry that was vacuumed between the same two checks cancelled a new one. While there are hidden entries, a further connection
-now looks the names up through its catalog cache, and a cache miss reveals a commit that has used one. Vacuum counters were rejected, since any scan retires entries.
+**Remaining.** An older hidden entry for the same name that is vacuumed between the
+same two checks cancels a new one.
+
+**Reverted attempt.** A further connection looked the names up in its catalog cache, and a miss counted as a shadowing. That found the remaining case, but an
+independent model that tested migrations showed two regressions. Unrelated DDL overflows the invalidation queue and empties the cache, so a large table was
+never copied (N415). And the connection left none for the copy under a tight limit (N416).
 
 **Tests.** `copy_after_a_table_was_shadowed_between_two_checks`, which replaces a test that expected the stale binding,
 `copy_after_an_inheritance_child_of_a_session_without_statistics` and `deliver_no_commit_under_the_former_search_path_of_the_role`.
@@ -22,5 +26,4 @@ now looks the names up through its catalog cache, and a cache miss reveals a com
 
 `copy_a_briefly_shadowed_table_if_the_source_has_no_statistics` and `refuse_a_role_that_cannot_turn_statistics_on` test the setting.
 
-`copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed` tests the cache lookup. While there are hidden entries, it costs that
-connection and about five queries per batch, and a reconnect copies the table.
+**Expected failure** for what remains: `copy_after_a_table_was_shadowed_again_while_the_earlier_entry_was_vacuumed`.

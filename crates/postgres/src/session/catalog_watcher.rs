@@ -178,7 +178,7 @@ pub(super) async fn compile_sources(
     }
     let target_mapping = target.as_ref().and_then(|(_, result)| result.as_ref().ok().cloned());
     let mappings = Vec::from_iter([&*current].into_iter().chain(target_mapping.as_deref()));
-    let guard = SchemaGuard::read(connection, &mappings, config, table_states).await?;
+    let guard = SchemaGuard::read(connection, &mappings, &config.slot_name, table_states).await?;
     connection.execute("COMMIT").await?;
     let mut has_met_lock = mappings.iter().flat_map(|it| &it.tables).any(|it| it.upstream.has_locked_expression());
 

@@ -6,7 +6,6 @@
 mod backfill;
 mod catalog_watcher;
 pub(crate) mod continuity;
-mod invalidation_probe;
 mod link;
 mod name_guard;
 mod publication;

@@ -16,8 +16,7 @@
 //! relation with the table's name.
 //!
 //! **A relation that shadows the table** and is dropped again leaves an entry in the index of relation or schema names, which
-//! the slot's `catalog_xmin` keeps until the source has passed the change. The removal of an older entry can cancel it in
-//! the count, so while there are any, an [`InvalidationProbe`] watches the names too.
+//! the slot's `catalog_xmin` keeps until the source has passed the change.
 //!
 //! Unlike a revision, the compared state moves with each observation, so maintenance at different times is no match.
 
@@ -26,7 +25,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::invalidation_probe::InvalidationProbe;
 use super::name_guard::{ENTRY_COUNT_SQL, PROBE_SETTINGS_SQL};
 use crate::catalog::expand_sql;
 use crate::connection::{Connection, format_id_array};
@@ -36,8 +34,6 @@ use crate::setup::{SlotName, enable_statistics};
 
 /// Bounds the cost of each batch's check in a database with one schema per tenant. `check_tables` has no limit.
 const SAME_NAME_COUNT_MAX: usize = 8;
-
-const SHADOWING_CAUSE: &str = "another table may have shadowed it on the search path";
 
 /// By the id of the table, which is no partition.
 pub(crate) type TableStates = BTreeMap<u32, TableState>;
@@ -147,24 +143,11 @@ impl RevertGuard {
                 self.suspects.push((*id, "its schema may have been swapped with another"));
             }
             if old.is_some_and(|old| state.hidden_entries.name_count > old.hidden_entries.name_count) {
-                self.suspects.push((*id, SHADOWING_CAUSE));
+                self.suspects.push((*id, "another table may have shadowed it on the search path"));
             }
         }
         self.is_updated |= next_states != self.states;
         self.states = next_states;
-        Ok(())
-    }
-
-    pub fn list_tables_with_hidden_names(&self) -> Vec<u32> {
-        self.states.iter().filter(|(_, state)| state.hidden_entries.name_count > 0).map(|(id, _)| *id).collect()
-    }
-
-    /// Must follow each observation of the hidden entries, also one that finds the same counts.
-    pub async fn check_hidden_names(&mut self, probe: &mut InvalidationProbe) -> Result<()> {
-        let table_ids = self.list_tables_with_hidden_names();
-        if probe.poll_invalidation(&table_ids).await? {
-            self.suspects.extend(table_ids.into_iter().map(|id| (id, SHADOWING_CAUSE)));
-        }
         Ok(())
     }
 

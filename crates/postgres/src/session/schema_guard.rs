@@ -19,8 +19,6 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use super::SessionConfig;
-use super::invalidation_probe::InvalidationProbe;
 use super::name_guard::{NameGuard, PROBE_SETTINGS_SQL};
 use super::revert_guard::{RevertGuard, TableStates};
 use super::target::build_role_settings_sql;
@@ -28,6 +26,7 @@ use crate::catalog::expand_sql;
 use crate::connection::{Connection, QueryResult, format_id_array, get_text, quote_literal};
 use crate::error::{Result, SourceError};
 use crate::mapping::Mapping;
+use crate::setup::SlotName;
 use crate::tables::CatalogCheck;
 
 const PENDING_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -60,7 +59,6 @@ pub(super) struct SchemaGuard {
     object_hashes_sql: String,
     object_hashes: BTreeMap<u32, String>,
     pub reverts: RevertGuard,
-    invalidation_probe: InvalidationProbe,
     /// The hash of the table states, and the result of the name probe, from before the last call of `RevertGuard::check_tables`.
     checked_states_hash: String,
     /// The transactions that have exceeded `PENDING_CHANGE_WAIT_MAX`.
@@ -89,10 +87,9 @@ impl SchemaGuard {
     pub async fn read(
         connection: &mut Connection,
         mappings: &[&Mapping],
-        config: &SessionConfig,
+        publication: &SlotName,
         table_states: TableStates,
     ) -> Result<Self> {
-        let publication = &config.slot_name;
         let mut table_ids: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
         let tables = &Vec::from_iter(mappings.iter().flat_map(|mapping| &mapping.tables).cloned());
         let (mut relation_ids, mut enum_ids) = (BTreeSet::new(), BTreeSet::new());
@@ -139,7 +136,6 @@ impl SchemaGuard {
             object_hashes: connection.query_json(&object_hashes_sql).await?,
             object_hashes_sql,
             reverts,
-            invalidation_probe: InvalidationProbe::new(config),
             checked_states_hash: String::new(),
             slow_xids: BTreeSet::new(),
         })
@@ -153,9 +149,7 @@ impl SchemaGuard {
 
     /// Continues as `successor`, which was read later.
     pub async fn replace_with(&mut self, connection: &mut Connection, successor: Self) -> Result<()> {
-        let predecessor = std::mem::replace(self, successor);
-        self.slow_xids = predecessor.slow_xids;
-        self.invalidation_probe = predecessor.invalidation_probe;
+        *self = Self { slow_xids: std::mem::take(&mut self.slow_xids), ..successor };
         self.prepare_statement(connection).await?;
         self.check_reverts(connection).await
     }
@@ -232,10 +226,8 @@ impl SchemaGuard {
     async fn read_fingerprint(&mut self, connection: &mut Connection) -> Result<QueryResult> {
         let result = connection.execute(&format!("{PROBE_SETTINGS_SQL}; EXECUTE read_fingerprint")).await?;
         let states_hash = format!("{} {}", get_text(&result, 0, 2)?, get_text(&result, 0, 4)?);
-        // The name probe returns a sum, in which the removed entry of one table can cancel a new one of another.
-        if states_hash != self.checked_states_hash || !self.reverts.list_tables_with_hidden_names().is_empty() {
+        if states_hash != self.checked_states_hash {
             self.reverts.check_tables(connection).await?;
-            self.reverts.check_hidden_names(&mut self.invalidation_probe).await?;
             self.checked_states_hash = states_hash;
         }
         Ok(result)

@@ -68,7 +68,7 @@ impl Session<'_> {
             read_mapping(&mut self.replication, self.config, source, &unused_ids, is_strict, no_expressions.as_ref())
                 .await?;
         let mapping = mapping.refuse_queries(refusals);
-        let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], self.config, table_states).await?;
+        let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
         if !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
