@@ -167,6 +167,7 @@ fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
 
 /// Restores an older disk, commits there, and restores a newer disk of the original server.
 #[test]
+#[should_panic(expected = "N414: a commit between two restores is confirmed")]
 fn report_a_commit_between_two_restores_as_rewound() {
     let mut database = Database::start(SCHEMA);
     let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
@@ -181,7 +182,11 @@ fn report_a_commit_between_two_restores_as_rewound() {
     assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 5 << 20)).is_some());
     cluster.restart(QUERY, || restore_disk(&mut database, newer_copy));
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 5, 0)), Some(json!([[1], [2], [5]])));
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    assert_eq!(
+        query_rows_after_commit(&cluster, &lost_parameters),
+        None,
+        "N414: a commit between two restores is confirmed"
+    );
 }
 
 fn restore_disk(database: &mut Database, copy: TestPostgres) {

@@ -196,7 +196,6 @@ async fn replicate_tables(
         Err(mut reload) => {
             reload.surviving_lsn =
                 reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
-            let proven_lsn = failover.map_or(u64::MAX, |failover| failover.proven_lsn);
             let mut mapping = compiled.current;
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
                 && link.call(move |ingest| ingest.adopt_deploy(id)).await?
@@ -205,7 +204,9 @@ async fn replicate_tables(
                 sources.current = source;
             }
             session.start_reload(&mapping, reload).await?;
-            link.call(move |ingest| ingest.limit_surviving_lsn(proven_lsn)).await?;
+            if let Some(failover) = failover {
+                link.call(move |ingest| ingest.apply_wal_proof(failover.proven_lsn)).await?;
+            }
             retry.reload = None;
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =

@@ -115,13 +115,7 @@ impl History {
     }
 
     /// Returns the position above which the commits of the earlier timelines may be missing from the new snapshot.
-    pub fn finish_reload(
-        &mut self,
-        server: ServerIdentity,
-        server_start_us: Option<i64>,
-        snapshot_lsn: u64,
-        unix_time_us: u64,
-    ) -> Option<u64> {
+    pub fn finish_reload(&mut self, server_start_us: Option<i64>, snapshot_lsn: u64, unix_time_us: u64) -> Option<u64> {
         let Some(reload) = self.reload.take() else {
             self.set_run(server_start_us, 0);
             return None;
@@ -130,9 +124,7 @@ impl History {
         let surviving_lsn = match reload.surviving_lsn {
             // Without a replay of the anchor, nothing tells a restart from a restored disk.
             u64::MAX if is_other_run => 0,
-            u64::MAX => u64::MAX,
-            slot_lsn if server == reload.server.identity => self.limit_slot_lsn(slot_lsn),
-            proven_lsn => self.limit_proven_lsn(proven_lsn),
+            surviving_lsn => surviving_lsn,
         };
         self.set_run(server_start_us, surviving_lsn);
         if surviving_lsn == u64::MAX {
@@ -147,16 +139,9 @@ impl History {
         Some(if position >= reload.snapshot_position { position } else { surviving_lsn })
     }
 
-    /// Returns the LSN up to which a restored slot at `slot_lsn` proves the log's history. The source may have confirmed
-    /// that position in WAL that an earlier loss has discarded.
-    fn limit_slot_lsn(&self, slot_lsn: u64) -> u64 {
-        let ambiguous_losses = self.losses.iter().filter(|loss| slot_lsn <= loss.head_lsn);
-        ambiguous_losses.map(|loss| loss.surviving_lsn).fold(slot_lsn, u64::min)
-    }
-
     /// Returns the LSN up to which WAL that was read up to `proven_lsn` is the log's. Unless it has a commit from after a
     /// loss, it may be the WAL that was lost.
-    fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
+    pub fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
         let commit_lsn = self.sampled_commits.iter().map(|commit| commit.end_lsn).rfind(|&lsn| lsn <= proven_lsn);
         let later_losses = self.losses.iter().rev().take_while(|loss| commit_lsn <= Some(loss.surviving_lsn));
         later_losses.map(|loss| loss.surviving_lsn).fold(proven_lsn, u64::min)
@@ -240,10 +225,11 @@ mod tests {
         let mut history = History::default();
         history.set_run(Some(1), 0);
         // Run 2 is a restore to LSN 100, and run 3 the promoted standby of run 1.
-        for (run, timeline, surviving_lsn, snapshot_lsn) in [(2, 1, 100, 200), (3, 2, 500, 600)] {
+        for (run, surviving_lsn, snapshot_lsn) in [(2, 100, 200), (3, 500, 600)] {
+            let surviving_lsn = history.limit_proven_lsn(surviving_lsn);
             let server = FollowedServer { identity, head_lsn: 500 };
             history.reload = Some(PendingReload { server, surviving_lsn, snapshot_position: 0, lsn_offset: 0 });
-            history.finish_reload(ServerIdentity { timeline, ..identity }, Some(run), snapshot_lsn, 0);
+            history.finish_reload(Some(run), snapshot_lsn, 0);
         }
         assert!(history.may_be_lost(300, Some(2), 0));
         assert!(!history.may_be_lost(100, Some(1), 0));

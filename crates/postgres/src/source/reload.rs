@@ -64,6 +64,11 @@ impl Ingest<'_> {
         }
     }
 
+    /// As `limit_surviving_lsn`, for the result of `session::wal_proof`.
+    pub fn apply_wal_proof(&mut self, proven_lsn: u64) {
+        self.limit_surviving_lsn(self.active.origin.history.limit_proven_lsn(proven_lsn));
+    }
+
     /// Returns the commits of the checkpoint that end at or below `lsn`, the newest first.
     pub fn list_known_commits(&self, lsn: u64) -> Vec<Commit> {
         let commits = self.active.origin.history.sampled_commits.iter().chain(&self.active.anchor);
@@ -166,11 +171,10 @@ impl Ingest<'_> {
     }
 
     /// Returns the `Schema::upstream_forks` of the snapshot at `lsn`.
-    fn record_lost_commits(&mut self, server: ServerIdentity, lsn: u64) -> BTreeMap<u32, u64> {
+    fn record_lost_commits(&mut self, lsn: u64) -> BTreeMap<u32, u64> {
         let mut upstream_forks = self.get_deployed_schema().upstream_forks;
         let (server_start_us, unix_time_us) = (self.active.server_start_us, self.environment.get_unix_time_us());
-        let Some(surviving_position) =
-            self.active.origin.history.finish_reload(server, server_start_us, lsn, unix_time_us)
+        let Some(surviving_position) = self.active.origin.history.finish_reload(server_start_us, lsn, unix_time_us)
         else {
             return upstream_forks;
         };
@@ -186,7 +190,7 @@ impl Ingest<'_> {
 
     /// Makes the staged rows, which are the database at `lsn`, visible.
     pub fn finish_reload(&mut self, mapping: &Mapping, server: ServerIdentity, lsn: u64, table_states: TableStates) {
-        let upstream_forks = self.record_lost_commits(server, lsn);
+        let upstream_forks = self.record_lost_commits(lsn);
         let Version { timeline, position: staged_position } = self.writer.get_version();
         let position = lsn.max(staged_position + 1);
         let lsn_offset = position - lsn;
