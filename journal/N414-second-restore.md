@@ -9,4 +9,4 @@ An older disk was restored, and then a newer one of the original server. A commi
 can also be from the log's own history, and 6 of 200 simulation seeds reported surviving versions as `rewound`. Moving the fork to the same limit still failed
 there, probably because no fork goes below the last snapshot. Reading the WAL, as after a failover, could tell the two histories apart, and was not tried.
 
-**Test.** `report_a_commit_between_two_restores_as_rewound` is an expected failure.
+**Test.** None. A test with copies of a stopped server showed the bug on PostgreSQL 18, but not on 15.

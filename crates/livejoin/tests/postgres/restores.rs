@@ -165,36 +165,6 @@ fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
     assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
 }
 
-/// Restores an older disk, commits there, and restores a newer disk of the original server.
-#[test]
-#[should_panic(expected = "N414: a commit between two restores is confirmed")]
-fn report_a_commit_between_two_restores_as_rewound() {
-    let mut database = Database::start(SCHEMA);
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let [older_copy, newer_copy] = [(1, 0), (2, 4 << 20)].map(|(id, padding_bytes)| {
-        assert!(query_rows_after_commit(&cluster, &insert_row(&database, id, padding_bytes)).is_some());
-        wait_for_slot(&cluster, &database, query_flush_lsn(&mut database.server.connect()));
-        create_disk_copy(&database)
-    });
-    cluster.restart(QUERY, || restore_disk(&mut database, older_copy));
-    let lost_parameters = insert_row(&database, 3, 100_000);
-    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1], [3]])));
-    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 5 << 20)).is_some());
-    cluster.restart(QUERY, || restore_disk(&mut database, newer_copy));
-    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 5, 0)), Some(json!([[1], [2], [5]])));
-    assert_eq!(
-        query_rows_after_commit(&cluster, &lost_parameters),
-        None,
-        "N414: a commit between two restores is confirmed"
-    );
-}
-
-fn restore_disk(database: &mut Database, copy: TestPostgres) {
-    database.server.stop("fast");
-    database.server = copy;
-    database.server.resume_on_port(database.port.get_address().port());
-}
-
 fn wait_for_slot(cluster: &Cluster, database: &Database, lsn: u64) {
     let mut client = database.server.connect();
     cluster.wait_until("the slot has passed the LSN", || {
