@@ -370,6 +370,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N414 | **open** | [a second restore confirms a lost commit](N414-second-restore.md) |
 | N400 | **open** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
+| N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
+| N451 | **open** | [a subscription fails for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 
 ### Without a number
 

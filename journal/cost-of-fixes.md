@@ -28,3 +28,13 @@ difference is not that of the fixes alone.
 | Arrival to delivery p99, ms | 18.2, 16.3, 15.4 | 15.3, 16.6, 15.1 |
 | First result p99, ms | 5.1, 4.1, 4.0 | 7.3, 5.7, 4.5 |
 | Bytes of a tab's first results | 31,327 | 32,478 |
+
+`74f8652` also has the send window on the links to gateways. Memory and the nodes' own cores were not recorded.
+
+| | `76a3214` | `74f8652` |
+| --- | --- | --- |
+| CPU time of the machine, with the load generator, s | 109, 81, 74 | 99, 86, 85 |
+| Delivery p50, ms | 0.47, 0.45, 0.30 | 0.69, 0.68, 0.56 |
+| Delivery p99, ms | 7.4, 5.7, 5.3 | 6.6, 6.4, 6.9 |
+| Arrival to delivery p99, ms | 19.1, 14.9, 14.4 | 19.5, 16.6, 17.3 |
+| First result p99, ms | 7.7, 4.8, 4.9 | 10.1, 7.4, 5.2 |

@@ -247,6 +247,7 @@ export class LiveClient {
     } else if (message.type === "gaps") {
       this.#waiters.handleGaps(message.gaps);
     } else if (message.type === "rewound") {
+      this.#store.handleRewound(message.version);
       this.#waiters.handleRewound(message.version);
     } else if (message.type === "error" && message.id !== undefined) {
       const error = new LiveError(message.code, message.message);

@@ -157,6 +157,12 @@ export class ResultStore {
     }
   }
 
+  /** No update answers the `sync` of a discarded `version`, so the results that wait for it request the next timeline. */
+  handleRewound(version: Version): void {
+    for (const { minimumVersion } of this.#subscriptionsById.values())
+      if (minimumVersion && compareVersions(minimumVersion, version) === 0) this.#dueSyncVersion = [version[0] + 1, 0];
+  }
+
   /** Applies `stale`, or with `undefined`, `current`. */
   setConnectionStaleness(staleness: Staleness | undefined): void {
     this.#connectionStaleness = staleness;

@@ -74,6 +74,23 @@ describe("the version of a fetchRows answer", () => {
     expect(results.slice(1)).toMatchObject([{ status: "live", rows: [{ value: 5 }] }]);
   });
 
+  test("is replaced by the next timeline if a rewind discards it", async () => {
+    const { socket, results } = await createTrailingClient();
+    await socket.takeMessages();
+    socket.emitMessage({ type: "rewound", version: [1, 20] });
+    expect(await socket.takeMessages()).toEqual([{ type: "sync", version: [2, 0] }]);
+    socket.emitUpdate([2, 15]);
+    expect(results.at(-1)?.status).toBe("live");
+  });
+
+  test.fails("N451: delays the failure of a first result from a lower version", async () => {
+    const { recordResults, socket } = await createTrailingClient();
+    const { results } = recordResults("third");
+    await socket.takeMessages();
+    socket.emitMessage({ type: "error", id: 3, code: "query_failed", message: "division by zero" });
+    expect(results).toEqual([{ status: "loading" }]);
+  });
+
   test("delays no result of another log", async () => {
     const { results } = await createTrailingClient(8);
     expect(results.at(-1)?.status).toBe("live");
