@@ -187,6 +187,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | H36 | fixed | [a deploy that compiles for over a second never succeeds](H36-slow-compilation-loses-lease.md) |
 | O1 | **partly fixed** | [a deploy that needs another column delays unchanged queries](O1-reload-after-a-deploy.md) |
 | Q | **open** | [the first read of a new index delays unchanged queries](Q-index-build-delays-views.md) |
+| Q | **partly fixed** | [frequent deploys stall tabs without `stale`](Q-frequent-deploys.md) |
 | O2 | fixed | [an uncorrelated subquery was evaluated per outer row](O2-uncorrelated-subquery.md) |
 | O3 | fixed | [a backup that outlasts the retention always fails](O3-slow-backup.md) |
 | O4 | fixed | [no critical alert while all nodes of a role were down](O4-absent-series.md) |

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use livejoin_cluster::Role;
+use livejoin_primary::Request;
+use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
     Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
 };
@@ -85,4 +87,60 @@ fn keep_results_exact_after_a_fault_during_the_load_of_a_further_column() {
         heal_faults(&mut simulation);
         simulation.verify_convergence();
     }
+}
+
+/// Deploys an unrelated change more often than one engine's lag, and returns the longest time for which a tab had no
+/// update while `is_counted` held for its stale cause.
+fn measure_stall_under_frequent_deploys(is_counted: fn(Option<StaleCause>) -> bool) -> Duration {
+    let config = SimulationConfig { engine_count: 2, gateway_count: 1, tab_count: 4, ..Default::default() };
+    let mut simulation = Simulation::new(config, 1);
+    for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
+        tab.subscribe([View { query: Query::IssueCounts, team_id, user_id: 0 }]);
+    }
+    simulation.wait_until_ready();
+    simulation.writers.is_generating = true;
+    simulation.run_for(3 * SECOND);
+    let engine = simulation.cluster.list_nodes(Role::Engine).start;
+    // Each step is too short for the gateway to give up a link.
+    for delay_ms in (50..=250).step_by(50) {
+        let limits = LinkLimits { bytes_per_second: u32::MAX, extra_delay: Duration::from_millis(delay_ms) };
+        simulation.cluster.network.limit_links(engine, limits);
+        simulation.run_for(SECOND / 2);
+    }
+    let mut updates = vec![(None, Duration::ZERO); simulation.tabs.len()];
+    let mut stall_max = Duration::ZERO;
+    for deploy_number in 0..50 {
+        simulation.writers.send_control_request(&mut simulation.cluster, || {
+            let mut source = Variant::default().create_source(4);
+            source.queries_sql += &format!("\n-- name: added\nSELECT {deploy_number} AS number;");
+            Request::Deploy { source, allowed_drops: Vec::new() }
+        });
+        simulation.run_for(SECOND / 10);
+        let now = simulation.get_time();
+        for (tab, (version, updated_at)) in simulation.tabs.iter().zip(&mut updates) {
+            if std::mem::replace(version, tab.get_version()) != *version {
+                *updated_at = now;
+            }
+            if is_counted(tab.get_stale_cause()) {
+                stall_max = stall_max.max(now - *updated_at);
+            }
+        }
+    }
+    stall_max
+}
+
+#[test]
+fn report_a_tab_as_stale_while_frequent_deploys_stall_it() {
+    let stall = measure_stall_under_frequent_deploys(|cause| cause.is_none());
+    assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}, and was not stale");
+}
+
+#[test]
+#[should_panic(expected = "Q: deploys that are more frequent than an engine's lag stall its tabs")]
+fn deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine() {
+    let stall = measure_stall_under_frequent_deploys(|_| true);
+    assert!(
+        stall <= DELIVERY_DELAY_MAX + SECOND / 2,
+        "Q: deploys that are more frequent than an engine's lag stall its tabs: {stall:?}"
+    );
 }

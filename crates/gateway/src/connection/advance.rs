@@ -86,7 +86,9 @@ impl Connection {
         self.stall.set_waiting(
             active.is_none_or(|range| range.next_change.is_some_and(|version| version.max(range.lower) > range.upper)),
         );
-        if active.is_none() || (self.accepts_suspension && !self.pending_groups.is_empty()) {
+        self.lag.has_empty_range = active.is_some_and(|range| range.next_change.is_some() && range.upper < range.lower);
+        if active.is_none() || self.lag.has_empty_range || (self.accepts_suspension && !self.pending_groups.is_empty())
+        {
             self.watch_lag(services);
         }
         let Some(active) = active else { return Ok(false) };

@@ -21,7 +21,11 @@ pub(super) struct Lag {
     /// The lowest frontier of the cursors, when they were last all attached.
     frontier: Option<Version>,
     /// Since when some cursor has been detached. That counts as lag even on a quiet log, since it may await a reset.
+    /// `has_empty_range` counts likewise.
     detached_since: Option<Instant>,
+    /// Whether a change waits, and some frontier is below the lowest version that the connection may have. Each deploy
+    /// raises that version, so this can persist although every frontier is current.
+    pub has_empty_range: bool,
     /// The cause that the client was told last.
     reported_cause: Option<StaleCause>,
     /// Whether the connection is in `Services::watched_connections`.
@@ -40,8 +44,8 @@ impl Lag {
         };
         match subscriptions.iter().try_fold(VERSION_MAX, lower_frontier) {
             Some(VERSION_MAX) => self.set_frontier(services.upstream.get_highest_frontier()),
-            Some(frontier) => self.set_frontier(Some(frontier)),
-            None => _ = self.detached_since.get_or_insert(services.now),
+            Some(frontier) if !self.has_empty_range => self.set_frontier(Some(frontier)),
+            _ => _ = self.detached_since.get_or_insert(services.now),
         }
     }
 
