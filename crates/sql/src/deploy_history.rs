@@ -120,7 +120,9 @@ impl ApplicationDirectory {
                 unobserved_times.contains(&history.files_time_us) && history.current_checksum != Some(self.checksum);
             return;
         };
-        if preceding_history.deploy_count + 1 == history.deploy_count && self.is_newer_than_deployed_directory(history)
+        if preceding_history.deploy_count + 1 == history.deploy_count
+            && preceding_history.current_checksum != Some(self.checksum)
+            && self.is_newer_than_deployed_directory(history)
         {
             self.preceding_history = Some(history.clone());
         }

@@ -189,6 +189,21 @@ fn deploy_the_newest_edit_although_the_standby_first_deploys_an_older_one() {
 }
 
 #[test]
+fn keep_an_edit_although_another_primary_has_restarted_with_the_files_in_use() {
+    let mut cluster = Cluster::start(17);
+    deploy_query(&mut cluster, "second");
+    restart_standby(&mut cluster, "third");
+    let primary_index = cluster.wait_for_active();
+    cluster.config.application = create_application(SCHEMA_SQL, "second");
+    cluster.config.standby_delay = Duration::from_secs(2);
+    cluster.restart_primary(primary_index);
+    assert_eq!(get_query_name(&mut cluster), "third");
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(promote_standby(&mut cluster), "third");
+    assert_eq!(cluster.wait_for_active(), primary_index);
+}
+
+#[test]
 fn keep_the_newest_edit_although_the_standby_restarts_later_with_its_earlier_one() {
     let mut cluster = Cluster::start(14);
     restart_standby(&mut cluster, "second");
