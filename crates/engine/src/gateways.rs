@@ -107,7 +107,7 @@ impl GatewayLink {
     pub fn add_event(&mut self, event: ViewEvent) {
         match &event {
             ViewEvent::Ended { view, .. } => self.withheld.remove_view(*view),
-            _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event),
+            _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event, false),
             _ => {}
         }
         match &event {
@@ -129,8 +129,8 @@ impl GatewayLink {
         self.events.push(event);
     }
 
-    fn withhold_event(&mut self, event: ViewEvent) {
-        if let Some(notice) = self.withheld.push_event(event) {
+    fn withhold_event(&mut self, event: ViewEvent, is_large: bool) {
+        if let Some(notice) = self.withheld.push_event(event, is_large) {
             self.push_event(notice);
         }
     }
@@ -229,7 +229,7 @@ impl Gateways {
         // Behind other withheld events, the result would wait for another tenant's large one.
         if is_result && !is_large && link.window.is_oversized(event_bytes) && link.withheld.get_size_bytes() == 0 {
             link.oversized_result_bytes = event_bytes;
-            return link.withhold_event(event);
+            return link.withhold_event(event, is_large);
         }
         // The fetch of a large result does not wait for the window, but its difference can have any size.
         let exceeds_window = is_result && link.is_window_full() && event_bytes > self.slice_bytes_max / CHUNK_RATIO_MAX;
@@ -246,7 +246,7 @@ impl Gateways {
                 message: format!("the result has {event_bytes} bytes as JSON; the limit is {EVENT_BYTES_MAX}"),
             },
             ViewEvent::Delta { .. } if is_congested || event_bytes > EVENT_BYTES_MAX => EndCause::Invalidated,
-            _ => return link.withhold_event(event),
+            _ => return link.withhold_event(event, is_large),
         };
         if let Some(link_view) = link.views.remove(&subscriber.view) {
             self.closed_subscribers.extend(link_view.view.map(|view| (view, subscriber)));
@@ -306,6 +306,9 @@ impl Gateways {
             }
             if !std::mem::replace(&mut link.has_context, true) {
                 environment.send_message(*id, ViewResponse::Context(create_context()).into());
+            }
+            if link.window.start_probe(link.windowed_bytes, now) {
+                environment.send_message(*id, ViewResponse::Ping.into());
             }
             let previous = link.demand.get_sent_frontier();
             let is_streaming = link.demand.record_batch(frontier);
@@ -381,8 +384,13 @@ mod tests {
 
     /// Adds a delta of each size, each for a view of its own.
     fn add_deltas(sizes: impl IntoIterator<Item = usize>) -> Gateways {
+        add_view_deltas(sizes.into_iter().zip(0..))
+    }
+
+    /// Adds a delta for each pair of a size and a view index.
+    fn add_view_deltas(deltas: impl IntoIterator<Item = (usize, u32)>) -> Gateways {
         let mut gateways = Gateways::new(256 << 10);
-        for (size, index) in sizes.into_iter().zip(0..) {
+        for (size, index) in deltas {
             let view = ViewId(index.into());
             let link_view = LinkView { generation: 0, view: Some(livejoin_dataflow::ViewId(index)) };
             gateways.get_or_insert_link(LINK).views.insert(view, link_view);
@@ -425,6 +433,32 @@ mod tests {
         let expected_batches =
             ["withheld 0, delta 1, chunk 0, chunk 256, chunk 512, chunk 768", "chunk 1024, delta 0, released 0"];
         assert_eq!(batches, expected_batches);
+    }
+
+    fn list_released_views(mut gateways: Gateways) -> Vec<ViewId> {
+        let withheld = &mut gateways.links.get_mut(&LINK).unwrap().withheld;
+        std::iter::from_fn(|| withheld.pop_event(16 << 10))
+            .filter_map(|(_, release)| Some(release?.get_view()))
+            .collect()
+    }
+
+    #[test]
+    fn release_a_view_with_small_deltas_before_a_later_large_event() {
+        let gateways = add_view_deltas([(300 << 10, 0), (12 << 20, 1), (20, 0), (100 << 10, 0)]);
+        assert_eq!(list_released_views(gateways), [ViewId(0), ViewId(1)]);
+    }
+
+    #[test]
+    fn send_large_events_in_arrival_order() {
+        let gateways = add_view_deltas([(300 << 10, 0), (300 << 10, 1), (300 << 10, 0), (20, 0), (20, 1)]);
+        assert_eq!(list_released_views(gateways), [ViewId(1), ViewId(0)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N473: a view waits for an earlier large event of another view")]
+    fn release_a_view_before_an_earlier_and_much_larger_event() {
+        let views = list_released_views(add_view_deltas([(3 << 20, 0), (300 << 10, 1), (20, 1)]));
+        assert_eq!(views, [ViewId(1), ViewId(0)], "N473: a view waits for an earlier large event of another view");
     }
 
     #[test]

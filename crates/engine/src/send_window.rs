@@ -4,6 +4,9 @@
 //! So the engine sends results only while the unacknowledged ones fit a window: the bytes that the link has been measured to
 //! deliver in one round trip plus `QUEUE_DELAY_TARGET`. A `Ping` follows them, and its `Pong` acknowledges them.
 //!
+//! A transfer on an idle link begins with a *probe*, a `Ping` ahead of its bytes, which distinguishes a long round trip from a
+//! low rate. The window is then in *slow start*: it grows independently of the round trip, until a pong shows a queue.
+//!
 //! Small deltas neither wait nor count, so they cannot starve the results. The window decides only when to send.
 
 use std::collections::VecDeque;
@@ -11,8 +14,15 @@ use std::time::{Duration, Instant};
 
 const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(150);
 
-/// Links that share a bottleneck measure each other's queues as their base round trip. This bounds the resulting delay.
+/// Links that share a bottleneck measure each other's queues as their base round trip. This bounds the resulting delay,
+/// unless the probe took longer.
 const BASE_ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+
+/// The same bound for the round trip of a probe.
+const PROBE_ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
+
+/// The queue delay that ends slow start.
+const SLOW_START_QUEUE_DELAY_MAX: Duration = Duration::from_millis(75);
 
 /// The window is at most this multiple of the bytes of its measurement, since a short burst overstates a shaped link's rate.
 const GROWTH_FACTOR_MAX: f64 = 4.0;
@@ -25,7 +35,7 @@ const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Ping {
     sent_at: Instant,
-    /// The bytes between the previous ping and this one.
+    /// The bytes between the previous ping and this one. Zero for a probe.
     covered_bytes: usize,
     /// The bytes that the link delivers between `sent_at` and the pong.
     unacknowledged_bytes: usize,
@@ -41,6 +51,8 @@ pub(crate) struct SendWindow {
     pings: VecDeque<Ping>,
     /// The shortest round trip since the window was last at its minimum.
     base_round_trip: Duration,
+    probe_round_trip: Duration,
+    is_in_slow_start: bool,
     measured_at: Option<Instant>,
 }
 
@@ -53,6 +65,8 @@ impl SendWindow {
             uncovered_bytes: 0,
             pings: VecDeque::new(),
             base_round_trip: BASE_ROUND_TRIP_MAX,
+            probe_round_trip: Duration::ZERO,
+            is_in_slow_start: false,
             measured_at: None,
         }
     }
@@ -72,12 +86,26 @@ impl SendWindow {
         }
     }
 
+    fn is_ping_due(&self, byte_count: usize) -> bool {
+        self.uncovered_bytes + byte_count > self.window_bytes_min / 4
+    }
+
+    /// Returns whether the caller must send a `Ping` before the next `byte_count` bytes.
+    #[must_use]
+    pub fn start_probe(&mut self, byte_count: usize, now: Instant) -> bool {
+        let is_probe_due = self.measured_at.is_none() && self.pings.is_empty() && self.is_ping_due(byte_count);
+        if is_probe_due {
+            self.pings.push_back(Ping { sent_at: now, covered_bytes: 0, unacknowledged_bytes: 0 });
+        }
+        is_probe_due
+    }
+
     /// Returns whether the caller must send a `Ping` after these bytes.
     #[must_use]
     pub fn record_sent_bytes(&mut self, byte_count: usize, now: Instant) -> bool {
+        let is_ping_due = self.is_ping_due(byte_count);
         self.unacknowledged_bytes += byte_count;
         self.uncovered_bytes += byte_count;
-        let is_ping_due = self.uncovered_bytes > self.window_bytes_min / 4;
         if is_ping_due {
             let covered_bytes = std::mem::take(&mut self.uncovered_bytes);
             self.pings.push_back(Ping { sent_at: now, covered_bytes, unacknowledged_bytes: self.unacknowledged_bytes });
@@ -89,12 +117,21 @@ impl SendWindow {
         let Some(ping) = self.pings.pop_front() else { return };
         self.unacknowledged_bytes -= ping.covered_bytes;
         let round_trip = now - ping.sent_at;
+        if ping.covered_bytes == 0 {
+            (self.probe_round_trip, self.is_in_slow_start) = (round_trip.min(PROBE_ROUND_TRIP_MAX), true);
+            return;
+        }
         if self.window_bytes == self.window_bytes_min {
-            self.base_round_trip = BASE_ROUND_TRIP_MAX;
+            self.base_round_trip = BASE_ROUND_TRIP_MAX.max(self.probe_round_trip);
         }
         self.base_round_trip = self.base_round_trip.min(round_trip);
-        let factor = (self.base_round_trip + QUEUE_DELAY_TARGET).div_duration_f64(round_trip).min(GROWTH_FACTOR_MAX);
-        let window_bytes = (ping.unacknowledged_bytes as f64 * factor) as usize;
+        let mut factor = (self.base_round_trip + QUEUE_DELAY_TARGET).div_duration_f64(round_trip);
+        let queue_delay = round_trip.saturating_sub(self.probe_round_trip.min(self.base_round_trip));
+        self.is_in_slow_start &= queue_delay < SLOW_START_QUEUE_DELAY_MAX;
+        if self.is_in_slow_start {
+            factor = factor.max(QUEUE_DELAY_TARGET.div_duration_f64(queue_delay));
+        }
+        let window_bytes = (ping.unacknowledged_bytes as f64 * factor.min(GROWTH_FACTOR_MAX)) as usize;
         self.window_bytes = window_bytes.clamp(self.window_bytes_min, self.window_bytes_min * WINDOW_RATIO_MAX);
         self.measured_at = Some(now);
     }
@@ -106,6 +143,51 @@ mod tests {
 
     const WINDOW_BYTES_MIN: usize = 32 << 10;
     const CHUNK_BYTES: usize = 16 << 10;
+
+    /// Returns the time until an idle link has delivered `byte_count` bytes, and the longest queue delay.
+    fn simulate_transfer(byte_count: usize, bytes_per_second: u32, round_trip_ms: u64) -> (Duration, Duration) {
+        let (mut window, start) = (SendWindow::new(WINDOW_BYTES_MIN), Instant::now());
+        let (mut now, mut drained_at, mut queue_delay_max) = (start, start, Duration::ZERO);
+        let (mut pong_times, round_trip) = (VecDeque::new(), Duration::from_millis(round_trip_ms));
+        for _ in 0..byte_count.div_ceil(CHUNK_BYTES) {
+            while window.get_free_bytes() == 0 {
+                now = pong_times.pop_front().unwrap();
+                window.expire_measurement(now);
+                window.handle_pong(now);
+            }
+            pong_times.extend(window.start_probe(CHUNK_BYTES, now).then_some(now + round_trip));
+            assert!(window.record_sent_bytes(CHUNK_BYTES, now));
+            drained_at = drained_at.max(now) + Duration::from_secs(CHUNK_BYTES as u64) / bytes_per_second;
+            pong_times.push_back(drained_at + round_trip);
+            queue_delay_max = queue_delay_max.max(drained_at - now);
+        }
+        (drained_at - start + round_trip / 2, queue_delay_max)
+    }
+
+    #[test]
+    fn deliver_a_large_delta_within_2_s_over_a_long_round_trip() {
+        for (byte_count, round_trip_ms) in [(10_000_000, 200), (3_000_000, 250), (1_500_000, 350), (400_000, 700)] {
+            let (duration, _) = simulate_transfer(byte_count, 100_000_000, round_trip_ms);
+            assert!(duration < Duration::from_secs(2), "{duration:?} at a round trip of {round_trip_ms} ms");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "N471: slow start exceeds 2 s")]
+    fn deliver_3_mb_within_2_s_over_a_round_trip_of_700_ms() {
+        let (duration, _) = simulate_transfer(3_000_000, 100_000_000, 700);
+        assert!(duration < Duration::from_secs(2), "N471: slow start exceeds 2 s: {duration:?}");
+    }
+
+    #[test]
+    fn keep_the_queue_delay_below_1_s_during_slow_start() {
+        for bytes_per_second in (2..100).map(|index| 50_000 * index) {
+            for round_trip_ms in [1, 40, 250, 400, 700, 1200] {
+                let (_, delay) = simulate_transfer(20_000_000, bytes_per_second, round_trip_ms);
+                assert!(delay < Duration::from_secs(1), "{delay:?} at {bytes_per_second} B/s and {round_trip_ms} ms");
+            }
+        }
+    }
 
     #[test]
     fn use_the_rate_of_a_link_and_keep_its_queue_short() {

@@ -1,7 +1,8 @@
 //! The events of one link that wait behind a large one, so that the events of other views overtake them.
 //!
 //! A large event is sent in chunks, only while the link has little queued. From then until its last event has been sent, its
-//! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too.
+//! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too. The small
+//! ones directly follow the view's previous event, so that they do not wait for a later large event of another view.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -11,8 +12,9 @@ use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub(crate) struct WithheldEvents {
-    events: VecDeque<ViewEvent>,
-    /// The number of `events` of each withheld view.
+    /// Groups of consecutive events of one view, in sending order. No group is empty.
+    groups: VecDeque<(ViewId, VecDeque<ViewEvent>)>,
+    /// The number of events of each withheld view.
     event_counts: FxHashMap<ViewId, usize>,
     size_bytes: usize,
     /// The part of the first event's body that has been sent.
@@ -29,10 +31,13 @@ impl WithheldEvents {
     }
 
     /// Returns `ViewEvent::Withheld` if the event's view was not withheld before.
-    pub fn push_event(&mut self, event: ViewEvent) -> Option<ViewEvent> {
+    pub fn push_event(&mut self, event: ViewEvent, is_large: bool) -> Option<ViewEvent> {
         let view = event.get_view();
         self.size_bytes += event.get_size_bytes();
-        self.events.push_back(event);
+        match self.groups.iter_mut().rfind(|(id, _)| *id == view) {
+            Some((_, events)) if !is_large => events.push_back(event),
+            _ => self.groups.push_back((view, [event].into())),
+        }
         let event_count = self.event_counts.entry(view).or_default();
         *event_count += 1;
         (*event_count == 1).then_some(ViewEvent::Withheld { view })
@@ -43,16 +48,17 @@ impl WithheldEvents {
         if self.event_counts.remove(&view).is_none() {
             return;
         }
-        if self.events.front().is_some_and(|event| event.get_view() == view) {
+        if self.groups.front().is_some_and(|(id, _)| *id == view) {
             self.sent_chunk_bytes = 0;
         }
-        self.events.retain(|event| event.get_view() != view);
-        self.size_bytes = self.events.iter().map(ViewEvent::get_size_bytes).sum();
+        self.groups.retain(|(id, _)| *id != view);
+        self.size_bytes = self.groups.iter().flat_map(|(_, events)| events).map(ViewEvent::get_size_bytes).sum();
     }
 
     /// Returns the next event or chunk, and `ViewEvent::Released` if that was the last one of its view.
     pub fn pop_event(&mut self, chunk_bytes_max: usize) -> Option<(ViewEvent, Option<ViewEvent>)> {
-        let event = self.events.front_mut()?;
+        let (_, events) = self.groups.front_mut()?;
+        let event = events.front_mut()?;
         let view = event.get_view();
         self.size_bytes -= event.get_size_bytes();
         if let Some(body) = event.get_body_mut().filter(|body| body.get_size_bytes() > chunk_bytes_max) {
@@ -71,6 +77,10 @@ impl WithheldEvents {
         };
         *event_count.get_mut() -= 1;
         let release = (*event_count.get() == 0).then(|| ViewEvent::Released { view: event_count.remove_entry().0 });
-        Some((self.events.pop_front()?, release))
+        let event = events.pop_front()?;
+        if events.is_empty() {
+            self.groups.pop_front();
+        }
+        Some((event, release))
     }
 }
