@@ -13,6 +13,7 @@ of one, any text may follow. If it names another query and the sentence continue
 
 That still took `-- requires members, see above` for prose. Now a comment that starts with a synonym is also refused if the name ends
 its clause, or if the named query reads a claim. Only `access` without a colon is exempt, since it also describes what a query reads.
+`protected`, `restricted`, `secured` and `only if` were added after a tester of the operator's tools pointed to them.
 
 **Tests.** `sql/tests/guards.rs`.
 

@@ -8,7 +8,7 @@ use crate::error::{Result, bail};
 
 /// Words that are taken for `allow` if the name of a query follows them.
 const GUARD_SYNONYMS: &str = "guard guards guarded auth authorize authorization access permit permission policy \
-    require requires deny";
+    require requires deny protected restricted secured";
 
 /// Words that may stand between such a word and the name.
 const CONNECTIVES: [&str; 5] = ["if", "by", "when", "only", "unless"];
@@ -167,7 +167,8 @@ fn find_final_guard<'a>(sentence: &'a str, query_names: &QueryNames) -> Option<&
     let words = Vec::from_iter(prefix.split(|character: char| !character.is_alphabetic()).map(normalize_key));
     let has_separator = prefix.rsplit(char::is_alphanumeric).next().is_some_and(|text| text.contains([':', '=']));
     let signs = [
-        words.iter().any(|word| word.starts_with("allow") || is_guard_synonym(word)),
+        words.iter().any(|word| word.starts_with("allow") || is_guard_synonym(word))
+            || words.array_windows().any(|[first, second]| first == "only" && CONNECTIVES.contains(&second.as_str())),
         has_separator,
         !name.chars().all(char::is_lowercase),
     ];
