@@ -316,7 +316,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N155 | fixed | [a deploy of thousands of queries blocked every engine](N155-many-indexes.md) |
 | N156 | documented cost | [the upgrade resets unchanged queries](N156-upgrade-resets.md) |
 | N157 | fixed | [`status --check` failed after the deploy that it asked for](N157-directory-error-outlasts-deploy.md) |
-| N158 | **partly fixed** | [a restore failed if the empty log servers had `--accept-data-loss`](N158-restore-with-accepted-loss.md) |
+| N158 | fixed | [a restore failed if the empty log servers had `--accept-data-loss`](N158-restore-with-accepted-loss.md) |
 | N170 | fixed | [a rolled-back savepoint is applied](N170-unreported-rollback.md) |
 | N171 | fixed | [a reconnect drops the rows of an open transaction](N171-segments-before-the-anchor.md) |
 | N172 | fixed | [a proxy that blocks one connection stops the source](N172-blocked-connection.md) |
@@ -350,6 +350,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
 | N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
+| N323 | fixed | [a log directory with only its watermark started as empty](N323-directory-with-only-a-watermark.md) |
+| N324 | fixed | [three empty voters created a log beside non-voters with data](N324-empty-voters-beside-non-voters.md) |
 | N340 | fixed | [a widened generated `varchar` or array stops its table](N340-widened-generated-text.md) |
 | N341 | fixed | [a generated text of a floating-point number differs](N341-generated-float-text.md) |
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |

@@ -135,6 +135,8 @@ struct Backup {
     forks: Vec<Version>,
     /// `None` once it has been added, as the last record.
     application: Option<Bytes>,
+    /// The application of that record. Its gap makes it unique to this restore.
+    added_application: Option<Bytes>,
 }
 
 impl Backup {
@@ -148,6 +150,7 @@ impl Backup {
             file,
             forks: [header.timelines.get_forks(), &[fork]].concat(),
             application: Some(header.application),
+            added_application: None,
         })
     }
 
@@ -197,12 +200,13 @@ impl Backup {
     }
 
     /// The gap includes the positions of the rows, since their versions are never served.
-    fn add_application(&self, writer: &mut LogWriter, environment: &dyn Environment, mut application: Application) {
+    fn add_application(&mut self, writer: &mut LogWriter, environment: &dyn Environment, mut application: Application) {
         let gap = PositionGap::create_after(writer.get_version(), environment.get_unix_time_us());
         let state = &mut application.writer_state;
         state.position_gaps.add_gap(PositionGap { start_position: self.version.position.max(1), ..gap });
         state.restart_number = get_restart_number(writer.get_epoch().expect("the writer holds an epoch"));
-        writer.add_deploy(environment, gap.end_position, application.encode().into());
+        let bytes = self.added_application.insert(application.encode().into());
+        writer.add_deploy(environment, gap.end_position, bytes.clone());
     }
 }
 
@@ -223,13 +227,19 @@ impl Job for RestoreJob {
 
     fn poll(&mut self, environment: &mut dyn Environment) -> anyhow::Result<Step<Version>> {
         self.writer.set_log_id(environment, self.initial_state.log_id, &self.initial_state.topology.servers);
+        let added_application = self.backup.as_ref().and_then(|backup| backup.added_application.clone());
         while let Some(event) = self.writer.poll_event() {
             match event {
+                WriterEvent::EpochGranted(state)
+                    if added_application.is_some() && state.application == added_application =>
+                {
+                    return Ok(Step::Finished(state.head.version));
+                }
                 WriterEvent::EpochGranted(state) => require_empty_log(&state)?,
+                // After an accepted loss, the leader ends the epoch at the application's record. The next grant shows its outcome.
+                WriterEvent::Fenced(_) if added_application.is_some() => {}
                 WriterEvent::Fenced(_) => {
-                    bail!(
-                        "another writer took over. Stop all primaries, empty the log, start it without --accept-data-loss, and repeat"
-                    )
+                    bail!("another writer took over. Stop all primaries, empty the log, and repeat")
                 }
                 WriterEvent::ForkRefused => {
                     bail!("the log refused a fork. Empty it, raise its --retention, and repeat")

@@ -310,11 +310,13 @@ fn restore_into_empty_log_servers_that_accept_data_loss() {
     run_test(async {
         let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
         cluster.run_command("backup --output=backup").await.unwrap();
-        cluster.stop_node("primary-0", Signal::KILL).await;
-        cluster.accepts_data_loss = true;
-        cluster.replace_log().await;
-        cluster.run_command("restore --input=backup").await.unwrap();
-        cluster.start_nodes(&["primary-0"]).await;
+        for options in ["", " --timeline=2"] {
+            cluster.stop_node("primary-0", Signal::KILL).await;
+            cluster.accepts_data_loss = true;
+            cluster.replace_log().await;
+            cluster.run_command(&format!("restore --input=backup{options}")).await.unwrap();
+            cluster.start_nodes(&["primary-0"]).await;
+        }
     });
 }
 

@@ -57,19 +57,3 @@ fn keep_a_gateway_ready_while_most_nodes_of_every_role_are_down() {
         }
     });
 }
-
-/// The leader's fork races with the last acknowledgement of the restore, so a success is accepted too. Any other error is not.
-#[test]
-fn restore_to_a_low_timeline_into_log_servers_that_accept_data_loss() {
-    run_test(async {
-        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
-        cluster.run_command("backup --output=backup").await.unwrap();
-        cluster.stop_node("primary-0", Signal::KILL).await;
-        cluster.accepts_data_loss = true;
-        cluster.replace_log().await;
-        if let Err(error) = cluster.run_command("restore --input=backup --timeline=2").await {
-            assert!(error.contains("--accept-data-loss"), "{error}");
-            println!("expected failure N158: a restore to a low timeline fails if the log servers accept data loss");
-        }
-    });
-}

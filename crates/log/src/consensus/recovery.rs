@@ -14,7 +14,8 @@
 //! Until step 4, a voter with an empty disk has the term 0, and so has one that has lost its checkpoint or some of its journal.
 //! Two such voters may have been the only ones with some entry. They therefore wait for an operator, instead of continuing
 //! from a third that may lag. A damaged voter also gives no report, so that empty ones create no new log. If the operator
-//! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter.
+//! accepts the loss, the registration demands a fork, which any leader knows before it counts that voter. Empty voters also ask
+//! the learners before they create a log, and wait for an operator if one holds a log.
 //!
 //! The argument needs a quorum of intact disks. If a voter gets a report from another recovering one, or is the only server, a whole
 //! quorum may have returned to older copies, which looks like any restart. Its registration then raises the restart number, so
@@ -44,6 +45,8 @@ use crate::{LogConfig, LogError};
 
 /// While a log is created, a report of the term 0 can be outdated. So an empty peer is a conflict only after this many ticks.
 const EMPTY_PEER_TICK_COUNT: u32 = 20;
+/// Empty voters create a log after this many ticks even if some non-voter has not reported.
+const NON_VOTER_TICK_COUNT: u32 = 20;
 const NON_VOTER_REMEDY: &str = ": unless this server rebuilds itself, keep its files and start it with an older copy or \
     an empty data directory, as docs/log.md describes";
 
@@ -54,6 +57,9 @@ pub struct Recovery {
     reports: BTreeMap<usize, ServerReport>,
     /// The voters whose newest report has the term 0.
     empty_voters: BTreeSet<usize>,
+    /// By server index: whether the newest report of that non-voter names a log.
+    non_voter_has_log: BTreeMap<usize, bool>,
+    tick_count: u32,
     /// The consecutive ticks at which `may_lose_commits` has held.
     blocked_tick_count: u32,
     /// Present from step 2 on.
@@ -107,6 +113,10 @@ fn list_other_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
     (0..config.get_voter_count()).filter(|index| *index != config.server_index)
 }
 
+fn list_non_voters(config: &LogConfig) -> impl Iterator<Item = usize> {
+    config.get_voter_count()..config.topology.servers.len()
+}
+
 /// Starts the rebuild of a directory that has lost its checkpoint. Returns whether the directory is writable.
 fn prepare_directory(replica: &mut Replica) -> bool {
     replica.storage.start_rebuild();
@@ -130,7 +140,10 @@ impl Recovery {
         for server_index in self.list_awaited_voters(&replica.config).filter(|_| registry.is_some()) {
             replica.peers.send_message(environment, server_index, ReplicationMessage::Ping { log_id, registry });
         }
-        for server_index in list_other_voters(&replica.config) {
+        self.tick_count = self.tick_count.saturating_add(1);
+        let may_create_log = replica.config.is_voter() && !self.has_voter_with_log(replica);
+        let non_voters = list_non_voters(&replica.config).filter(|_| may_create_log);
+        for server_index in list_other_voters(&replica.config).chain(non_voters) {
             replica.peers.send_message(environment, server_index, ReplicationMessage::RequestReport { after: None });
         }
     }
@@ -142,6 +155,10 @@ impl Recovery {
         mut report: ServerReport,
         catch_up: Option<CatchUp>,
     ) {
+        if server_index >= replica.config.get_voter_count() {
+            self.non_voter_has_log.insert(server_index, report.log_id.is_some());
+            return;
+        }
         self.copy_link.take_if(|_| catch_up.is_some());
         let expected_layout = ServerLayout { server_index, ..replica.config.get_layout() };
         if report.layout != expected_layout {
@@ -238,6 +255,7 @@ impl Recovery {
         }
         let has_all_reports = self.process.is_some() || self.list_awaited_voters(&replica.config).next().is_none();
         if !(has_all_reports
+            && !self.is_awaiting_non_voters(replica)
             && self.check_data_loss(replica)
             && prepare_directory(replica)
             && self.register_process(environment, replica))
@@ -261,11 +279,20 @@ impl Recovery {
         Ok(!is_delayed && self.sequence <= replica.storage.journal.durable_sequence)
     }
 
+    fn has_voter_with_log(&self, replica: &Replica) -> bool {
+        let last_entries = self.reports.values().map(|report| report.last_entry);
+        replica.is_log_lost() || last_entries.chain([replica.get_log().get_last_id()]).any(|id| id.index > 0)
+    }
+
+    fn is_awaiting_non_voters(&self, replica: &Replica) -> bool {
+        self.tick_count < NON_VOTER_TICK_COUNT
+            && !self.has_voter_with_log(replica)
+            && list_non_voters(&replica.config).any(|index| !self.non_voter_has_log.contains_key(&index))
+    }
+
     /// Returns whether this voter has lost its copy of an existing log, and so has the rest of some quorum.
     fn may_lose_commits(&self, replica: &Replica) -> bool {
-        let last_entries = self.reports.values().map(|report| report.last_entry);
-        let has_log =
-            replica.is_log_lost() || last_entries.chain([replica.get_log().get_last_id()]).any(|id| id.index > 0);
+        let has_log = self.has_voter_with_log(replica) || self.non_voter_has_log.values().any(|has_log| *has_log);
         let is_peer_empty = !self.empty_voters.is_empty() || !replica.config.has_peers();
         replica.consensus.get_term() == 0 && is_peer_empty && has_log
     }

@@ -15,6 +15,7 @@ use super::identity::Identity;
 use super::journal::JOURNAL_FILE_PREFIX;
 use super::record_file::RECORD_FILE_PREFIX;
 use super::space::measure_free_bytes;
+use super::watermark::Watermark;
 use crate::disk::JobHandle;
 use crate::{Disk, FileSystem, Lane, LogError};
 
@@ -65,6 +66,7 @@ fn has_foreign_file(file_system: &dyn FileSystem) -> Result<bool, LogError> {
 pub fn is_directory_new(file_system: &dyn FileSystem) -> Result<bool, LogError> {
     Ok(list_dependent_files(file_system)?.is_empty()
         && list_quarantined_files(file_system)?.is_empty()
+        && !Watermark::has_advanced(file_system)?
         && Identity::read_file(file_system)?.is_none())
 }
 

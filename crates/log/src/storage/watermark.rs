@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::frame::{decode_frame, encode_frame_into};
+use super::frame::{HEADER_BYTES, decode_frame, encode_frame_into, encode_value};
 use crate::{FileSystem, LogError};
 
 const WATERMARK_FILE_NAME: &str = "watermark";
@@ -32,6 +32,11 @@ fn encode_slot(position: JournalPosition, salt: u64) -> Vec<u8> {
     frame
 }
 
+fn read_slots(file_system: &dyn FileSystem) -> Result<Vec<u8>, LogError> {
+    let bytes = file_system.read_file(WATERMARK_FILE_NAME, 0, 2 * SLOT_BYTES as u64);
+    bytes.map_err(LogError::wrap_io("read", WATERMARK_FILE_NAME))
+}
+
 impl Watermark {
     /// Replaces the file. The frames are seeded with `salt`, so they are invalid in another directory.
     pub fn create_file(file_system: &dyn FileSystem, position: JournalPosition, salt: u64) -> Result<Self, LogError> {
@@ -42,13 +47,22 @@ impl Watermark {
     }
 
     pub fn read_file(file_system: &dyn FileSystem, salt: u64) -> Result<Self, LogError> {
-        let bytes = file_system.read_file(WATERMARK_FILE_NAME, 0, 2 * SLOT_BYTES as u64);
-        let bytes = bytes.map_err(LogError::wrap_io("read", WATERMARK_FILE_NAME))?;
+        let bytes = read_slots(file_system)?;
         let decode_slot = |(slot_index, slot)| {
             Some(Self { position: decode_frame(WATERMARK_FILE_NAME, slot, 0, salt).ok()?.0, slot_index })
         };
         let newest = bytes.chunks(SLOT_BYTES).enumerate().filter_map(decode_slot).max();
         newest.ok_or_else(|| LogError::Corrupt { file_name: WATERMARK_FILE_NAME.to_owned(), offset: 0 })
+    }
+
+    /// Returns whether the file shows that a journal was written. It needs no salt, and so verifies no checksum.
+    pub fn has_advanced(file_system: &dyn FileSystem) -> Result<bool, LogError> {
+        let initial_payload = encode_value(&JournalPosition::default());
+        let is_initial = |slot: &[u8]| slot.get(HEADER_BYTES..).is_some_and(|rest| rest.starts_with(&initial_payload));
+        match read_slots(file_system) {
+            Err(LogError::MissingFile { .. }) => Ok(false),
+            result => Ok(!result?.chunks(SLOT_BYTES).all(is_initial)),
+        }
     }
 
     /// Writes `position` to the other slot.

@@ -1,4 +1,4 @@
-//! Two voters that lose their data while the third lags.
+//! A quorum of the voters loses its data.
 
 use livejoin_log::{FileSystem, MemoryDisk};
 
@@ -50,6 +50,39 @@ fn wait_for_an_operator_when_two_voters_lack_their_journals() {
         names.iter().for_each(|name| cluster.hosts[index].disk.remove_file(name).unwrap());
     }
     assert_waiting_for_operator(&mut cluster);
+}
+
+#[test]
+fn create_no_log_while_a_non_voter_holds_one() {
+    for server_count in [4, 5] {
+        let mut cluster = start_loaded_cluster(1, server_count);
+        cluster.verify_convergence();
+        (0..3).for_each(|index| cluster.crash_server(index));
+        let volumes = [0, 1, 2].map(|index| std::mem::take(&mut cluster.hosts[index].disk));
+        assert_waiting_for_operator(&mut cluster);
+        let conflict = cluster.list_statuses()[0]["recovery"]["conflict"].to_string();
+        assert!(conflict.contains("servers {0, 1, 2}"), "{conflict}");
+        (0..3).for_each(|index| cluster.crash_server(index));
+        volumes.into_iter().enumerate().for_each(|(index, disk)| restart_server(&mut cluster, index, disk));
+        cluster.verify_convergence();
+    }
+}
+
+#[test]
+fn create_no_log_in_directories_that_have_only_their_watermarks() {
+    for server_count in [1, 3] {
+        let mut cluster = start_loaded_cluster(1, server_count);
+        for index in 0..server_count {
+            cluster.crash_server(index);
+            let names = cluster.list_files(index, "").into_iter().filter(|name| name != "watermark");
+            names.for_each(|name| cluster.hosts[index].disk.remove_file(&name).unwrap());
+        }
+        if server_count == 1 {
+            assert!(cluster.start_server(0).unwrap_err().to_string().contains("checkpoint"));
+        } else {
+            assert_waiting_for_operator(&mut cluster);
+        }
+    }
 }
 
 #[test]
