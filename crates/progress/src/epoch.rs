@@ -46,6 +46,13 @@ impl EpochHistory {
         self.0.iter().any(|start| start.writer_epoch > writer_epoch && start.previous_version < version)
     }
 
+    /// Returns whether this history has another epoch at `version` than `prefix`, whose head is `version`. Epoch numbers do not
+    /// show that, since a restored log can repeat them. The oldest entry of a history may start inside its epoch, so it proves nothing.
+    pub fn has_diverged_from(&self, prefix: &Self, version: Version) -> bool {
+        let started_count = self.0.partition_point(|start| start.previous_version < version);
+        started_count > 1 && prefix.0.len() > 1 && self.find_epoch_id(version) != prefix.get_newest_id()
+    }
+
     pub fn get_newest_id(&self) -> Option<u64> {
         self.0.last().map(|start| start.epoch_id)
     }
@@ -81,6 +88,15 @@ mod tests {
             |position| [&original, &restored].map(|history| history.find_epoch_id(Version::new(1, position)));
         assert_eq!(find_ids(10), [Some(100), Some(100)]);
         assert_eq!(find_ids(11), [Some(100), Some(200)]);
+    }
+
+    #[test]
+    fn detect_lost_records_whose_epoch_number_is_repeated() {
+        let prefix = create_history([(1, 0, 100), (5, 10, 101)]);
+        let continued = create_history([(1, 0, 100), (5, 10, 101), (6, 20, 102)]);
+        let restored = create_history([(1, 0, 100), (5, 10, 200), (6, 30, 201)]);
+        let has_diverged = |history: EpochHistory| history.has_diverged_from(&prefix, Version::new(1, 20));
+        assert_eq!([continued, restored].map(has_diverged), [false, true]);
     }
 
     #[test]

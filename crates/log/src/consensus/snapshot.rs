@@ -22,7 +22,9 @@ pub fn decode_snapshot(bytes: &[u8]) -> Option<(EntryId, Vec<Event>)> {
 /// Returns whether the history of the snapshot in `bytes` is known to lack the newest record of `state`.
 pub fn is_head_lost(state: &ReplicatedState, bytes: &[u8]) -> bool {
     let mut events = decode_snapshot(bytes).into_iter().flat_map(|(_, events)| events);
-    events.any(
-        |event| matches!(event, Event::Epochs(epochs) if epochs.is_head_lost(state.writer_epoch, state.head.version)),
-    )
+    let version = state.head.version;
+    events.any(|event| {
+        matches!(event, Event::Epochs(epochs)
+            if epochs.is_head_lost(state.writer_epoch, version) || epochs.has_diverged_from(&state.epochs, version))
+    })
 }
