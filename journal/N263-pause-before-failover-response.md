@@ -9,9 +9,7 @@
 **Fix.** The response has `Connection: close`, since hyper reports no write but closes the connection only after it. The primary then reports
 the delivery and steps down, and adds no record until then. After 1 s it steps down without a report, because the caller may have given up.
 
-**What remains** (N472, found by an independent model that tested this fix). Any close confirms the delivery, also one by a caller that has left.
-The timeout misses a pause below 1 s, and one that precedes the delivery. After aimed pauses of 0.6 s, 12 of 121 retries discarded twice, and none with a key.
-No fix was tried. The expected failure is `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_during_a_short_pause`.
+That still counted a close by a caller that had left, which [N472](N472-close-counted-as-delivery.md) fixes.
 A crash is covered: with real primaries that were killed around the response, 19 of 183 retries discarded twice before the fix, and 0 of 153 after it.
 
 **A lead that is no loss.** A key that was sent with a lag of 0 is accepted again with a lag of 5. The second request is no retry, and discards

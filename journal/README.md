@@ -336,7 +336,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N260 | fixed | [a retried failover discarded one commit too few](N260-failover-across-a-gap.md) |
 | N261 | fixed | [after a restart, a rewind above the head succeeded](N261-rewind-above-the-head.md) |
 | N262 | fixed | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
-| N263 | **partly fixed** | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
+| N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
 | N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | fixed | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
@@ -376,7 +376,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
 | N451 | **open** | [a subscription fails for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |
-| N472 | **open** | [a keyless failover discards twice after a pause](N263-pause-before-failover-response.md), which is what remains of N263 |
+| N472 | fixed | [a keyless failover discards twice after a short pause](N472-close-counted-as-delivery.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 
 ### Without a number

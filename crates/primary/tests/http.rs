@@ -161,6 +161,26 @@ async fn discard_further_commits_for_each_keyless_failover_whose_response_was_wr
     assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
 }
 
+/// The caller's socket drops every packet, so the primary writes the response but gets no acknowledgement.
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn discard_commits_once_for_a_keyless_failover_whose_response_the_network_loses() {
+    const BPF_RETURN_CONSTANT: u16 = 0x06;
+    let primary = TestPrimary::start(1, "").await;
+    for id in 0..5 {
+        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
+    }
+    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
+    socket2::SockRef::from(&stream).attach_filter(&[socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)]).unwrap();
+    let head = format!("POST /v1/admin/failover HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 9");
+    stream.write_all(format!("{head}\r\n\r\n{}", json!({"lag": 2})).as_bytes()).await.unwrap();
+    let status_url = format!("http://{}/v1/status", primary.address);
+    while send_request(primary.client.get(&status_url).bearer_auth(SECRET)).await.1[0] != 2 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
+}
+
 /// Returns once the primary reads the body, which never ends.
 async fn start_upload(primary: &TestPrimary, length_header: &str) -> TcpStream {
     let mut stream = TcpStream::connect(&primary.address).await.unwrap();

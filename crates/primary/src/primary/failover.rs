@@ -24,8 +24,8 @@ use crate::{ApiError, Outcome};
 const INTENT_COUNT_MAX: usize = 100;
 const RETRY_WINDOW: Duration = Duration::from_secs(300);
 
-/// A later confirmation is ignored, because the caller may have given up while this process was paused.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest time for which commits wait for the confirmation of a delivery. A later one is ignored.
+pub(crate) const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The result of a failover that is being written to its caller. Meanwhile the primary keeps its epoch and adds no record.
 pub(super) struct Delivery {
@@ -98,7 +98,7 @@ impl<Caller> Primary<Caller> {
         self.is_delivery_confirmation_required = true;
     }
 
-    /// Reports that the response of a failover, with `version`, has been written to its caller's connection.
+    /// Reports that the response of a failover, with `version`, has reached its caller's socket.
     pub fn confirm_delivery(&mut self, environment: &mut dyn Environment, version: Version) {
         self.expire_delivery(environment);
         if self.delivery.as_ref().is_some_and(|delivery| delivery.fork == version) {

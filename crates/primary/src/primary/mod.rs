@@ -23,6 +23,7 @@ use livejoin_writer::{
 use serde_json::json;
 
 use self::control::Barrier;
+pub(crate) use self::failover::DELIVERY_TIMEOUT;
 use self::failover::Delivery;
 use crate::directory::Directory;
 use crate::executor::Executor;

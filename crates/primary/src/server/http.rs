@@ -20,6 +20,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::Service;
 use super::body::read_body;
 use crate::idempotency::IdempotencyKey;
+use crate::primary::DELIVERY_TIMEOUT;
 use crate::{ApiError, Format, Precondition, Reply, Request, Transaction};
 
 type HttpResult = Result<Json<Value>, ApiError>;
@@ -107,10 +108,14 @@ async fn serve_failover(
     };
     let reply = service.submit_request(request, capacity).await.await?;
     if let Reply::Version(version) = reply {
-        // hyper does not report a response's write, but it closes the connection only afterwards.
+        let is_acknowledged = connection.watch_acknowledgement(DELIVERY_TIMEOUT);
         tokio::spawn(async move {
-            connection.wait_until_closed().await;
-            _ = service.primary.send(move |primary, environment| primary.confirm_delivery(environment, version)).await;
+            if is_acknowledged.await {
+                _ = service
+                    .primary
+                    .send(move |primary, environment| primary.confirm_delivery(environment, version))
+                    .await;
+            }
         });
     }
     Ok(([(header::CONNECTION, "close")], encode_reply(reply)?))

@@ -163,6 +163,7 @@ fn discard_further_commits_for_a_failover_that_follows_an_answered_one() {
     assert_eq!(cluster.execute_request(Request::Failover { lag: 2 }), Ok(Version::new(4, 4)));
 }
 
+/// The caller's socket, or a proxy's, has acknowledged the first response.
 #[test]
 #[should_panic(expected = "L6: a retry without a key discards again after a lost status 200")]
 fn discard_commits_once_for_a_keyless_failover_whose_response_is_lost() {
@@ -213,25 +214,4 @@ fn discard_commits_once_for_a_keyless_failover_whose_primary_pauses_before_the_r
         assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }), Ok(Version::new(2, 3)), "{fault}");
         assert_eq!(cluster.execute_request(Request::Failover { lag: 1 }).unwrap().timeline, 3, "{fault}");
     }
-}
-
-/// The caller closes its connection during the pause. The HTTP thread confirms the delivery after any close.
-#[test]
-#[should_panic(expected = "N263: a retry without a key discards again after a short pause before the response")]
-fn discard_commits_once_for_a_keyless_failover_whose_caller_leaves_during_a_short_pause() {
-    let mut cluster = Cluster::start(7);
-    (1..=4).for_each(|id| _ = cluster.commit_operations(&[create_insert(id, id)]).unwrap());
-    let active_index = cluster.wait_for_active();
-    cluster.are_responses_unwritten = true;
-    let fork = cluster.execute_request(Request::Failover { lag: 1 }).unwrap();
-    cluster.is_primary_paused[active_index] = true;
-    cluster.run_for(Duration::from_millis(500));
-    cluster.is_primary_paused[active_index] = false;
-    cluster.confirm_delivery(active_index, fork);
-    cluster.are_responses_unwritten = false;
-    assert_eq!(
-        cluster.execute_request(Request::Failover { lag: 1 }).unwrap(),
-        fork,
-        "N263: a retry without a key discards again after a short pause before the response"
-    );
 }

@@ -1,5 +1,6 @@
 //! The HTTP endpoints that every role serves.
 
+mod connection;
 mod dashboard;
 mod server;
 mod tls;
@@ -13,9 +14,10 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+pub use connection::HttpConnection;
 use livejoin_cluster::Node;
 use serde_json::{Value, json};
-pub use server::{HttpConnection, HttpServer};
+pub use server::HttpServer;
 pub use tls::ServerTls;
 
 use crate::NodeStoppedError;

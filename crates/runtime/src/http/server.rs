@@ -4,14 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 
 use axum::Router;
-use axum::extract::connect_info::Connected;
-use axum::serve::{IncomingStream, Listener};
+use axum::serve::Listener;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
 
 use super::ServerTls;
+use super::connection::{HttpConnection, WatchedListener};
 
 /// At this bound, further connections wait in the kernel's backlog.
 const HANDSHAKE_COUNT_MAX: usize = 1024;
@@ -28,34 +27,11 @@ impl HttpServer {
         let listener = TcpListener::from_std(self.listener)?;
         let service = self.router.into_make_service_with_connect_info::<HttpConnection>();
         match self.tls {
-            None => axum::serve(listener, service).await,
-            Some(tls) => axum::serve(TlsListener { listener, tls, handshakes: JoinSet::new() }, service).await,
+            None => axum::serve(WatchedListener(listener), service).await,
+            Some(tls) => {
+                axum::serve(WatchedListener(TlsListener { listener, tls, handshakes: JoinSet::new() }), service).await
+            }
         }
-    }
-}
-
-/// The connection of a request, which a handler extracts as `ConnectInfo`.
-#[derive(Clone)]
-pub struct HttpConnection(watch::Sender<()>);
-
-impl HttpConnection {
-    /// Returns once the server has dropped the connection. With `Connection: close`, that follows the response's last write.
-    pub async fn wait_until_closed(self) {
-        let mut receiver = self.0.subscribe();
-        drop(self);
-        _ = receiver.changed().await;
-    }
-}
-
-impl Connected<IncomingStream<'_, TcpListener>> for HttpConnection {
-    fn connect_info(_: IncomingStream<'_, TcpListener>) -> Self {
-        Self(watch::Sender::new(()))
-    }
-}
-
-impl Connected<IncomingStream<'_, TlsListener>> for HttpConnection {
-    fn connect_info(_: IncomingStream<'_, TlsListener>) -> Self {
-        Self(watch::Sender::new(()))
     }
 }
 
