@@ -377,6 +377,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N451 | **open** | [a subscription fails for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |
 | N472 | fixed | [a keyless failover discards twice after a short pause](N472-close-counted-as-delivery.md) |
+| N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 
 ### Without a number

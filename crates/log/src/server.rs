@@ -517,7 +517,14 @@ impl Node for LogServer {
                 self.writers.handle_request(environment, &mut self.replica, link, request)
             }
             Message::ReaderRequest(request) => self.handle_reader_request(environment, link, request),
-            Message::Replication(ReplicationMessage::Hello { server_index, incarnation }) => {
+            Message::Replication(ReplicationMessage::Hello { server_index, recipient_index, .. })
+                if recipient_index != self.replica.config.server_index =>
+            {
+                let cause = format!("server {server_index} expects server {recipient_index} at this server's address");
+                self.replica.reject_link(link, &cause);
+                self.recovery.iter_mut().for_each(|recovery| recovery.report_conflict(cause.clone()));
+            }
+            Message::Replication(ReplicationMessage::Hello { server_index, incarnation, .. }) => {
                 self.handle_hello(environment, link, server_index, incarnation);
             }
             Message::Replication(message) => {

@@ -31,10 +31,19 @@ pub struct LogIdentity {
     pub log_id: LogId,
     /// The addresses that the server was started with.
     pub servers: Vec<Address>,
+    /// The server's own index in `servers`.
+    pub server_index: usize,
     /// The timeline of the head, or `None` while the log has no application. Readers are sent each change.
     pub timeline: Option<u32>,
     /// The position of the head when this was sent.
     pub position: u64,
+}
+
+impl LogIdentity {
+    /// Returns whether the server knows `address` as that of another server. A link to it then rests on outdated name resolution.
+    pub fn is_address_of_peer(&self, address: &Address) -> bool {
+        self.servers.get(self.server_index) != Some(address) && self.servers.contains(address)
+    }
 }
 
 /// Returns whether enough of a node's `server_count` log servers report one log for the node to switch to it. A single

@@ -15,6 +15,8 @@ pub enum ReplicationMessage {
     Hello {
         server_index: usize,
         incarnation: u64,
+        /// Another server closes the link, so that the sender resolves the address again.
+        recipient_index: usize,
     },
     /// Answered by `Pong`. `registry` is present once the sender, a voter, has durably registered its process in it.
     Ping {

@@ -127,9 +127,17 @@ impl Servers {
         self.servers[index].has_log(self.log_id)
     }
 
-    /// Returns false if the server's two links have reached different logs.
+    /// Returns false if the server's two links have reached different logs, or if one has reached another server.
     pub fn record_identity(&mut self, index: usize, identity: LogIdentity) -> bool {
         let (server, log_id) = (&mut self.servers[index], identity.log_id);
+        if identity.is_address_of_peer(&server.address) {
+            tracing::warn!(
+                server = server.address,
+                reached_index = identity.server_index,
+                "reached another log server"
+            );
+            return false;
+        }
         if self.log_id.is_some_and(|chosen_id| chosen_id != log_id) {
             tracing::warn!(server = server.address, its_log_servers = ?identity.servers, "a server holds another log");
         }

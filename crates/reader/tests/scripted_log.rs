@@ -143,6 +143,10 @@ impl Script {
             timeline: None,
             position: 0,
             servers: ADDRESSES.map(String::from).into(),
+            server_index: ADDRESSES
+                .iter()
+                .position(|address| self.network.open_links.get(&link).is_some_and(|it| it == address))
+                .unwrap_or(0),
         };
         self.reader.handle_response(&mut self.network, link, ReaderResponse::Identity(identity));
         let batch = Batch {
@@ -586,7 +590,13 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
         reader.poll(&mut network);
         network.requests.clear();
         let mut report_health = |network: &mut Network, link: LinkId, is_in_contact: bool| {
-            let identity = LogIdentity { log_id: LogId([0; 16]), timeline: None, position: 0, servers: Vec::new() };
+            let identity = LogIdentity {
+                log_id: LogId([0; 16]),
+                timeline: None,
+                position: 0,
+                servers: Vec::new(),
+                server_index: 0,
+            };
             reader.handle_response(network, link, ReaderResponse::Identity(identity));
             let is_leader = link == FEED;
             let batch = Batch {

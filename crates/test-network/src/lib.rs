@@ -109,6 +109,8 @@ pub struct Network {
     pub conditions: Conditions,
     /// If present, receives every message at the time it is sent.
     pub sent_messages: Option<Vec<SentMessage>>,
+    /// By the node of an address: the node that new links to that address reach instead, as with outdated name resolution.
+    pub redirections: BTreeMap<usize, usize>,
     pub duplicate_frame_count: u64,
     pub sequence_gap_count: u64,
     start: Instant,
@@ -137,6 +139,7 @@ impl Network {
             random: StdRng::seed_from_u64(seed),
             conditions,
             sent_messages: None,
+            redirections: BTreeMap::new(),
             duplicate_frame_count: 0,
             sequence_gap_count: 0,
             start: Instant::now(),
@@ -353,6 +356,7 @@ impl Environment for Endpoint<'_> {
     fn open_link(&mut self, address: &Address) -> LinkId {
         let peer = address.strip_prefix("node:").and_then(|index| index.parse().ok());
         let (network, peer) = (&mut *self.network, peer.expect("an address comes from get_address"));
+        let peer = network.redirections.get(&peer).copied().unwrap_or(peer);
         network.link_count += 1;
         let link = LinkId(2 * network.link_count);
         for (end, sender, recipient) in [(link, peer, self.node), (get_other_end(link), self.node, peer)] {

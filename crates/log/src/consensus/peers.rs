@@ -78,8 +78,12 @@ impl Peers {
                 (peer.has_answered, peer.unanswered_ping_count) = (false, 0);
                 peer.answering_incarnation = None;
                 let link = environment.open_link(&config.topology.servers[server_index]);
-                let (server_index, incarnation) = (config.server_index, self.own_incarnation);
-                environment.send_message(link, ReplicationMessage::Hello { server_index, incarnation }.into());
+                let hello = ReplicationMessage::Hello {
+                    server_index: config.server_index,
+                    incarnation: self.own_incarnation,
+                    recipient_index: server_index,
+                };
+                environment.send_message(link, hello.into());
                 link
             });
             environment.send_message(link, ReplicationMessage::Ping { log_id, registry }.into());

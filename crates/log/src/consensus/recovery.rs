@@ -383,7 +383,7 @@ impl Recovery {
         }
     }
 
-    fn report_conflict(&mut self, conflict: String) {
+    pub fn report_conflict(&mut self, conflict: String) {
         if self.conflict.as_ref() != Some(&conflict) {
             tracing::error!(conflict, "cannot join the other log servers");
             self.conflict = Some(conflict);

@@ -8,7 +8,7 @@ use livejoin_protocol::record::{LogId, LogIdentity, LogState, LogTopology, Recor
 use livejoin_protocol::writer::RefusalCause;
 use serde::{Deserialize, Serialize};
 
-use crate::LogError;
+use crate::{LogConfig, LogError};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -105,10 +105,11 @@ impl ReplicatedState {
     }
 
     /// Returns `None` until the log has been created.
-    pub fn build_log_identity(&self, topology: &LogTopology) -> Option<LogIdentity> {
+    pub fn build_log_identity(&self, config: &LogConfig) -> Option<LogIdentity> {
         Some(LogIdentity {
             log_id: self.log_id?,
-            servers: topology.servers.clone(),
+            servers: config.topology.servers.clone(),
+            server_index: config.server_index,
             timeline: self.get_served_timeline(),
             position: self.head.version.position,
         })

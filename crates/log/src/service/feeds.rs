@@ -330,7 +330,7 @@ impl Reader {
 
     fn announce_identity(&mut self, environment: &mut dyn Environment, replica: &Replica) {
         if (!self.is_identity_sent || self.announced_timeline != replica.get_state().get_served_timeline())
-            && let Some(identity) = replica.get_state().build_log_identity(&replica.config.topology)
+            && let Some(identity) = replica.get_state().build_log_identity(&replica.config)
         {
             self.is_identity_sent = true;
             self.announced_timeline = identity.timeline;

@@ -241,7 +241,7 @@ impl Writers {
         let writer = self.links.entry(link).or_default();
         writer.expected_log_id = Some(log_id);
         if !writer.is_identity_sent
-            && let Some(identity) = replica.get_state().build_log_identity(&replica.config.topology)
+            && let Some(identity) = replica.get_state().build_log_identity(&replica.config)
         {
             writer.is_identity_sent = true;
             writer.epoch.take_if(|_| identity.log_id != log_id);

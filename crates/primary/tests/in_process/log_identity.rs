@@ -127,3 +127,24 @@ fn follow_a_single_server_on_the_same_timeline_whose_clock_was_behind() {
         "N71: a running reader ignores a single restored server with a low timeline and position"
     );
 }
+
+#[test]
+fn continue_after_the_names_of_the_log_servers_have_resolved_to_each_other() {
+    for (seed, targets) in (0..).zip([[1, 0, 2], [0, 2, 1], [2, 1, 0], [1, 2, 0], [0, 0, 0], [1, 1, 1], [2, 2, 2]]) {
+        for restarts_servers in [false, true] {
+            let mut cluster = Cluster::start(seed);
+            cluster.commit_operations(&[create_insert(1, 1)]).unwrap();
+            cluster.network.redirections.extend(targets.into_iter().enumerate());
+            if restarts_servers {
+                (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+            }
+            (0..PRIMARY_COUNT).for_each(|index| cluster.close_primary_links(index));
+            cluster.run_for(Duration::from_secs(2));
+            cluster.network.redirections.clear();
+            cluster.run_for(Duration::from_secs(3));
+            let outcome = cluster.commit_operations(&[create_insert(2, 1)]);
+            assert!(outcome.is_ok(), "targets {targets:?}, restarts_servers={restarts_servers}: {outcome:?}");
+            assert_eq!(cluster.read_rows("issues"), json!([[1, 1, null, 2], [2, 1, null, 2]]));
+        }
+    }
+}

@@ -282,8 +282,16 @@ impl LogWriter {
 
     /// A server of another log answers nothing else, so it counts as unreachable.
     fn handle_identity(&mut self, environment: &mut dyn Environment, server_index: usize, identity: LogIdentity) {
-        let log_id = identity.log_id;
-        self.servers[server_index].identity = Some(identity);
+        let (server, log_id) = (&mut self.servers[server_index], identity.log_id);
+        if identity.is_address_of_peer(server.get_address()) {
+            tracing::warn!(
+                server = server.get_address(),
+                reached_index = identity.server_index,
+                "reached another log server"
+            );
+            return server.close_link(environment);
+        }
+        server.identity = Some(identity);
         let identities = self.servers.iter().filter_map(|server| server.identity.as_ref());
         let report_count = identities.filter(|identity| identity.log_id == log_id).count();
         if self.log_id != Some(log_id) && is_log_corroborated(report_count, self.servers.len()) {
