@@ -379,6 +379,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N472 | fixed | [a keyless failover discards twice after a short pause](N472-close-counted-as-delivery.md) |
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
+| N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 
 ### Without a number
 

@@ -45,6 +45,24 @@ fn reuse_no_version_after_an_unannounced_restore() {
     }
 }
 
+/// The running readers request a fork after each restore, and the second restore follows the first fork at once.
+#[test]
+fn reuse_no_timeline_after_two_restores_in_quick_succession() {
+    let (mut simulation, mut injector) = start_simulation();
+    insert_issue(&mut simulation, -1);
+    let timelines = [(); 3].map(|()| {
+        injector.inject_fault(&mut simulation, Fault::RestoreBackup);
+        let deadline = simulation.get_time() + Duration::from_secs(10);
+        while simulation.history.get_head().point.version.timeline == 1 {
+            assert!(simulation.get_time() < deadline, "the log does not fork");
+            simulation.run_for(Duration::from_millis(10));
+        }
+        simulation.history.get_head().point.version.timeline
+    });
+    assert!(timelines.is_sorted_by(|earlier, later| earlier < later), "{timelines:?}");
+    simulation.verify_convergence();
+}
+
 #[test]
 fn reset_a_tab_only_if_it_shows_a_lost_commit() {
     for is_restored in [false, true] {

@@ -26,8 +26,8 @@ mod state;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-pub use accepted_loss::compute_lost_counter_max;
 use accepted_loss::has_skipped_terms;
+pub use accepted_loss::{compute_lost_counter_max, is_restart_number_final};
 use acknowledgements::AcknowledgementFilter;
 pub use clean_stop::CleanStop;
 use confirmations::raise_read_indexes;
