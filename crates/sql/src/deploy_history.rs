@@ -192,6 +192,11 @@ impl ApplicationDirectory {
         }
     }
 
+    /// Updates a `history` from `record_directory_deploy` whose deploy has waited until now.
+    pub fn update_deploy_age(&self, history: &mut DeployHistory) {
+        history.directory_age_us = self.get_age_us();
+    }
+
     /// Returns `history` after a deploy of `source`. It also supersedes this directory, and those of the other writers in
     /// `reported_checksums`, even if they were never deployed.
     pub fn record_deploy(

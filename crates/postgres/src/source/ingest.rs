@@ -612,7 +612,7 @@ impl Ingest<'_> {
     }
 
     pub(super) fn deploy_application(&mut self, mut application: Application, position: u64) {
-        application.writer_state = self.active.deployment.build_writer_state();
+        application.writer_state = self.active.deployment.finalize_writer_state();
         let version = self.writer.add_deploy(self.environment, position, application.encode().into());
         let tables = application.get_schema().tables.iter();
         let waiting_tables: Vec<_> = tables.filter_map(|it| Some((&it.name, it.wait_reason.as_ref()?))).collect();

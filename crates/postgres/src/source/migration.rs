@@ -72,7 +72,9 @@ impl Ingest<'_> {
         let result =
             sources.target.filter(|(id, _)| deployment.get_pending_id() == Some(*id)).map(|(_, result)| result);
         let target = result.and_then(|result| result.map_err(|error| deployment.fail_deploy(error)).ok());
-        deployment.directory_error.take_if(|_| target.is_some());
+        if target.is_some() {
+            deployment.accept_pending();
+        }
         Mappings { current: sources.current, target }
     }
 
