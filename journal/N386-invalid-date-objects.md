@@ -10,4 +10,4 @@
 
 **Test.** `json.test.ts`.
 
-**Cost.** None.
+**Cost.** It caused [N560](N560-temporal-parameter.md).

@@ -50,9 +50,11 @@ export function stringifyJson(value: unknown, name = ""): string {
   if (typeof value === "number") return stringifyNumber(value, name);
   if (isOmitted(value)) return "null";
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
-  // `toJSON` would give null, which switches an optional filter off.
-  if (isInvalidDate(value)) return '"Invalid Date"';
-  if ("toJSON" in value && typeof value.toJSON === "function") return stringifyJson((value as Date).toJSON(), name);
+  if ("toJSON" in value && typeof value.toJSON === "function") {
+    const converted: unknown = (value as Date).toJSON();
+    // Null would switch an optional filter off.
+    return converted === null && isInvalidDate(value) ? '"Invalid Date"' : stringifyJson(converted, name);
+  }
   if (Array.isArray(value)) return `[${Array.from(value, (element) => stringifyJson(element, name)).join(",")}]`;
   const members = Object.entries(value).filter(([, member]) => !isOmitted(member));
   return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${stringifyJson(member, key)}`).join(",")}}`;
@@ -63,7 +65,7 @@ function isInvalidDate(value: object): boolean {
   if (Object.prototype.toString.call(value) === "[object Date]")
     return Number.isNaN(Date.prototype.getTime.call(value));
   // The dates of Day.js, Luxon and Moment convert to a number as a `Date` does.
-  return "toJSON" in value && typeof value.valueOf === "function" && Number.isNaN(value.valueOf());
+  return typeof value.valueOf === "function" && Number.isNaN(value.valueOf());
 }
 
 function isOmitted(value: unknown): boolean {

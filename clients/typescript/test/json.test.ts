@@ -55,6 +55,13 @@ test("a subscription sends and receives every digit", async () => {
   expect(results.at(-1)?.rows).toEqual([{ value: { id: "9007199254740993" } }]);
 });
 
+test("a date whose valueOf throws, as that of Temporal does, is sent as its JSON", () => {
+  const valueOf = () => {
+    throw new TypeError("Do not use valueOf");
+  };
+  expect(stringifyJson({ since: { toJSON: () => "2024-01-01", valueOf } })).toBe('{"since":"2024-01-01"}');
+});
+
 test("an invalid date of a library is not sent as null, and another object's null is", () => {
   const createValue = (primitive: unknown) => ({ toJSON: () => null, valueOf: () => primitive });
   expect(stringifyJson({ since: createValue(NaN) })).toBe('{"since":"Invalid Date"}');

@@ -131,8 +131,13 @@ impl Analysis {
                 self.analyze_comparison(*comparison, [left, right], [effects[0], effects[1]]),
                 self.analyze_comparison(comparison.swap_operands(), [right, left], [effects[1], effects[0]]),
             ]),
-            _ if function.get_name() == "string_to_array" => effects[0],
-            _ => Effect::NONE,
+            _ => match (function.get_name(), arguments) {
+                ("string_to_array", _) => effects[0],
+                ("@>", [container, _]) | ("<@", [_, container]) if self.is_array(container) => Effect::INCREASE,
+                ("@>", [_, content]) | ("<@", [content, _]) if self.is_array(content) => Effect::DECREASE,
+                ("&&", _) if arguments.iter().any(|argument| self.is_array(argument)) => Effect::INCREASE,
+                _ => Effect::NONE,
+            },
         }
     }
 
