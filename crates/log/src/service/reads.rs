@@ -44,9 +44,7 @@ impl QueuedRead {
     fn is_load(&self, request_id: u64) -> bool {
         match (&self.task, &self.continuation) {
             (Some(ReadTask::Load(load)), _) => load.get_request_id() == request_id,
-            (_, Some((_, Message::ReaderResponse(ReaderResponse::LoadEnded { request_id: id, .. })))) => {
-                *id == request_id
-            }
+            (_, Some((_, failure))) => is_end_of_load(failure, request_id),
             _ => false,
         }
     }
@@ -62,6 +60,10 @@ impl QueuedRead {
     }
 }
 
+fn is_end_of_load(message: &Message, request_id: u64) -> bool {
+    matches!(message, Message::ReaderResponse(ReaderResponse::LoadEnded { request_id: id, .. }) if *id == request_id)
+}
+
 #[derive(Default)]
 struct ReadQueue {
     tasks: VecDeque<QueuedRead>,
@@ -72,6 +74,8 @@ struct ReadQueue {
     is_disk_unresponsive: bool,
     /// The running job's failure message, and its task unless this is the last step.
     running: Option<(Message, Option<ReadTask>)>,
+    /// Whether the output of the running job and the rest of its task are discarded.
+    is_job_cancelled: bool,
     results: VecDeque<Message>,
     sent_at: Option<Instant>,
     /// No message is started once `sent_bytes`, which counts the current poll, has reached this.
@@ -109,9 +113,10 @@ impl Reads {
         copy.map(|copy| copy.resume_copy()).is_some()
     }
 
-    /// Discards the rest of a load, unless one of its jobs is running. Each queue runs only one at a time.
+    /// Discards the rest of a load. Its running job finishes first, since each queue runs only one at a time.
     pub fn cancel_load(&mut self, link: LinkId, request_id: u64) {
         let Some(queue) = self.queues.get_mut(&(link, Lane::Load)) else { return };
+        queue.is_job_cancelled |= queue.running.as_ref().is_some_and(|(failure, _)| is_end_of_load(failure, request_id));
         if let Some(index) = queue.tasks.iter().position(|read| read.is_load(request_id)) {
             queue.item_count -= queue.tasks.remove(index).map_or(0, |read| read.get_item_count());
         }
@@ -198,6 +203,7 @@ impl ReadQueue {
         let Some(result) = JobHandle::take_result(&mut self.job) else { return Ok(()) };
         let (failure_message, task) = self.running.take().expect("a job has a task");
         match result {
+            Ok(_) if self.is_job_cancelled => {}
             Ok(JobOutput { messages, continuation }) => {
                 self.results.extend(messages);
                 self.push_read(QueuedRead { continuation: continuation.map(|job| (job, failure_message)), task });
@@ -272,6 +278,7 @@ impl ReadQueue {
                     self.job_submitted_at = Some(environment.get_time());
                     self.job = Some(replica.storage.submit_job(lane, job));
                     self.running = Some((failure, task.take()));
+                    self.is_job_cancelled = false;
                 }
             }
             self.push_read(QueuedRead { continuation: None, task });

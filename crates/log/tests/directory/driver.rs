@@ -83,7 +83,7 @@ impl Driver {
     }
 
     /// Polls once, and then waits for the server's next input unless it has answered.
-    fn poll_server(&mut self) {
+    pub fn poll_server(&mut self) {
         let started_at = Instant::now();
         let deadline = self.server.poll(&mut self.outbox);
         self.busy_time += started_at.elapsed();

@@ -3,6 +3,7 @@
 mod disk_use;
 mod driver;
 mod fetches;
+mod loads;
 
 use std::collections::BTreeMap;
 use std::fs;
