@@ -479,14 +479,19 @@ impl Fetches {
         else {
             return Some(fetch);
         };
-        let Delta { row_count, checksum, .. } = replica.dataflow.get_empty_delta(view);
+        let row_count = replica.dataflow.get_empty_delta(view).row_count;
         let result_bytes = replica.dataflow.get_result_bytes(view);
         let slice_count = (row_count as usize)
             .div_ceil(self.limits.slice_rows_max)
             .max(result_bytes.div_ceil(self.limits.get_slice_bytes_max()));
-        let is_unchanged = self.get_known_resume(&fetch, replica.log_tag).is_some_and(|(handle, resume_version)| {
-            handle.checksum == checksum && resume_version.timeline == version.timeline
+        let resume = self.get_known_resume(&fetch, replica.log_tag).map(|(handle, resume_version)| {
+            let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
+            let issued_version = replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
+            let position = timelines.get_surviving_position(issued_version, version.timeline);
+            Resume { plan, view, version, handle, resume_version, position }
         });
+        // Computing an answer consumes `fetch.past_result`, so any answer that may have rows waits for its turns first.
+        let is_unchanged = resume.as_ref().is_some_and(|resume| resume.is_unchanged(replica));
         if slice_count > 1 && !is_unchanged {
             if !gateways.has_room(*environment, fetch.subscriber.link, true) {
                 return Some(fetch);
@@ -503,29 +508,22 @@ impl Fetches {
             self.window_queues.entry(link).or_default().push_back(fetch.tenant.clone(), (fetch, event_bytes));
             return None;
         }
-        let (kind, difference) = match (fetch.request.resume, self.get_known_resume(&fetch, replica.log_tag)) {
+        let (kind, difference) = match (fetch.request.resume, resume) {
             (None, _) => (FetchKind::Initial, None),
             (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
-            (Some(_), Some((handle, resume_version))) => {
-                let timelines = &reader.get_log_state().expect("a replica follows a log").timelines;
-                let issued_version =
-                    replica.application.writer_state.position_gaps.get_surviving_version(resume_version);
-                let position = timelines.get_surviving_position(issued_version, version.timeline);
-                let mut resume = Resume { plan, view, version, handle, resume_version, position };
-                match resume.compute_answer(replica, &mut fetch) {
-                    Ok(answer) => answer,
-                    Err(MissingResult::Evaluating) => {
-                        self.evaluating.push(fetch);
-                        return None;
-                    }
-                    Err(MissingResult::NotRetained) => {
-                        metrics.log_resumes.inc();
-                        let as_of = Version::new(resume_version.timeline, resume.position);
-                        replica.past_results.add_fetch(fetch, plan, &replica.application, as_of);
-                        return None;
-                    }
+            (Some(_), Some(mut resume)) => match resume.compute_answer(replica, &mut fetch) {
+                Ok(answer) => answer,
+                Err(MissingResult::Evaluating) => {
+                    self.evaluating.push(fetch);
+                    return None;
                 }
-            }
+                Err(MissingResult::NotRetained) => {
+                    metrics.log_resumes.inc();
+                    let as_of = Version::new(resume.resume_version.timeline, resume.position);
+                    replica.past_results.add_fetch(fetch, plan, &replica.application, as_of);
+                    return None;
+                }
+            },
         };
         let slice_row_count = match &difference {
             Some(difference) => difference.find_slice_length(&self.limits).filter(|_| may_be_large),
@@ -537,22 +535,11 @@ impl Fetches {
             send_answer(context, &fetch, view, (version, kind, change));
             return None;
         };
-        if !may_be_large {
-            self.large_fetches.push_back(fetch.tenant.clone(), (fetch, slice_count));
-        } else {
-            replica.dataflow.set_paused_view(Some(view));
-            let partial = PartialChange::default();
-            self.sliced_answer = Some(SlicedAnswer {
-                fetch,
-                plan,
-                view,
-                kind,
-                difference,
-                slice_row_count,
-                partial,
-                encoded_row_count: 0,
-            });
-        }
+        assert!(may_be_large, "only the answer of an unchanged result bypasses `large_fetches`, and it has no rows");
+        replica.dataflow.set_paused_view(Some(view));
+        let partial = PartialChange::default();
+        self.sliced_answer =
+            Some(SlicedAnswer { fetch, plan, view, kind, difference, slice_row_count, partial, encoded_row_count: 0 });
         None
     }
 
@@ -625,6 +612,17 @@ enum MissingResult {
 }
 
 impl Resume {
+    fn get_current_handle(&self, replica: &mut Replica) -> Handle {
+        let checksum = replica.dataflow.get_checksum(self.view);
+        replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum)
+    }
+
+    /// Returns true only if `compute_answer` returns an empty difference, for which it needs no past result.
+    fn is_unchanged(&self, replica: &mut Replica) -> bool {
+        self.resume_version == Version::new(self.version.timeline, self.position)
+            && self.handle == self.get_current_handle(replica)
+    }
+
     /// A reset has no difference.
     ///
     /// The copy of a table has no history. But a difference is exact from any result with the handle's checksum, and that
@@ -676,8 +674,7 @@ impl Resume {
         replica: &mut Replica,
         fetch: &mut PendingFetch,
     ) -> Result<(FetchKind, Option<Delta>), MissingResult> {
-        let checksum = replica.dataflow.get_checksum(self.view);
-        let current_handle = replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum);
+        let current_handle = self.get_current_handle(replica);
         if self.handle.query_tag != current_handle.query_tag {
             return Ok((FetchKind::Reset(ResetReason::QueryChanged), None));
         }
@@ -689,7 +686,7 @@ impl Resume {
         }
         let past_version = Version::new(self.version.timeline, self.position);
         let known_checksum = replica.views.get_past_checksum_mut(self.view).filter(|past| past.0 == past_version);
-        let is_proven = known_checksum.is_some_and(|past| past.1 == checksum);
+        let is_proven = known_checksum.is_some_and(|past| past.1 == current_handle.checksum);
         if self.handle == current_handle && (self.position == self.resume_version.position || is_proven) {
             return Ok((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
         }

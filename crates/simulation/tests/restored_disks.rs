@@ -134,3 +134,45 @@ fn lower_no_version_after_a_restore_while_no_primary_runs() {
     assert!(simulation.tabs[0].get_version() > lost_version);
     assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Rewind"]);
 }
+
+#[test]
+fn reset_a_large_unchanged_result_whose_lost_version_has_expired() {
+    let retention = Duration::from_secs(1);
+    let config = SimulationConfig { tab_count: 1, retention, slice_rows_max: Some(4), ..SimulationConfig::default() };
+    let (mut simulation, mut injector) = (Simulation::new(config, 1), Injector::default());
+    simulation.wait_until_ready();
+    let create_issue = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+    simulation.writers.add_transaction(&mut simulation.history, (-30..-10).map(create_issue).collect());
+    simulation.tabs[0].subscribe([View { query: Query::Triage, team_id: 1, user_id: 0 }]);
+    simulation.verify_convergence();
+    injector.take_backup(&mut simulation);
+    // A comment without an issue advances the version, and leaves the result unchanged.
+    let insert_comment = |simulation: &mut Simulation, id| {
+        let insert = Operation::create_insert(
+            Table::Comments,
+            id,
+            &[(Column::TeamId, 0), (Column::IssueId, -1), (Column::Score, 1)],
+        );
+        simulation.writers.add_transaction(&mut simulation.history, vec![insert]);
+        simulation.run_for(Duration::from_secs(5));
+    };
+    insert_comment(&mut simulation, -1);
+    let lost_version = simulation.history.get_head().point.version;
+    simulation.tabs[0].request_sync(lost_version);
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    simulation.tabs[0].offline_until = Duration::MAX;
+    restore_disks(&mut simulation, &mut injector);
+    insert_comment(&mut simulation, -2);
+    // The result changes and returns, so that the engines' current rows do not prove the past result.
+    insert_issue(&mut simulation, -2);
+    simulation.writers.add_transaction(&mut simulation.history, vec![Operation::create_delete(Table::Issues, -2)]);
+    simulation.run_for(Duration::from_secs(5));
+    for node in simulation.cluster.list_nodes(Role::Engine) {
+        simulation.cluster.crash_process(node, false);
+        simulation.cluster.hosts[node].disk = Default::default();
+    }
+    heal_faults(&mut simulation);
+    simulation.tabs[0].offline_until = Duration::ZERO;
+    simulation.run_until_satisfied(|it| it.find_staleness(0));
+    assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Expired"]);
+}
