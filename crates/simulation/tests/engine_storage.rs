@@ -1,9 +1,10 @@
-//! What an engine holds in memory while it has no views, or while its disk is behind.
+//! What an engine holds in memory and reports to gateways while it has no views, or while its disk is behind.
 
 use std::time::Duration;
 
 use livejoin_cluster::Role;
-use livejoin_simulation::{Query, Simulation, SimulationConfig, View};
+use livejoin_primary::Request;
+use livejoin_simulation::{Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HISTORY_BYTES_MAX: usize = 2000;
@@ -62,4 +63,58 @@ fn leave_changes_in_the_log_while_the_disk_is_full() {
     disk.set_full(false);
     simulation.verify_convergence();
     assert_eq!(metrics.loaded_inputs.get(), loaded_count);
+}
+
+/// Subscribes to a query that needs a new index, while the disks of both engines run no job for `build_duration`.
+/// Returns the number of views that have moved.
+fn count_moves_during_index_build(build_duration: Duration) -> u64 {
+    let config = SimulationConfig {
+        engine_count: 2,
+        partition_count: 1,
+        team_count: 1,
+        tab_count: 2,
+        in_memory_probability: 0.0,
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    let create_issue = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+    simulation.writers.add_transaction(&mut simulation.history, (-200..-1).map(create_issue).collect());
+    simulation.verify_convergence();
+    // The engines load the rows into their bases.
+    let engines = simulation.cluster.list_nodes(Role::Engine);
+    for node in engines.clone() {
+        simulation.cluster.crash_process(node, false);
+        simulation.cluster.hosts[node].disk = Default::default();
+    }
+    heal_faults(&mut simulation);
+    simulation.tabs[0].subscribe([View { query: Query::Board, team_id: 0, user_id: 0 }]);
+    simulation.run_for(10 * SECOND);
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        let mut source = Variant::default().create_source(1);
+        let page =
+            "(SELECT * FROM issues WHERE team_id = :team_id ORDER BY assignee_id DESC, id LIMIT 1000) i GROUP BY";
+        source.queries_sql = source.queries_sql.replace("issues WHERE team_id = :team_id GROUP BY", page);
+        Request::Deploy { source, allowed_drops: Vec::new() }
+    });
+    simulation.run_for(20 * SECOND);
+
+    let previous_resume_count = simulation.cluster.engine_metrics.resumes.get();
+    engines.clone().for_each(|node| simulation.cluster.hosts[node].is_disk_stalled = true);
+    simulation.tabs[1].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.run_for(build_duration);
+    assert!(engines.clone().any(|node| simulation.cluster.hosts[node].disk.get_queued_job_count() > 0));
+    heal_faults(&mut simulation);
+    simulation.verify_convergence();
+    simulation.cluster.engine_metrics.resumes.get() - previous_resume_count
+}
+
+#[test]
+fn move_no_view_while_an_index_is_sorted() {
+    assert_eq!(count_moves_during_index_build(2 * SECOND), 0);
+}
+
+#[test]
+fn move_views_when_the_build_of_an_index_makes_no_progress() {
+    assert!(count_moves_during_index_build(4 * SECOND) > 0);
 }

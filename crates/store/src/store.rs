@@ -80,6 +80,10 @@ pub struct Store {
     runnable_inputs: BTreeSet<InputId>,
     writes_paused_until: Option<Instant>,
     adoption_deadline: Option<Instant>,
+    /// The bytes that all jobs have read and written, and the time of the first poll that saw this count.
+    transferred_bytes: u64,
+    transferred_at: Option<Instant>,
+    has_last_index_build_failed: bool,
     /// The inputs for which the next poll returns `Loaded`.
     loaded_inputs: BTreeSet<InputId>,
     events: Vec<StoreEvent>,
@@ -102,6 +106,9 @@ impl Store {
             runnable_inputs: BTreeSet::new(),
             writes_paused_until: None,
             adoption_deadline: None,
+            transferred_bytes: 0,
+            transferred_at: None,
+            has_last_index_build_failed: false,
             loaded_inputs: BTreeSet::new(),
             events: Vec::new(),
             jobs: Jobs::new(disk, SharedState::new(config, unused_file_sender)),
@@ -212,6 +219,12 @@ impl Store {
         self.reads.push_read(Read { load_id: self.find_load_id(request.input), request, base: None });
     }
 
+    /// Returns when the disk last read or wrote, if a read of `input` waits for the build of an index. Returns `None` from a
+    /// failed build until a successful one, since its retries transfer bytes too.
+    pub fn get_index_progress_time(&self, input: InputId) -> Option<Instant> {
+        self.transferred_at.filter(|_| self.reads.indexing_inputs.contains(&input) && !self.has_last_index_build_failed)
+    }
+
     /// Returns the newest base whose `last_change_position` is at or below that of `version`. The caller checks that
     /// this position of the base is also in the history of `version`.
     pub fn find_base(&self, input: InputId, version: Version) -> Option<BaseHandle> {
@@ -252,6 +265,12 @@ impl Store {
         while let Some(completion) = self.jobs.take_completion() {
             self.handle_completion(completion, now);
         }
+        let metrics = &self.jobs.shared.config.metrics;
+        let transferred_bytes = metrics.read_bytes.get() + metrics.written_bytes.get();
+        if std::mem::replace(&mut self.transferred_bytes, transferred_bytes) != transferred_bytes {
+            self.transferred_at = Some(now);
+        }
+        self.transferred_at.get_or_insert(now);
         self.catalog.expire_old_bases(now);
         if self.adoption_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.catalog.remove_unadopted_inputs();
@@ -323,6 +342,7 @@ impl Store {
             Completion::Index(read) => {
                 let input = read.read.request.input;
                 self.reads.indexing_inputs.remove(&input);
+                self.has_last_index_build_failed = matches!(read.result, Err(StoreError::Write { .. }));
                 self.catalog.record_input(input);
                 self.handle_read(read, now);
                 (input, Ok(()))

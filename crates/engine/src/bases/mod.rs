@@ -37,6 +37,8 @@ use crate::record_parts::order_parts;
 use crate::replica::STORED_HISTORY_DURATION;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+/// The build of an index transfers no bytes while it sorts one chunk of `StoreConfig::sorted_bytes_max`.
+const SORT_DURATION_MAX: Duration = Duration::from_secs(2);
 /// Bounds the time that one poll spends starting merges.
 const STARTED_MERGE_COUNT_MAX: usize = 32;
 const ACTIVITY_CHECK_COUNT_MAX: usize = 256;
@@ -248,9 +250,14 @@ impl Bases {
         self.sorting_count
     }
 
-    /// Returns the inputs with unanswered reads, and since when they have had no answer.
+    /// Returns the inputs with unanswered reads, each with the time from which it counts as stalled.
+    ///
+    /// The build of an index is no stall while it makes progress, since any other replica would have to build it too.
     pub fn list_awaited_inputs(&self) -> impl Iterator<Item = (InputId, Instant)> {
-        self.pending_reads.iter().map(|(input, reads)| (*input, reads.since))
+        self.pending_reads.iter().map(|(input, reads)| {
+            let progress_time = self.store.get_index_progress_time(*input);
+            (*input, progress_time.map_or(reads.since, |time| time.max(reads.since) + SORT_DURATION_MAX))
+        })
     }
 
     /// Returns the newest base, current or old, whose last change is at or below the position of `version`.

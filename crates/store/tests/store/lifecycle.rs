@@ -202,3 +202,30 @@ fn refuse_a_directory_that_is_in_use() {
     let error = open_directory(directory.path(), || {}).err().unwrap();
     assert_eq!(error.to_string(), "another engine uses this directory");
 }
+
+#[test]
+fn report_the_progress_of_an_index_build_until_it_fails() {
+    let mut driver = Driver::new(StoreConfig::default());
+    let input = driver.input;
+    driver.load_rows(&create_layout(&[BY_LIST]), encode_items(0..5000, "title"));
+    let loaded_at = driver.now;
+    let layout = create_layout(&[BY_LIST, BY_RANK]);
+    driver.store.set_layout(input, &layout).unwrap();
+    assert_eq!(driver.store.get_index_progress_time(input), None);
+
+    driver.store.read(driver.create_request(&create_layout(&[BY_RANK]).list_indexes()[0], 0, 1));
+    driver.now += Duration::from_secs(1);
+    driver.store.poll(driver.now);
+    assert_eq!(driver.store.get_index_progress_time(input), Some(loaded_at));
+    // A simulated job is atomic, so this replaces a transfer of the running build.
+    driver.config.metrics.read_bytes.inc();
+    driver.store.poll(driver.now);
+    assert_eq!(driver.store.get_index_progress_time(input), Some(driver.now));
+
+    driver.disk.set_full(true);
+    driver.run_jobs();
+    driver.now += driver.config.retry_delay;
+    driver.store.poll(driver.now);
+    assert!(driver.disk.get_queued_job_count() > 0);
+    assert_eq!(driver.store.get_index_progress_time(input), None);
+}
