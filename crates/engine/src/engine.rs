@@ -167,7 +167,9 @@ impl Engine {
         while let Some(event) = self.reader.poll_event() {
             match (event, &mut self.replica) {
                 (ReaderEvent::Restarted(cause), _) => self.restart(environment, cause),
-                (ReaderEvent::Deployed { application, .. }, _) => self.deploy_application(environment, &application),
+                (ReaderEvent::Deployed { version, application }, _) => {
+                    self.deploy_application(environment, version, &application)
+                }
                 (ReaderEvent::Forked { version, .. }, replica) => {
                     if let Some(replica) = replica {
                         replica.newest_fork = version;
@@ -252,12 +254,15 @@ impl Engine {
                 end_subscription(&mut self.gateways, subscriber, EndCause::Invalidated);
             }
         }
-        if let Some(application) = self.reader.get_log_state().and_then(|state| state.application.clone()) {
-            self.deploy_application(environment, &application);
+        if let Some(state) = self.reader.get_log_state()
+            && let Some(application) = state.application.clone()
+        {
+            self.deploy_application(environment, state.head.version, &application);
         }
     }
 
-    fn deploy_application(&mut self, environment: &mut dyn Environment, encoded: &[u8]) {
+    /// The deploy is at or below `version`.
+    fn deploy_application(&mut self, environment: &mut dyn Environment, version: Version, encoded: &[u8]) {
         // Serving the previous application instead would give wrong answers for the changed queries.
         let application = Application::decode(encoded).expect("this release cannot run the log's application");
         if let Some(query) = application.find_collation_mismatch() {
@@ -266,10 +271,15 @@ impl Engine {
         let application = Arc::new(application);
         let log_id = self.reader.get_log_state().expect("a deploy comes from a log").log_id;
         match &mut self.replica {
-            Some(replica) => replica.set_application(&mut self.reader, &mut self.gateways, application),
+            Some(replica) => {
+                replica.previous_deploy_version = replica.newest_deploy_version;
+                replica.newest_deploy_version = replica.newest_deploy_version.max(version);
+                replica.set_application(&mut self.reader, &mut self.gateways, application);
+            }
             None => {
                 let bases = self.idle_store.take().map(|store| Bases::open(store, self.config.storage, log_id));
-                self.replica = Some(Replica::new(application, log_id, &self.config, bases, self.metrics.clone()));
+                self.replica =
+                    Some(Replica::new(application, version, log_id, &self.config, bases, self.metrics.clone()));
             }
         }
         self.gateways.invalidate_contexts();
@@ -362,6 +372,7 @@ impl Engine {
             version: state.head.version,
             timelines: state.timelines.clone(),
             application: state.application.clone().expect("a replica has an application"),
+            previous_deploy_version: replica.previous_deploy_version,
             is_following_log: reader.get_current_feed().is_some(),
             has_writer: reader.get_attestation(now).is_some(),
         };

@@ -51,6 +51,9 @@ pub(crate) struct Replica {
     pub past_results: PastResults,
     /// The version of the newest fork that the reader has seen. A lagging input may still be below it.
     pub newest_fork: Version,
+    /// Upper bounds of the versions of the two newest deploys.
+    pub newest_deploy_version: Version,
+    pub previous_deploy_version: Version,
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     takeover_end: Option<Instant>,
@@ -60,6 +63,7 @@ pub(crate) struct Replica {
 impl Replica {
     pub fn new(
         application: Arc<Application>,
+        deploy_version: Version,
         log_id: LogId,
         config: &EngineConfig,
         bases: Option<Bases>,
@@ -76,6 +80,8 @@ impl Replica {
             inputs: InputManager::default(),
             replacements: Replacements::new(config.pending_bytes_max),
             newest_fork: Version::INITIAL,
+            newest_deploy_version: deploy_version,
+            previous_deploy_version: deploy_version,
             history_samples: VecDeque::new(),
             takeover_end: None,
             application,

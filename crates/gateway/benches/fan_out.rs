@@ -150,6 +150,7 @@ fn start_driver(metrics: &GatewayMetrics) -> Driver {
         version: driver.version,
         timelines: Default::default(),
         application,
+        previous_deploy_version: driver.version,
         is_following_log: true,
         has_writer: true,
     };

@@ -360,6 +360,13 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
         self.services.log_tag = context.log_tag;
         self.services.upstream.context_version = context.version;
+        // One context may stand for several deploys, whose queries and guards are unknown.
+        let is_successor = |current: &LogContext| {
+            context.previous_deploy_version <= current.version && context.timelines == current.timelines
+        };
+        if !self.context.as_ref().is_some_and(is_successor) {
+            self.services.upstream.known_history_start = context.version;
+        }
         if is_deploy || self.services.timelines != context.timelines {
             tracing::info!(version = %context.version, is_deploy, "adopted a context");
             self.services.timelines = context.timelines.clone();
@@ -368,6 +375,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             if self.services.unissued_ranges != unissued_ranges {
                 self.services.unissued_ranges = unissued_ranges;
                 self.services.unissued_ranges_revision += 1;
+                self.services.upstream.known_history_start = context.version;
             }
             self.services.upstream.set_context(&context);
             for id in self.connections.keys().collect::<Vec<_>>() {

@@ -123,6 +123,8 @@ pub struct LogContext {
     pub version: Version,
     pub timelines: TimelineHistory,
     pub application: Bytes,
+    /// At most one deploy is above this version and at or below `version`.
+    pub previous_deploy_version: Version,
     /// Whether the engine was in contact with the log's quorum when it sent this.
     pub is_following_log: bool,
     /// Whether it also had a recent attestation of the log's writer.

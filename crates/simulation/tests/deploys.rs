@@ -89,9 +89,9 @@ fn keep_results_exact_after_a_fault_during_the_load_of_a_further_column() {
     }
 }
 
-/// Deploys an unrelated change more often than one engine's lag, and returns the longest time for which a tab had no
-/// update while `is_counted` held for its stale cause.
-fn measure_stall_under_frequent_deploys(is_counted: fn(Option<StaleCause>) -> bool) -> Duration {
+/// Deploys `batch_size` unrelated changes at once, more often than one engine's lag. Returns the longest time for which
+/// a tab had no update while `is_counted` held for its stale cause.
+fn measure_stall_under_frequent_deploys(batch_size: usize, is_counted: fn(Option<StaleCause>) -> bool) -> Duration {
     let config = SimulationConfig { engine_count: 2, gateway_count: 1, tab_count: 4, ..Default::default() };
     let mut simulation = Simulation::new(config, 1);
     for (team_id, tab) in (0..).zip(&mut simulation.tabs) {
@@ -109,13 +109,19 @@ fn measure_stall_under_frequent_deploys(is_counted: fn(Option<StaleCause>) -> bo
     }
     let mut updates = vec![(None, Duration::ZERO); simulation.tabs.len()];
     let mut stall_max = Duration::ZERO;
-    for deploy_number in 0..50 {
-        simulation.writers.send_control_request(&mut simulation.cluster, || {
-            let mut source = Variant::default().create_source(4);
-            source.queries_sql += &format!("\n-- name: added\nSELECT {deploy_number} AS number;");
-            Request::Deploy { source, allowed_drops: Vec::new() }
-        });
-        simulation.run_for(SECOND / 10);
+    for batch_index in 0..50 {
+        // The faster engine reads the whole batch in one poll, and reports it in one context.
+        simulation.cluster.hosts[engine + 1].is_paused = batch_size > 1;
+        for deploy_number in batch_index * batch_size..(batch_index + 1) * batch_size {
+            simulation.writers.send_control_request(&mut simulation.cluster, || {
+                let mut source = Variant::default().create_source(4);
+                source.queries_sql += &format!("\n-- name: added\nSELECT {deploy_number} AS number;");
+                Request::Deploy { source, allowed_drops: Vec::new() }
+            });
+        }
+        simulation.run_for(SECOND / 12);
+        simulation.cluster.hosts[engine + 1].is_paused = false;
+        simulation.run_for(SECOND / 60);
         let now = simulation.get_time();
         for (tab, (version, updated_at)) in simulation.tabs.iter().zip(&mut updates) {
             if std::mem::replace(version, tab.get_version()) != *version {
@@ -131,16 +137,22 @@ fn measure_stall_under_frequent_deploys(is_counted: fn(Option<StaleCause>) -> bo
 
 #[test]
 fn report_a_tab_as_stale_while_frequent_deploys_stall_it() {
-    let stall = measure_stall_under_frequent_deploys(|cause| cause.is_none());
+    let stall = measure_stall_under_frequent_deploys(2, |cause| cause.is_none());
     assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}, and was not stale");
 }
 
 #[test]
-#[should_panic(expected = "Q: deploys that are more frequent than an engine's lag stall its tabs")]
 fn deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine() {
-    let stall = measure_stall_under_frequent_deploys(|_| true);
+    let stall = measure_stall_under_frequent_deploys(1, |_| true);
+    assert!(stall <= DELIVERY_DELAY_MAX + SECOND / 2, "a tab had no update for {stall:?}");
+}
+
+#[test]
+#[should_panic(expected = "Q: frequent contexts with several deploys stall the tabs of a lagging engine")]
+fn deliver_while_frequent_deploys_arrive_in_pairs() {
+    let stall = measure_stall_under_frequent_deploys(2, |_| true);
     assert!(
         stall <= DELIVERY_DELAY_MAX + SECOND / 2,
-        "Q: deploys that are more frequent than an engine's lag stall its tabs: {stall:?}"
+        "Q: frequent contexts with several deploys stall the tabs of a lagging engine: {stall:?}"
     );
 }

@@ -348,9 +348,9 @@ fn find_readable_range(
     subscriptions: &[Subscription],
     waits: &mut Vec<Wait>,
 ) -> Result<Option<ReadableRange>, Termination> {
-    // One context may stand for several deploys, so the queries and guards of the versions below it are unknown.
-    let mut range =
-        ReadableRange { lower: upstream.context_version, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
+    let binding_versions = subscriptions.iter().map(|subscription| subscription.binding_version);
+    let lower = binding_versions.fold(upstream.known_history_start, Version::max);
+    let mut range = ReadableRange { lower, upper: VERSION_MAX, next_change: None, reset_bytes: 0 };
     let (mut is_fetching, mut suspended_since) = (false, None);
     for cursor in subscriptions.iter().flat_map(Subscription::list_cursors) {
         match upstream.get_cursor_status(cursor) {

@@ -93,12 +93,21 @@ impl Connection {
     pub(super) fn rebind_subscriptions(&mut self, services: &mut Services) {
         let subscriber = self.create_subscriber(services);
         self.unbind_premature_subscriptions(services, &subscriber);
+        let mut has_error = false;
         self.retain_subscriptions(|subscription| {
             let Err(error) = subscription.rebind_query(services, &subscriber) else { return true };
             subscription.close_cursors(&mut services.upstream);
             services.append_error(Some(subscription.id), error);
+            has_error = true;
             false
         });
+        if has_error {
+            // No update may follow the error at a version at which that subscription was still valid.
+            self.retain_subscriptions(|subscription| {
+                subscription.binding_version = services.upstream.context_version;
+                true
+            });
+        }
         self.suspend_waiting_subscriptions(services);
     }
 

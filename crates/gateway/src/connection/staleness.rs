@@ -23,8 +23,8 @@ pub(super) struct Lag {
     /// Since when some cursor has been detached. That counts as lag even on a quiet log, since it may await a reset.
     /// `has_empty_range` counts likewise.
     detached_since: Option<Instant>,
-    /// Whether a change waits, and some frontier is below the lowest version that the connection may have. Each deploy
-    /// raises that version, so this can persist although every frontier is current.
+    /// Whether a change waits, and some frontier is below the lowest version that the connection may have. A deploy can
+    /// raise that version, so this can persist although every frontier is current.
     pub has_empty_range: bool,
     /// The cause that the client was told last.
     reported_cause: Option<StaleCause>,

@@ -25,6 +25,9 @@ pub(super) struct Subscription {
     pub resume_token: Option<Box<ResumeToken>>,
     result: CursorId,
     guard: Option<CursorId>,
+    /// Every application that the gateway has adopted since this version selects the views of `result` and `guard`.
+    /// No result is sent below it.
+    pub binding_version: Version,
     /// Whether the client has been sent a result on this connection. It stays set during a suspension.
     is_active: bool,
 }
@@ -74,6 +77,7 @@ impl Subscription {
                 start,
             ),
             guard: None,
+            binding_version: services.upstream.context_version,
             is_active: false,
         };
         subscription.replace_guard(&mut services.upstream, subscriber, &tenant, binding.guard);
@@ -102,6 +106,7 @@ impl Subscription {
                 start.forced_reset = Some(ResetReason::QueryChanged);
             }
             self.result = upstream.open_cursor(subscriber.connection, binding.view, &tenant, CursorRole::Result, start);
+            self.binding_version = upstream.context_version;
         }
         self.query = binding.query;
         self.replace_guard(upstream, subscriber, &tenant, binding.guard);
@@ -118,6 +123,7 @@ impl Subscription {
         if self.guard.map(|guard| upstream.get_view_spec(guard)) == spec.as_ref() {
             return;
         }
+        self.binding_version = upstream.context_version;
         if let Some(guard) = self.guard {
             upstream.close_cursor(guard);
         }

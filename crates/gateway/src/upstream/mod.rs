@@ -82,8 +82,10 @@ pub(crate) struct Upstream {
     /// The source of view ids and request ids.
     next_id: u64,
     buffered_bytes: usize,
-    /// The version of the newest context. No fetch is answered, and no result sent, below it.
+    /// The version of the newest context. No fetch is answered below it.
     pub context_version: Version,
+    /// From this version on, the log has no fork or gap, and every deploy has been adopted. No result is sent below it.
+    pub known_history_start: Version,
     /// No view has a gap at or above this version.
     highest_gap_end: Version,
     timelines: TimelineHistory,
@@ -116,6 +118,7 @@ impl Upstream {
             next_id: 0,
             buffered_bytes: 0,
             context_version: Version::INITIAL,
+            known_history_start: Version::INITIAL,
             highest_gap_end: Version::INITIAL,
             timelines: TimelineHistory::default(),
             superseded_log_tags: Vec::new(),

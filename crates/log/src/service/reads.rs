@@ -116,7 +116,8 @@ impl Reads {
     /// Discards the rest of a load. Its running job finishes first, since each queue runs only one at a time.
     pub fn cancel_load(&mut self, link: LinkId, request_id: u64) {
         let Some(queue) = self.queues.get_mut(&(link, Lane::Load)) else { return };
-        queue.is_job_cancelled |= queue.running.as_ref().is_some_and(|(failure, _)| is_end_of_load(failure, request_id));
+        queue.is_job_cancelled |=
+            queue.running.as_ref().is_some_and(|(failure, _)| is_end_of_load(failure, request_id));
         if let Some(index) = queue.tasks.iter().position(|read| read.is_load(request_id)) {
             queue.item_count -= queue.tasks.remove(index).map_or(0, |read| read.get_item_count());
         }

@@ -116,11 +116,13 @@ impl Link {
         let (record, mut responses) = (&log.records[engine.record_index], Vec::new());
         if self.context_index.replace(record.context_index) != Some(record.context_index) {
             let (timelines, application) = (record.timelines.clone(), record.application.encode().into());
+            let previous_index = log.records[record.context_index.saturating_sub(1)].context_index;
             let context = LogContext {
                 log_tag: log.tag,
                 version: record.version,
                 timelines,
                 application,
+                previous_deploy_version: log.records[previous_index].version,
                 is_following_log: !engine.is_cut_off,
                 has_writer: attestation.is_some(),
             };
