@@ -10,9 +10,14 @@ and guards. The slower engine never reached the newest deploy. Staleness followe
 
 **Fix.** A connection whose pending change is blocked in this way counts as detached, so it is `stale` after 2 s.
 
-**Remaining.** The stall itself. A connection would have to keep the application of its own version.
+A subscription now has its own lowest version, which only a deploy that changes its views, or ends another subscription of the connection, raises.
+That is exact only if the gateway has seen every deploy. So a context names the version of the deploy before its own. If that is above the gateway's
+previous context, or there was a fork or a position gap, no result is sent below the new one, as before.
 
-**Tests.** `report_a_tab_as_stale_while_frequent_deploys_stall_it` in `crates/simulation`. Expected to fail:
-`deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine`.
+**Remaining.** The stall, if the fastest engine keeps reading two deploys in one poll, more often than another engine's lag. The gateway would need
+the skipped applications, and would bind every subscription once for each.
 
-**Cost.** None.
+**Tests.** `deliver_while_deploys_are_more_frequent_than_the_lag_of_an_engine` and `report_a_tab_as_stale_while_frequent_deploys_stall_it` in
+`crates/simulation`. The second now deploys in pairs, since single deploys no longer stall. Expected to fail: `deliver_while_frequent_deploys_arrive_in_pairs`.
+
+**Cost.** One field in the link protocol, and 16 bytes per subscription.

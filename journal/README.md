@@ -186,7 +186,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | H35 | fixed | [a long operator chain overflowed the stack](H35-stack-overflow.md) |
 | H36 | fixed | [a deploy that compiles for over a second never succeeds](H36-slow-compilation-loses-lease.md) |
 | O1 | **partly fixed** | [a deploy that needs another column delays unchanged queries](O1-reload-after-a-deploy.md) |
-| Q | **open** | [the first read of a new index delays unchanged queries](Q-index-build-delays-views.md) |
+| Q | fixed | [the first read of a new index delayed unchanged queries](Q-index-build-delays-views.md) |
 | Q | **partly fixed** | [frequent deploys stall tabs without `stale`](Q-frequent-deploys.md) |
 | O2 | fixed | [an uncorrelated subquery was evaluated per outer row](O2-uncorrelated-subquery.md) |
 | O3 | fixed | [a backup that outlasts the retention always fails](O3-slow-backup.md) |
@@ -373,6 +373,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N414 | **open** | [a second restore confirms a lost commit](N414-second-restore.md) |
 | N400 | **open** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
+| N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
+| N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |
 | N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
 | N451 | **open** | [a subscription fails for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |
