@@ -14,11 +14,14 @@ it changes only to a higher timeline, since a restore may have moved the log. `l
 
 **Rejected.** A majority of the engines: a partition can leave only the wrong ones, and a starting gateway does not know the others.
 
-**Limit.** A starting gateway that reaches none of its log servers still trusts the first engine. So does a running one for a log with a
-higher timeline, while its log servers confirm none.
+**Second fix.** A starting gateway that reached none of its log servers still trusted the first engine. It now waits for them.
+
+**What remains.** While its log servers confirm no log, a running gateway adopts any log with a higher timeline. The log of a misconfigured machine has one
+after a rewind or `--accept-data-loss`. It then looks exactly like a restore to other addresses, which running gateways must follow.
 
 **Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` among the operations tests;
-`report_the_nodes_of_another_log` in `crates/monitor`.
+`report_the_nodes_of_another_log` in `crates/monitor`; `adopt_a_first_log_only_if_the_log_servers_confirm_it` in `crates/gateway`.
+`refuse_the_forked_log_of_a_misconfigured_engine_during_an_outage_of_the_log` there is the expected failure.
 
-**Cost.** A gateway that reaches only one of several log servers does not become ready. It needs a restart with the new list for a new database at
+**Cost.** A starting gateway that reaches at most one of several log servers does not become ready. It needs a restart with the new list for a new database at
 other addresses, and for a restore to other addresses while two of its old log servers still run.

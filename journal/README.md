@@ -349,7 +349,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N302 | **partly fixed** | [a new subscription fails for a version that its connection has passed](N302-late-failure-of-a-first-result.md) |
 | N320 | fixed | [a standby that was cut off or down undid a later deploy](N320-unobserved-deploy.md) |
 | N321 | fixed | [`rewind --data-dir` discarded the commits of another cluster](N321-manifest-of-another-cluster.md) |
-| N322 | fixed | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
+| N322 | **partly fixed** | [a gateway adopts the empty log of a misconfigured engine](N322-gateway-adopts-empty-log.md) |
 | N323 | fixed | [a log directory with only its watermark started as empty](N323-directory-with-only-a-watermark.md) |
 | N324 | fixed | [three empty voters created a log beside non-voters with data](N324-empty-voters-beside-non-voters.md) |
 | N340 | fixed | [a widened generated `varchar` or array stops its table](N340-widened-generated-text.md) |

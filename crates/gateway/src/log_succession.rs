@@ -22,12 +22,9 @@ const RECHECK_DELAY: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConfiguredLog {
     /// Two of them hold this log, or the only one does.
-    Confirmed {
-        tag: u32,
-    },
-    /// Some answer, and they confirm no log.
+    Confirmed { tag: u32 },
+    /// Too few of them answer, or they disagree.
     Unconfirmed,
-    Unreachable,
 }
 
 #[derive(Default)]
@@ -69,7 +66,6 @@ impl LogSuccession {
         match log {
             ConfiguredLog::Confirmed { tag } if tag == next.log_tag => Ok(()),
             ConfiguredLog::Confirmed { .. } => Err("the servers in --log-servers hold another log"),
-            ConfiguredLog::Unreachable if current.is_none() => Ok(()),
             _ if may_be_restore => Ok(()),
             _ => Err("too few of the servers in --log-servers report that log"),
         }
@@ -92,5 +88,43 @@ impl LogSuccession {
         }
         self.superseded_tags.insert(current.log_tag);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_context(log_tag: u32, timeline: u32) -> LogContext {
+        LogContext {
+            log_tag,
+            version: Version::new(timeline, 0),
+            timelines: Default::default(),
+            application: Default::default(),
+            is_following_log: true,
+            has_writer: true,
+        }
+    }
+
+    fn is_log_accepted(log: ConfiguredLog, current: Option<LogContext>, next: LogContext) -> bool {
+        let (mut succession, now) = (LogSuccession { is_check_enabled: true, ..Default::default() }, Instant::now());
+        succession.record_check(log, now);
+        succession.verify_log(current.as_ref(), &next, now).is_ok()
+    }
+
+    #[test]
+    fn adopt_a_first_log_only_if_the_log_servers_confirm_it() {
+        let logs =
+            [ConfiguredLog::Confirmed { tag: 1 }, ConfiguredLog::Confirmed { tag: 2 }, ConfiguredLog::Unconfirmed];
+        assert_eq!(logs.map(|log| is_log_accepted(log, None, create_context(1, 1))), [true, false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N322: a gateway without its log servers adopts any log with a higher timeline")]
+    fn refuse_the_forked_log_of_a_misconfigured_engine_during_an_outage_of_the_log() {
+        assert!(
+            !is_log_accepted(ConfiguredLog::Unconfirmed, Some(create_context(1, 1)), create_context(2, 2)),
+            "N322: a gateway without its log servers adopts any log with a higher timeline"
+        );
     }
 }

@@ -43,5 +43,5 @@ async fn find_configured_log(peers: &Peers, addresses: &[Address]) -> Configured
             tag => tags.push(tag),
         }
     }
-    if tags.is_empty() { ConfiguredLog::Unreachable } else { ConfiguredLog::Unconfirmed }
+    ConfiguredLog::Unconfirmed
 }
