@@ -388,6 +388,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
+| N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
 
 ### Without a number
 

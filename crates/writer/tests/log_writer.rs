@@ -211,6 +211,19 @@ fn retransmit_a_refused_append_while_confirmations_succeed() {
 }
 
 #[test]
+fn retransmit_a_refused_append_although_an_earlier_one_commits() {
+    let mut driver = Driver::acquire_epoch_of_servers(3);
+    let [accepted_append, refused_append] = [(); 2].map(|()| {
+        driver.add_record();
+        driver.network.last_append.take().unwrap()
+    });
+    driver.send_response(0, NOT_LEADER);
+    driver.send_response(0, WriterResponse::Committed { head: accepted_append });
+    driver.run_heartbeat(&[0, 1, 2]);
+    assert_eq!(driver.network.last_append, Some(refused_append));
+}
+
+#[test]
 fn retransmit_a_refused_confirmation_while_appends_succeed() {
     let mut driver = Driver::acquire_epoch();
     driver.writer.request_confirmation();

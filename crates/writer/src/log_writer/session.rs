@@ -73,6 +73,8 @@ pub(super) struct Session {
     leader_link: Option<LinkId>,
     append_timer: RetransmissionTimer,
     confirmation_timer: RetransmissionTimer,
+    /// Whether the leader has refused a request since the appends were last repeated.
+    has_refusal: bool,
     /// When the current leader was first sent an append after its last refusal.
     append_awaited_since: Option<Instant>,
     /// Since when it has owed the answer to a confirmation.
@@ -99,6 +101,7 @@ impl Session {
             leader_link: None,
             append_timer: RetransmissionTimer::default(),
             confirmation_timer: RetransmissionTimer::default(),
+            has_refusal: false,
             append_awaited_since: None,
             confirmation_awaited_since: None,
             waiting_since: None,
@@ -150,6 +153,7 @@ impl Session {
         self.group = Group::default();
         self.part_entries.clear();
         self.version = self.pipeline.get_sealed_point().version;
+        self.has_refusal = false;
         (self.append_timer.deadline, self.waiting_since) = (None, None);
     }
 
@@ -225,11 +229,16 @@ impl Session {
         if head.index <= self.pipeline.get_committed_state().head.index {
             return true;
         }
-        (self.append_timer.deadline, self.waiting_since) = (None, None);
-        self.pipeline.commit_through(head, now)
+        let is_consistent = self.pipeline.commit_through(head, now);
+        // The leader may have refused a later record than those that it has committed.
+        self.has_refusal &= self.pipeline.has_unanswered_appends();
+        self.append_timer.deadline.take_if(|_| !self.has_refusal);
+        self.waiting_since = None;
+        is_consistent
     }
 
     pub fn schedule_retransmission(&mut self, now: Instant) {
+        self.has_refusal = true;
         self.restart_requests(now + REFUSAL_BACKOFF);
     }
 
@@ -279,6 +288,7 @@ impl Session {
             self.restart_requests(now);
         }
         if self.append_timer.poll_expiry(now) {
+            self.has_refusal = false;
             self.pipeline.restart_appends();
         }
         self.pipeline.send_appends(environment, servers, self.leader_index);
