@@ -19,7 +19,8 @@ it changes only to a higher timeline, since a restore may have moved the log. `l
 **What remains.** While its log servers confirm no log, a running gateway adopts any log with a higher timeline. The log of a misconfigured machine has one
 after a rewind or `--accept-data-loss`. It then looks exactly like a restore to other addresses, which running gateways must follow.
 
-**Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` among the operations tests;
+**Tests.** `log_choice::refuse_the_log_of_a_machine_that_lists_only_its_own_log_server` and
+`adopt_no_first_log_while_the_log_servers_are_unreachable` among the operations tests;
 `report_the_nodes_of_another_log` in `crates/monitor`; `adopt_a_first_log_only_if_the_log_servers_confirm_it` in `crates/gateway`.
 `refuse_the_forked_log_of_a_misconfigured_engine_during_an_outage_of_the_log` there is the expected failure.
 

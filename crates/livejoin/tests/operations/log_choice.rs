@@ -1,5 +1,7 @@
 //! Which log a gateway serves while the engines follow different ones.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -40,5 +42,21 @@ fn refuse_the_log_of_a_machine_that_lists_only_its_own_log_server() {
         assert_ne!(get_log_tag(&cluster, "engine-0").await, expected_tag);
         wait_until("the gateway serves its log", async || get_log_tag(&cluster, "gateway-1").await == expected_tag)
             .await;
+    });
+}
+
+/// The gateway lists a standby as its log server. It so finds the engine by gossip, and then reaches no listed server.
+#[test]
+fn adopt_no_first_log_while_the_log_servers_are_unreachable() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0", "primary-1", "engine-0"]).await;
+        cluster.single_log_name = Some("primary-1");
+        cluster.spawn_node("gateway-0");
+        let has_asked = async || cluster.read_logs().contains("asked the servers in --log-servers");
+        wait_until("the gateway has asked for the log", has_asked).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.stop_node("primary-1", Signal::KILL).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(!cluster.read_logs().contains("adopted a context"), "the gateway serves an unconfirmed log");
     });
 }
