@@ -382,7 +382,6 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
-| N472 | **open** | [a keyless failover discards twice after a pause](N263-pause-before-failover-response.md), which is what remains of N263 |
 | N501 | fixed | [at the upgrade, a source deployed a directory that lacked a guard](N501-guard-lost-at-the-upgrade.md) |
 | N520 | fixed | [a refused deploy cancelled the one before it](N520-refused-deploy-cancels-another.md) |
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |

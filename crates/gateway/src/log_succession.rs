@@ -103,6 +103,7 @@ mod tests {
             application: Default::default(),
             is_following_log: true,
             has_writer: true,
+            previous_deploy_version: Version::INITIAL,
         }
     }
 
