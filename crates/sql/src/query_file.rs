@@ -35,13 +35,14 @@ struct Comment {
 pub(crate) fn split_queries(text: &str) -> Result<Vec<QueryText>> {
     let mut queries: Vec<QueryText> = Vec::new();
     let mut comments = Vec::new();
-    for token in tokenize_text(text)? {
+    let mut tokens = tokenize_text(text)?.into_iter();
+    while let Some(token) = tokens.next() {
         let location = token.span.start;
         let (comment, error) = match (&token.token, queries.last_mut()) {
             (Token::Whitespace(Whitespace::SingleLineComment { comment, .. }), _) => {
-                match apply_annotation(&mut queries, comment, location) {
+                match apply_annotation(&mut queries, comment, location, tokens.as_slice()) {
                     Ok(true) => continue,
-                    Err(error) if has_name_key(comment) => return Err(error),
+                    Err(error) if has_ascii_name_key(comment) => return Err(error),
                     outcome => (comment, outcome.err()),
                 }
             }
@@ -70,18 +71,33 @@ fn is_between_queries(queries: &[QueryText]) -> bool {
     queries.last().is_none_or(|query| query.tokens.last().is_some_and(|token| token.token == Token::SemiColon))
 }
 
-fn has_name_key(comment: &str) -> bool {
-    split_key(comment).is_some_and(|(key, _)| key == "name")
+fn has_ascii_name_key(comment: &str) -> bool {
+    comment.split_once(':').is_some_and(|(key, _)| key.trim_start_matches('-').trim().eq_ignore_ascii_case("name"))
+}
+
+/// Returns whether `tokens` have a statement before the next line `-- name:`.
+fn has_unnamed_statement(tokens: &[TokenWithSpan]) -> bool {
+    let decide = |token: &TokenWithSpan| match &token.token {
+        Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if has_ascii_name_key(comment) => Some(false),
+        Token::Whitespace(_) => None,
+        _ => Some(true),
+    };
+    tokens.iter().find_map(decide).unwrap_or(false)
 }
 
 /// Returns whether the line comment is an annotation.
-fn apply_annotation(queries: &mut Vec<QueryText>, comment: &str, location: Location) -> Result<bool> {
+fn apply_annotation(
+    queries: &mut Vec<QueryText>,
+    comment: &str,
+    location: Location,
+    following_tokens: &[TokenWithSpan],
+) -> Result<bool> {
     let normalized_comment = normalize_comment(comment);
     let annotation = parse_annotation(&normalized_comment, location);
-    // With a full-width colon, `name` may also start the description of a column.
-    if has_name_key(&normalized_comment)
-        && !has_name_key(comment)
-        && (annotation.is_err() || !is_between_queries(queries))
+    // With full-width characters, `name` may also start a description. It names a query only if nothing else does.
+    if split_key(&normalized_comment).is_some_and(|(key, _)| key == "name")
+        && !has_ascii_name_key(comment)
+        && (annotation.is_err() || !is_between_queries(queries) || !has_unnamed_statement(following_tokens))
     {
         return Ok(false);
     }

@@ -418,3 +418,14 @@ fn refuse_a_guard_whose_parameter_or_claim_removes_no_row() {
         assert_eq!(find_error(guard), None, "{guard}");
     }
 }
+
+/// The first release took these for prose, so they can be in a stored application.
+#[test]
+fn take_a_full_width_name_line_without_its_own_statement_for_prose() {
+    for comment in ["-- name\u{ff1a}second", "-- name\u{ff1a}result", "-- \u{ff2e}\u{ff41}\u{ff4d}\u{ff45}: two words"]
+    {
+        let annotation = format!("SELECT 1;\n{comment}\n-- name: second");
+        let application = compile_guarded(&annotation, "SELECT 1 $members").expect(comment);
+        assert_eq!(application.list_queries().len(), 4, "{comment}");
+    }
+}
