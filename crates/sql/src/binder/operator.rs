@@ -20,7 +20,7 @@ use crate::scalar::{self, ScalarExt};
 impl ExpressionBinder<'_, '_> {
     pub(super) fn bind_operator(&mut self, expression: &Expr) -> Result<Scalar> {
         let location = self.binder.location;
-        check_prefix_precedence(expression, location)?;
+        check_precedence(expression, location)?;
         let negate_if = |is_negated: bool| move |value| if is_negated { Scalar::new_not(value) } else { value };
         match expression {
             Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
@@ -188,9 +188,15 @@ impl ExpressionBinder<'_, '_> {
     }
 }
 
-/// Refuses the two combinations of a prefix and an infix operator that the parser groups differently from PostgreSQL.
-fn check_prefix_precedence(expression: &Expr, location: Location) -> Result<()> {
+/// Refuses the combinations of operators that the parser groups differently from PostgreSQL.
+fn check_precedence(expression: &Expr, location: Location) -> Result<()> {
     match expression {
+        Expr::BinaryOp { op, right, .. }
+            if matches!(**right, Expr::BinaryOp { op: BinaryOperator::StringConcat, .. })
+                && op.to_string().contains('~') =>
+        {
+            bail!(location, "a {op} b || c needs parentheses; PostgreSQL reads it as (a {op} b) || c")
+        }
         Expr::UnaryOp { op: sign @ (UnaryOperator::Minus | UnaryOperator::Plus), expr }
             if let Expr::BinaryOp { op, .. } = &**expr =>
         {
