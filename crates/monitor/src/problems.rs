@@ -36,8 +36,11 @@ impl Problems {
             ("engine", &[None], "No engine is ready, so no result is delivered"),
             ("gateway", &[None], "No gateway is ready, so no client can connect"),
         ] {
-            let is_serving =
-                |node: &NodeSummary| node.state == NodeState::Ready && modes.contains(&node.mode.as_deref());
+            // An engine serves its views while it loads further inputs.
+            let has_views = |node: &NodeSummary| node.role == "engine" && node.view_count > Some(0);
+            let is_serving = |node: &NodeSummary| {
+                has_views(node) || node.state == NodeState::Ready && modes.contains(&node.mode.as_deref())
+            };
             if !nodes.iter().any(|node| node.role == role && is_serving(node)) {
                 self.add_problem(Severity::Critical, message);
             }
@@ -110,6 +113,11 @@ impl Problems {
         self.add_list("Cut off from the engines or the log", isolated_gateways.map(|sample| sample.name));
     }
 
+    fn check_queries(&mut self, reports: &Reports<'_>) {
+        let names = reports.list_samples("primary").flat_map(|sample| &sample.report.status.refused_queries);
+        self.add_list("Deployed queries that do not compile", BTreeSet::from_iter(names).into_iter());
+    }
+
     fn check_tenants(&mut self, reports: &Reports<'_>) {
         let tenants = reports.list_samples("engine").flat_map(|sample| &sample.report.status.busy_tenants);
         let names: BTreeSet<_> = tenants.filter(|it| it.busy_ms >= LAG_WARNING_MS).map(|it| &it.name).collect();
@@ -140,6 +148,7 @@ pub(crate) fn find_problems(
     problems.check_log(reports, log_servers);
     problems.check_log_tags(reports);
     problems.check_frontiers(snapshot);
+    problems.check_queries(reports);
     problems.check_tenants(reports);
     problems.check_nodes(&snapshot.nodes, reports);
     problems.check_failures(&snapshot.nodes, starts);

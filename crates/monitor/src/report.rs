@@ -53,6 +53,8 @@ pub(crate) struct RoleStatus {
     pub log_tag: Option<u32>,
     pub state: Option<String>,
     pub directory_error: Option<String>,
+    /// The names of a writer's deployed queries that do not compile.
+    pub refused_queries: Vec<String>,
     /// Why a PostgreSQL source's latest session ended.
     pub error: Option<String>,
     pub is_leader: bool,

@@ -137,6 +137,30 @@ fn report_each_cause_of_staleness_once_for_all_gateways() {
 }
 
 #[test]
+fn report_no_outage_while_a_loading_engine_serves_views() {
+    for view_count in [0, 1] {
+        let mut report = create_report(json!({"view_count": view_count}), "");
+        report["is_ready"] = json!(false);
+        let mut driver = Driver::new();
+        driver.add_round([("engine-0", report.clone())]);
+        let problems = driver.add_round([("engine-0", report)]).unwrap().problems;
+        let has_outage = problems.iter().any(|problem| problem.message.starts_with("No engine is ready"));
+        assert_eq!(has_outage, view_count == 0, "{problems:?}");
+    }
+}
+
+#[test]
+fn name_each_refused_query_once() {
+    let reports =
+        || ["primary-0", "primary-1"].map(|name| (name, create_report(json!({"refused_queries": ["board"]}), "")));
+    let mut driver = Driver::new();
+    driver.add_round(reports());
+    let problems = driver.add_round(reports()).unwrap().problems;
+    let expected_message = "Deployed queries that do not compile: board";
+    assert!(problems.iter().any(|problem| problem.message == expected_message), "{problems:?}");
+}
+
+#[test]
 fn name_each_tenant_that_stays_above_its_share_once() {
     let tenants = json!([{"name": "team_id=7", "busy_ms": 1500}, {"name": "team_id=8", "busy_ms": 500}]);
     let reports = || ["engine-0", "engine-1"].map(|name| (name, create_report(json!({"busy_tenants": tenants}), "")));

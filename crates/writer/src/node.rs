@@ -244,6 +244,7 @@ impl WriterNode {
         let tables = self.replica.get_application().into_iter().flat_map(|it| &it.get_schema().tables);
         let row_counts: serde_json::Map<_, _> =
             tables.map(|table| (table.name.clone(), store.get_row_count(table.id).into())).collect();
+        let refused_queries = self.replica.get_application().into_iter().flat_map(|it| it.list_refused_queries());
         json!({
             "state": match (self.is_active, self.writer.get_epoch()) {
                 (true, _) => active_state,
@@ -254,6 +255,7 @@ impl WriterNode {
             "version": self.get_committed_head().map(|head| head.version),
             "unloaded_stream_count": self.replica.get_unloaded_stream_count(),
             "row_counts": row_counts,
+            "refused_queries": Vec::from_iter(refused_queries.map(|query| &query.name)),
             "row_store_bytes": store.count_allocated_bytes(),
         })
     }
