@@ -216,6 +216,15 @@ async fn send_a_slow_reader_the_net_difference() {
     client.check_slow_reading(&cluster).await;
 }
 
+#[test]
+fn read_tls_files_that_start_with_a_byte_order_mark() {
+    let (directory, identity) = (TempDir::new().unwrap(), rcgen::generate_simple_self_signed([]).unwrap());
+    let [certificate_path, key_path] = ["certificate", "key"].map(|name| directory.path().join(name));
+    std::fs::write(&certificate_path, format!("\u{feff}{}", identity.cert.pem())).unwrap();
+    std::fs::write(&key_path, format!("\u{feff}{}", identity.signing_key.serialize_pem())).unwrap();
+    assert!(livejoin_runtime::ServerTls::read_files(Some(&certificate_path), Some(&key_path)).unwrap().is_some());
+}
+
 #[tokio::test]
 async fn serve_a_slow_reader_over_tls() {
     let (directory, identity) =

@@ -7,6 +7,7 @@ mod metrics;
 mod monitor;
 mod options;
 mod peers;
+mod pem;
 mod process;
 mod report;
 mod secret;
@@ -16,6 +17,7 @@ pub use http::{HttpConnection, HttpServer, ServerTls, build_error_response};
 pub use memory::{MemoryBudget, MemoryOptions};
 pub use options::{ClientOptions, LinkEncryption, NodeOptions};
 pub use peers::Peers;
+pub use pem::remove_byte_order_marks;
 pub use process::{
     LocalHandle, NodeRuntime, NodeStoppedError, RemoteHandle, block_on_local, run_client, wait_for_termination,
     wake_after_io,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use livejoin_runtime::remove_byte_order_marks;
 use reqwest::{Certificate, Client};
 
 use crate::local::{ADMIN_TOKEN_VARIABLE, DEFAULT_DATA_DIRECTORY, Manifest, read_secret};
@@ -53,7 +54,7 @@ impl ConnectionOptions {
         let mut builder = Client::builder();
         if let Some(path) = self.ca_certificate {
             let describe_file = || format!("cannot read --ca-certificate {}", path.display());
-            let pem = std::fs::read(&path).with_context(describe_file)?;
+            let pem = remove_byte_order_marks(&std::fs::read(&path).with_context(describe_file)?);
             let certificates = Certificate::from_pem_bundle(&pem).with_context(describe_file)?;
             ensure!(!certificates.is_empty(), "--ca-certificate {} holds no certificate", path.display());
             builder = builder.tls_certs_only(certificates);

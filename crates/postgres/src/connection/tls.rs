@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest;
+use livejoin_runtime::remove_byte_order_marks;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -61,7 +62,7 @@ fn build_config(parameters: &Parameters) -> Result<ClientConfig> {
         Some(path) if parameters.get_value("sslcertmode") != Some("disable") => {
             let key_path =
                 parameters.find_file("sslkey", ".postgresql/postgresql.key").context("sslcert needs sslkey")?;
-            let key = read_private_file(&key_path, 0o037).map_err(anyhow::Error::msg)?;
+            let key = remove_byte_order_marks(&read_private_file(&key_path, 0o037).map_err(anyhow::Error::msg)?);
             let key = PrivateKeyDer::from_pem_slice(&key).context("sslkey holds no unencrypted private key")?;
             builder.with_client_auth_cert(read_certificates(&path)?, key)?
         }
@@ -73,8 +74,10 @@ fn build_config(parameters: &Parameters) -> Result<ClientConfig> {
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let certificates = certificates.with_context(|| format!("cannot read the certificate file {}", path.display()))?;
+    let describe_file = || format!("cannot read the certificate file {}", path.display());
+    let contents = remove_byte_order_marks(&std::fs::read(path).with_context(describe_file)?);
+    let certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(&contents).collect::<Result<_, _>>().with_context(describe_file)?;
     ensure!(!certificates.is_empty(), "{} holds no certificate in PEM format", path.display());
     Ok(certificates)
 }

@@ -9,9 +9,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::server::TlsStream;
+
+use crate::remove_byte_order_marks;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -23,11 +25,13 @@ impl ServerTls {
     pub fn read_files(certificate_path: Option<&Path>, key_path: Option<&Path>) -> anyhow::Result<Option<Self>> {
         let Some((certificate_path, key_path)) = certificate_path.zip(key_path) else { return Ok(None) };
         let (certificate_name, key_name) = (certificate_path.display(), key_path.display());
-        let certificates = CertificateDer::pem_file_iter(certificate_path)
-            .and_then(Iterator::collect)
+        let read_file = |path| std::fs::read(path).map(|it| remove_byte_order_marks(&it)).map_err(pem::Error::Io);
+        let certificates = read_file(certificate_path)
+            .and_then(|contents| CertificateDer::pem_slice_iter(&contents).collect())
             .with_context(|| format!("cannot read the TLS certificate {certificate_name}"))?;
-        let key =
-            PrivateKeyDer::from_pem_file(key_path).with_context(|| format!("cannot read the TLS key {key_name}"))?;
+        let key = read_file(key_path)
+            .and_then(|contents| PrivateKeyDer::from_pem_slice(&contents))
+            .with_context(|| format!("cannot read the TLS key {key_name}"))?;
         let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
