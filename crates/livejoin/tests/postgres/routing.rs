@@ -75,11 +75,11 @@ fn move_a_project_with_all_its_descendants_in_one_version() {
     let mut script = start_script();
     let routing_ids = list_routing_ids(&script.cluster);
     assert_eq!(routing_ids.len(), 2);
-    script.check_followed("UPDATE projects SET team_id = 3 - team_id");
+    script.check_followed_move("UPDATE projects SET team_id = 3 - team_id");
     script.check_followed("UPDATE issues SET project_id = NULL WHERE id = 5; INSERT INTO comments VALUES (0, 0)");
     script.check_followed("INSERT INTO issues VALUES (0, md5('2')::uuid)");
-    script.check_followed("DELETE FROM projects WHERE team_id = 1");
-    script.check_followed("INSERT INTO projects VALUES (md5('2')::uuid, 1)");
+    script.check_followed_move("DELETE FROM projects WHERE team_id = 1");
+    script.check_followed_move("INSERT INTO projects VALUES (md5('2')::uuid, 1)");
     assert_eq!(list_routing_ids(&script.cluster), routing_ids);
     script.check_results();
 }
@@ -110,7 +110,7 @@ fn keep_routings_when_a_deploy_copies_their_table_for_another_column() {
     write_query(&script.cluster.get_path(""), &format!("{QUERY};\n-- name: added\n{added_sql}"));
     assert!(create_command(&script.cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
     assert_eq!(list_routing_ids(&script.cluster), routing_ids);
-    script.check_followed("UPDATE projects SET team_id = 3 - team_id");
+    script.check_followed_move("UPDATE projects SET team_id = 3 - team_id");
     let expected = crate::database::query_rows(&mut script.client, added_sql);
     crate::recorder::Recorder::start_for_query(&script.cluster, "added").wait_for_rows(&script.cluster, &expected);
     assert_eq!(script.recorder.get_reset_count(), 0);
@@ -147,7 +147,7 @@ fn deploy_a_query_only_once_its_routings_are_complete() {
     let inputs = application.get_query("added").unwrap().get_inputs(PartitionId(0));
     assert!(matches!(inputs[..], [InputId::Stream(_), InputId::Stream(_)]), "{inputs:?}");
     assert_eq!(application.get_schema().routings.len(), routing_ids.len() + 2);
-    script.check_followed("UPDATE projects SET team_id = 3 - team_id");
+    script.check_followed_move("UPDATE projects SET team_id = 3 - team_id");
     script.check_results();
 }
 

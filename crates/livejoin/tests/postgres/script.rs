@@ -47,11 +47,22 @@ impl Script {
     /// Commits `sql`, which must arrive at its own LSN without a copy or a reset.
     #[track_caller]
     pub fn check_followed(&mut self, sql: &str) {
+        self.check_followed_commit(sql, false);
+    }
+
+    /// As `check_followed`, for a transaction that has little WAL but moves many rows of a routing.
+    #[track_caller]
+    pub fn check_followed_move(&mut self, sql: &str) {
+        self.check_followed_commit(sql, true);
+    }
+
+    #[track_caller]
+    fn check_followed_commit(&mut self, sql: &str, moves_many_rows: bool) {
         let (timeline, reset_count) = (self.cluster.get_timeline(), self.recorder.get_reset_count());
         let copy_count = self.cluster.count_copies();
         let start_lsn = query_flush_lsn(&mut self.client);
         let lsn = self.commit_transaction(sql);
-        if lsn - start_lsn > SMALL_TRANSACTION_BYTES_MAX {
+        if moves_many_rows || lsn - start_lsn > SMALL_TRANSACTION_BYTES_MAX {
             wait_for_result_position(&self.cluster, lsn);
         }
         assert_ne!(sync_to_version(&self.cluster, Version::new(timeline, lsn))["type"], "rewound", "{sql}");
