@@ -383,11 +383,19 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N501 | fixed | [at the upgrade, a source deployed a directory that lacked a guard](N501-guard-lost-at-the-upgrade.md) |
+| N503 | fixed | [one comment kept a stored application from opening](N503-full-width-name-line.md) |
+| N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
+| N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
+| N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
+| N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |
 | N520 | fixed | [a refused deploy cancelled the one before it](N520-refused-deploy-cancels-another.md) |
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
 | N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
+| N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |
+| N563 | **open** | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |
+| N564 | fixed | [a pattern operator before a concatenation was grouped differently](N564-pattern-operator-precedence.md) |
 
 ### Without a number
 

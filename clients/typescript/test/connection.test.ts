@@ -2,6 +2,7 @@
 
 import { beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 
+import { HandshakeLimiter } from "../src/handshake-limiter.js";
 import { type FakeSocket, buildChange, buildResult, createFakeClient, createToken } from "./support/fake-gateway.js";
 
 const MINUTE_MS = 60_000;
@@ -60,6 +61,20 @@ describe("reconnecting", () => {
     fetchResponse.mockResolvedValue({ status: 400 });
     const recoveryTime = Date.now();
     expect((await waitForSocket()).creationTime - recoveryTime).toBeLessThanOrEqual(15_000);
+  });
+
+  test.fails("N563: six Firefox tabs together fail few enough handshakes to resume within 15 s", async () => {
+    // Firefox's delay is 300 ms times 1.5 per failure of any tab.
+    const FAILURE_COUNT_MAX = 10;
+    vi.stubGlobal("fetch", () => Promise.resolve({ status: 502 }));
+    onTestFinished(() => void vi.unstubAllGlobals());
+    const limiters = Array.from({ length: 6 }, () => new HandshakeLimiter());
+    const url = new URL("http://gateway.test");
+    const attempts = limiters.flatMap((limiter) =>
+      [0, 1, 2, 3, 4, 5, 6].map((count) => limiter.admitHandshake(url, count)),
+    );
+    const handshakes = (await Promise.allSettled(attempts)).filter(({ status }) => status === "fulfilled");
+    expect(handshakes.length).toBeLessThanOrEqual(FAILURE_COUNT_MAX);
   });
 
   test("gateways are tried in turn, and the delay doubles after each round, up to 15 s", async () => {

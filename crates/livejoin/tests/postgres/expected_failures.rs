@@ -6,6 +6,7 @@ use serde_json::json;
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer, query_text};
 use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
+use crate::script::Script;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
 const QUERY: &str = "SELECT id::integer FROM items ORDER BY id";
@@ -70,4 +71,20 @@ fn confirm_a_restored_commit_above_the_position_of_the_slot() {
     assert_eq!(expected_rows, Some(json!([[1], [2]])));
     let rows = query_rows_after_commit(&cluster, &kept_parameters);
     assert_eq!(rows, expected_rows, "N400: a commit that the restored database has is reported as rewound");
+}
+
+#[test]
+#[should_panic(expected = "N562: DROP NOT NULL resets a query whose plan depends on it")]
+fn keep_a_window_query_when_its_partition_column_becomes_nullable() {
+    const WINDOW_QUERY: &str =
+        "SELECT id, rank, total FROM (SELECT id, row_number() OVER (PARTITION BY status ORDER BY id) AS rank,
+        count(*) OVER (PARTITION BY status) AS total FROM items WHERE team_id = 1) ranked WHERE rank <= 3 ORDER BY id";
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, status text NOT NULL);
+        INSERT INTO items VALUES (1, 1, 'open');";
+    let mut script = Script::start(schema_sql, WINDOW_QUERY, &[]);
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&0]);
+    script.commit_transaction("ALTER TABLE items ALTER status DROP NOT NULL");
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1, NULL)");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert_eq!(script.recorder.get_reset_count(), 0, "N562: DROP NOT NULL resets a query whose plan depends on it");
 }
