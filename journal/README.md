@@ -376,7 +376,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |
 | N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
-| N451 | **open** | [a subscription fails for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
+| N451 | fixed | [a subscription failed for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |
 | N472 | fixed | [a keyless failover discards twice after a short pause](N472-close-counted-as-delivery.md) |
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |

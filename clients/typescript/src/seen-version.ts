@@ -15,7 +15,8 @@ export class SeenVersion {
 
   /** Returns the version that the connection must reach before a first result is shown, if it is below that. */
   getUnreachedVersion(): Version | undefined {
-    return this.#isAheadOfConnection ? this.highest?.version : undefined;
+    const isOtherLog = this.connectionLogTag !== undefined && this.connectionLogTag !== this.highest?.log_tag;
+    return this.#isAheadOfConnection && !isOtherLog ? this.highest?.version : undefined;
   }
 
   handleConnect(): void {

@@ -42,8 +42,12 @@ interface Subscription {
   handle?: string;
   /** Set while updates do not move its rows: from a disconnect or a suspension until `subscribed`. */
   hold?: { readonly version: Version | undefined; readonly staleness: Staleness };
-  /** Set while its first rows are not shown, because they are below this version of a one-shot answer. */
+  /** Set while its first rows are not shown, or its request is not repeated, below this version of a one-shot answer. */
   minimumVersion?: Version;
+  /** Whether the connection was below the version of a one-shot answer at its request. */
+  wasRequestPremature?: boolean;
+  /** Whether its request repeats one whose error may have been from below a one-shot answer. */
+  isRequestRepeated?: boolean;
   /** Whether the next `subscribe` message should include it. */
   isRequestDue: boolean;
   /** Its id on the current connection. Ids are never reused, since late messages may name an ended subscription. */
@@ -142,6 +146,7 @@ export class ResultStore {
       if (!subscription.rowSet && unreachedVersion)
         subscription.minimumVersion = this.#dueSyncVersion = unreachedVersion;
       subscription.rowSet = rowSet;
+      subscription.isRequestRepeated = false;
       subscription.hold = subscription.accessRetry = undefined;
       this.#publishRows(subscription);
       subscription.handle = delta.handle ?? subscription.handle;
@@ -149,17 +154,18 @@ export class ResultStore {
       if (delta.reset && !subscription.minimumVersion)
         this.#resets.push({ query, params: parseJson(params.text) as object, reason: delta.reset, version });
     }
-    for (const subscription of this.#subscriptionsById.values()) {
+    for (const subscription of this.#subscriptionsByKey.values()) {
       const { minimumVersion, hold } = subscription;
       if (!minimumVersion || hold || compareVersions(version, minimumVersion) < 0) continue;
       subscription.minimumVersion = undefined;
+      subscription.isRequestDue = subscription.id === undefined;
       this.#publishRows(subscription);
     }
   }
 
   /** No update answers the `sync` of a discarded `version`, so the results that wait for it request the next timeline. */
   handleRewound(version: Version): void {
-    for (const { minimumVersion } of this.#subscriptionsById.values())
+    for (const { minimumVersion } of this.#subscriptionsByKey.values())
       if (minimumVersion && compareVersions(minimumVersion, version) === 0) this.#dueSyncVersion = [version[0] + 1, 0];
   }
 
@@ -179,11 +185,12 @@ export class ResultStore {
     if (!subscription) return;
     this.#subscriptionsById.delete(id);
     subscription.id = undefined;
+    if (error.code !== "too_many_subscriptions" && this.#scheduleRepeatedRequest(subscription)) return;
     // It was requested before the gateway had stated its limit, and now waits for a free slot.
     subscription.isRequestDue = error.code === "too_many_subscriptions" && areLimitsConfirmed;
     if (error.code === "forbidden") {
       this.#scheduleAccessRetry(subscription);
-      if (subscription.result.error?.code === "forbidden") return;
+      if (subscription.result.error?.code === "forbidden") return dropRows(subscription);
     }
     this.#failSubscription(subscription, error);
   }
@@ -198,7 +205,7 @@ export class ResultStore {
       clearTimeout(subscription.accessRetry?.timer);
       // The rows may be what contradicts the server, so they are fetched whole.
       if (error.code === "protocol_violation") subscription.handle = undefined;
-      if (subscription.minimumVersion) dropRows(subscription);
+      if (!subscription.result.rows) dropRows(subscription);
       if (isRefusal) this.#failSubscription(subscription, error);
       else this.#holdRows(subscription, DISCONNECTED);
     }
@@ -249,6 +256,7 @@ export class ResultStore {
         continue;
       }
       subscription.id = this.#nextId++;
+      subscription.wasRequestPremature = this.seenVersion.getUnreachedVersion() !== undefined;
       this.#subscriptionsById.set(subscription.id, subscription);
       entries.push(buildEntry(subscription, subscription.id));
     }
@@ -261,6 +269,21 @@ export class ResultStore {
     this.#subscriptionsByKey.set(key, subscription);
     this.#scheduleRequests();
     return subscription;
+  }
+
+  /**
+   * An error has no version, so one that precedes all rows may be from below a one-shot answer. The request is then repeated
+   * at that answer's version, but only once, since further answers may keep arriving. Returns whether it will be.
+   */
+  #scheduleRepeatedRequest(subscription: Subscription): boolean {
+    const { result, isRequestRepeated, minimumVersion, wasRequestPremature } = subscription;
+    const version = this.seenVersion.getUnreachedVersion();
+    if (!(version ?? minimumVersion ?? wasRequestPremature) || result.rows || isRequestRepeated) return false;
+    dropRows(subscription);
+    subscription.isRequestRepeated = true;
+    if (version) subscription.minimumVersion = this.#dueSyncVersion = version;
+    else subscription.isRequestDue = true;
+    return true;
   }
 
   /** The gateway does not report that access is granted again. The result stays an error until a request succeeds. */
@@ -287,7 +310,7 @@ export class ResultStore {
   #failSubscription(subscription: Subscription, error: LiveError): void {
     const retry = () => {
       if (subscription.result.status !== "error" || error.code === "closed") return;
-      subscription.isRequestDue = subscription.id === undefined;
+      subscription.isRequestDue = subscription.id === undefined && !subscription.minimumVersion;
       this.#setResult(subscription, LOADING_RESULT);
       this.#scheduleRequests();
       this.notifyListeners();
@@ -323,6 +346,7 @@ export class ResultStore {
 
 function dropRows(subscription: Subscription): void {
   subscription.rowSet = subscription.handle = subscription.hold = subscription.minimumVersion = undefined;
+  subscription.isRequestRepeated = false;
 }
 
 function buildEntry({ query, params, handle, hold }: Subscription, id: number): SubscribeEntry {

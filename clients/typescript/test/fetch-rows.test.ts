@@ -83,12 +83,91 @@ describe("the version of a fetchRows answer", () => {
     expect(results.at(-1)?.status).toBe("live");
   });
 
-  test.fails("N451: delays the failure of a first result from a lower version", async () => {
-    const { recordResults, socket } = await createTrailingClient();
-    const { results } = recordResults("third");
+  describe.each(["query_failed", "forbidden", "unknown_query"])("precedes the error %s", (code) => {
+    /** `third` is requested at [1, 10], and has the id 3. */
+    async function subscribeBelowAnswer() {
+      const fixture = await createTrailingClient();
+      const { results } = fixture.recordResults("third");
+      await fixture.socket.takeMessages();
+      const emitError = (id: number) => fixture.socket.emitMessage({ type: "error", id, code, message: "" });
+      return { ...fixture, results, emitError };
+    }
+    const REPEATED_REQUEST = { type: "subscribe", subscriptions: [{ id: 4, query: "third", params: {} }] };
+
+    test("by a second request once the connection has reached it", async () => {
+      const { socket, results, emitError } = await subscribeBelowAnswer();
+      emitError(3);
+      socket.emitUpdate([1, 15]);
+      expect(await socket.takeMessages()).toEqual([{ type: "sync", version: [1, 20] }]);
+      socket.emitUpdate([1, 20]);
+      expect(await socket.takeMessages()).toEqual([REPEATED_REQUEST]);
+      socket.emitSubscribed([1, 20], buildResult(4, 0));
+      expect(results.map(({ status }) => status)).toEqual(["loading", "live"]);
+    });
+
+    test("of a request that was sent before the connection reached it", async () => {
+      const { socket, results, emitError } = await subscribeBelowAnswer();
+      socket.emitUpdate([1, 20]);
+      emitError(3);
+      expect(await socket.takeMessages()).toEqual([REPEATED_REQUEST]);
+      expect(results).toEqual([{ status: "loading" }]);
+    });
+
+    test("of rows that are not shown yet", async () => {
+      const { socket, results, emitError } = await subscribeBelowAnswer();
+      socket.emitSubscribed([1, 10], buildResult(3, 0));
+      emitError(3);
+      socket.emitUpdate([1, 20]);
+      expect(await socket.takeMessages()).toContainEqual(REPEATED_REQUEST);
+      expect(results).toEqual([{ status: "loading" }]);
+    });
+
+    test("only once, while later answers keep arriving", async () => {
+      const { socket, results, emitError, fetchAtVersion } = await subscribeBelowAnswer();
+      emitError(3);
+      await fetchAtVersion([1, 30]);
+      socket.emitUpdate([1, 20]);
+      await socket.takeMessages();
+      emitError(4);
+      expect(results.slice(1)).toMatchObject([{ status: "error", error: { code } }]);
+    });
+
+    test("until the next timeline if a rewind discards it", async () => {
+      const { socket, emitError } = await subscribeBelowAnswer();
+      socket.emitMessage({ type: "error", id: 2, code, message: "" });
+      emitError(3);
+      await socket.takeMessages();
+      socket.emitMessage({ type: "rewound", version: [1, 20] });
+      expect(await socket.takeMessages()).toEqual([{ type: "sync", version: [2, 0] }]);
+      socket.emitUpdate([2, 15]);
+      expect(await socket.takeMessages()).toMatchObject([{ subscriptions: [{ query: "second" }, { query: "third" }] }]);
+    });
+
+    test("until a reconnect, whose gateway enforces it", async () => {
+      const { socket, results, emitError, acceptSocket } = await subscribeBelowAnswer();
+      emitError(3);
+      socket.emitEvent("close");
+      const nextSocket = await acceptSocket();
+      await nextSocket.takeMessages();
+      nextSocket.emitMessage({ type: "error", id: 6, code, message: "" });
+      nextSocket.emitSubscribed([1, 20], { id: 4, resumed: true }, buildResult(5, 0));
+      expect(results.slice(1)).toMatchObject([{ status: "error", error: { code } }]);
+    });
+  });
+
+  test("does not delay the error of a result that is shown", async () => {
+    const { socket, client } = await createTrailingClient();
+    socket.emitMessage({ type: "error", id: 1, code: "query_failed", message: "division by zero" });
+    expect(client.getResult("first", {}).status).toBe("error");
+  });
+
+  test("delays no error of another log", async () => {
+    const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient(8);
+    await fetchAtVersion([1, 30], 8);
+    recordResults("third");
     await socket.takeMessages();
     socket.emitMessage({ type: "error", id: 3, code: "query_failed", message: "division by zero" });
-    expect(results).toEqual([{ status: "loading" }]);
+    expect(client.getResult("third", {}).status).toBe("error");
   });
 
   test("delays no result of another log", async () => {
