@@ -81,6 +81,7 @@ impl Connection {
 
     /// Returns whether another step may be possible.
     fn take_step(&mut self, services: &mut Services) -> Result<bool, Termination> {
+        self.lag.version_limit = None;
         let upstream = &mut services.upstream;
         let active = find_readable_range(upstream, &self.active_subscriptions, &mut self.waits)?;
         self.stall.set_waiting(
@@ -97,6 +98,10 @@ impl Connection {
             if self.try_answer_group(services, group_index, active, &mut version_limit)? {
                 return Ok(true);
             }
+        }
+        if version_limit < VERSION_MAX && !self.active_subscriptions.is_empty() {
+            self.lag.version_limit = self.version.max(Some(version_limit));
+            self.watch_lag(services);
         }
         if active.reset_bytes > 0 && self.sync_versions.is_empty() {
             let reserve_slot = || services.reset_pacer.reserve_slot(services.now, active.reset_bytes);
@@ -129,11 +134,14 @@ impl Connection {
         active: ReadableRange,
         version_limit: &mut Version,
     ) -> Result<bool, Termination> {
+        let earlier_retries =
+            self.pending_groups[..group_index].iter().filter_map(|it| it.get_awaited_retry(services.now));
+        let retry_version = earlier_retries.map(|retry| retry.version).min();
         let group = &mut self.pending_groups[group_index];
         if !group.unbound_requests.is_empty() {
             return Ok(false);
         }
-        if let Some(retry) = group.failure_retry.filter(|retry| services.now < retry.deadline) {
+        if let Some(retry) = group.get_awaited_retry(services.now) {
             *version_limit = retry.version.min(*version_limit);
             services.timers.insert((retry.deadline, self.id));
         }
@@ -180,11 +188,13 @@ impl Connection {
             return Ok(self.raise_guard_version(services, group_index, range.upper.min(active.upper))?);
         }
         if version <= range.upper.min(active.upper) {
-            // The version of the last message before the group's errors.
-            let sent_version = if self.active_subscriptions.is_empty() { self.version } else { Some(version) };
-            if sent_version.is_some_and(|sent_version| group.retry_passed_failures(services, sent_version)) {
+            if retry_version.is_some_and(|retry_version| Some(version) > self.version.max(Some(retry_version))) {
+                return Ok(false);
+            }
+            if self.retry_passed_failures(services, group_index, version, active.upper) {
                 return Ok(true);
             }
+            let group = &mut self.pending_groups[group_index];
             if self.kind == ConnectionKind::WebSocket && group.prepare_next_merge(services, self.id, version)? {
                 // The connection stays at or below `version`, so that the prepared merges remain those of the answer.
                 *version_limit = version.min(*version_limit);
@@ -383,12 +393,7 @@ fn wait_for_cursors(upstream: &mut Upstream, subscriptions: &[Subscription], ver
 }
 
 fn end_failed_subscriptions(services: &mut Services, subscriptions: &mut Vec<Subscription>, version: Version) {
-    subscriptions.retain(|subscription| {
-        let Some(error) = subscription.find_error(&services.upstream, version) else { return true };
-        subscription.close_cursors(&mut services.upstream);
-        services.append_error(Some(subscription.id), error);
-        false
-    });
+    subscriptions.retain(|subscription| !subscription.end_if_failed(services, version));
 }
 
 fn append_results(

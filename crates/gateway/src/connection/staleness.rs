@@ -1,7 +1,7 @@
 //! Tells a client when its connection falls behind the upstream, and when it has caught up.
 //!
 //! A connection whose cursors are all attached is as current as the frontiers of their links. So while no link lags,
-//! only the *watched* connections are checked: those that wait for a fetch, and those that are not current.
+//! only the *watched* connections are checked: those that wait for a fetch or a group, and those that are not current.
 
 use std::time::{Duration, Instant};
 
@@ -26,6 +26,8 @@ pub(super) struct Lag {
     /// Whether a change waits, and some frontier is below the lowest version that the connection may have. A deploy can
     /// raise that version, so this can persist although every frontier is current.
     pub has_empty_range: bool,
+    /// The version at which the connection waits for a pending group, although its frontiers may be higher.
+    pub version_limit: Option<Version>,
     /// The cause that the client was told last.
     reported_cause: Option<StaleCause>,
     /// Whether the connection is in `Services::watched_connections`.
@@ -42,7 +44,7 @@ impl Lag {
         let lower_frontier = |lowest: Version, subscription: &Subscription| {
             subscription.get_frontier(&services.upstream).map(|frontier| frontier.min(lowest))
         };
-        match subscriptions.iter().try_fold(VERSION_MAX, lower_frontier) {
+        match subscriptions.iter().try_fold(self.version_limit.unwrap_or(VERSION_MAX), lower_frontier) {
             Some(VERSION_MAX) => self.set_frontier(services.upstream.get_highest_frontier()),
             Some(frontier) if !self.has_empty_range => self.set_frontier(Some(frontier)),
             _ => _ = self.detached_since.get_or_insert(services.now),
@@ -88,7 +90,8 @@ impl Connection {
         }
         let has_pending_groups = self.accepts_suspension && !self.pending_groups.is_empty();
         let is_unchecked = was_watched && self.blocked_since.is_some();
-        if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked {
+        let is_limited = self.lag.version_limit.is_some();
+        if self.lag.reported_cause.is_some() || is_detached || has_pending_groups || is_unchecked || is_limited {
             self.watch_lag(services);
         }
         Ok(self.lag.reported_cause.or_else(|| self.pending_groups.iter().find_map(|group| group.suspension)))

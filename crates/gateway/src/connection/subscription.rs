@@ -182,6 +182,14 @@ impl Subscription {
         upstream.get_failure(self.result).map(|failure| failure.error.clone())
     }
 
+    /// Reports the error at `version` and closes the cursors, if there is one. Returns whether there was.
+    pub fn end_if_failed(&self, services: &mut Services, version: Version) -> bool {
+        let Some(error) = self.find_error(&services.upstream, version) else { return false };
+        self.close_cursors(&mut services.upstream);
+        services.append_error(Some(self.id), error);
+        true
+    }
+
     /// Appends the subscription's entry to the started `message`. An update omits one without changes through `version`.
     pub fn append_result(
         &self,

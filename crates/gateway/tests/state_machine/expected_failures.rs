@@ -54,10 +54,10 @@ fn update_a_current_view_beside_a_lagging_one_without_suspension() {
 }
 
 #[test]
-#[should_panic(expected = "N302: the error of a slow refetch follows a later update")]
+#[should_panic(expected = "N302: with suspension, the third slow failure follows a later update")]
 fn report_a_slowly_repeated_failure_before_a_later_update() {
-    let (failed_version, connection_version) = crate::failures::fail_first_result_twice(1000);
-    assert_eq!(connection_version, failed_version, "N302: the error of a slow refetch follows a later update");
+    let is_error_late = crate::failures::is_error_after_recovery(true, "query_failed", 3000, 6500);
+    assert!(!is_error_late, "N302: with suspension, the third slow failure follows a later update");
 }
 
 #[test]

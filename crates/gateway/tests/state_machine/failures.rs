@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use livejoin_progress::Version;
-use livejoin_protocol::client::{ClientMessage, LogVersion};
+use livejoin_protocol::client::{ClientMessage, LogVersion, StaleCause};
 use livejoin_protocol::view::EndCause;
 
 use crate::harness::{Cluster, Table};
+use crate::staleness::commit_for_ms;
 
 fn fail_view(cluster: &mut Cluster, version: Version) {
     cluster.end_views("items", 0, EndCause::Failed { version, code: "query_failed".into(), message: String::new() });
@@ -123,7 +124,7 @@ fn ignore_a_failure_below_the_other_first_results_of_its_subscribe() {
 }
 
 /// Returns the version of a failure that arrives `delay_ms` after its refetch, and the connection's version at its error.
-pub fn fail_first_result_twice(delay_ms: u64) -> (Version, Version) {
+fn fail_first_result_twice(delay_ms: u64) -> (Version, Version) {
     let mut cluster = Cluster::start();
     let (client, failed_version) = subscribe_to_stalled_list(&mut cluster);
     let refetch_version = cluster.commit_change(1);
@@ -147,4 +148,83 @@ pub fn fail_first_result_twice(delay_ms: u64) -> (Version, Version) {
 fn report_a_repeated_failure_before_a_later_update() {
     let (failed_version, connection_version) = fail_first_result_twice(300);
     assert_eq!(connection_version, failed_version);
+}
+
+/// Makes the fetches of `list_id` take `duration_ms`, and fail with `code` if there is one.
+fn configure_fetches(cluster: &mut Cluster, list_id: i64, duration_ms: u64, code: Option<&'static str>) {
+    for engine in &mut cluster.engines {
+        engine.fetch_durations.insert(list_id, Duration::from_millis(duration_ms));
+        engine.failure_codes.remove(&list_id);
+        engine.failure_codes.extend(code.map(|code| (list_id, code)));
+    }
+}
+
+/// Subscribes on a busy connection to a list whose fetches take `duration_ms`, and fail if they start within `failure_ms`.
+/// Returns whether an error has followed an update from after that time.
+pub fn is_error_after_recovery(
+    accepts_suspension: bool,
+    code: &'static str,
+    duration_ms: u64,
+    failure_ms: u64,
+) -> bool {
+    let mut cluster = Cluster::start();
+    let add_client = if accepts_suspension { Cluster::add_suspending_client } else { Cluster::add_client };
+    let client = add_client(&mut cluster, &[("items", 1)]);
+    configure_fetches(&mut cluster, 0, duration_ms, Some(code));
+    cluster.subscribe_views(client, &[("items", 0)]);
+    commit_for_ms(&mut cluster, 1, failure_ms);
+    let last_failing_version = cluster.log.get_head().version;
+    configure_fetches(&mut cluster, 0, duration_ms, None);
+    cluster.commit_change(1);
+    let mut version_before_error = None;
+    for _ in 0..2 * duration_ms / 100 + 2 {
+        if cluster.clients[client].errors.is_empty() {
+            version_before_error = cluster.clients[client].version;
+        }
+        commit_for_ms(&mut cluster, 1, 100);
+    }
+    cluster.assert_current(client);
+    !cluster.clients[client].errors.is_empty() && version_before_error > Some(last_failing_version)
+}
+
+#[test]
+fn report_no_slow_failure_after_an_update_at_which_the_query_succeeds() {
+    for (accepts_suspension, duration_ms) in [(false, 300), (false, 1000), (false, 4000), (true, 300), (true, 1400)] {
+        for code in ["query_failed", "result_too_large"] {
+            for failure_ms in [0, 1, 2, 3].map(|attempt_count| attempt_count * duration_ms + 100) {
+                assert!(
+                    !is_error_after_recovery(accepts_suspension, code, duration_ms, failure_ms),
+                    "{code} for {failure_ms} ms, fetches of {duration_ms} ms, suspension: {accepts_suspension}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn report_several_queries_that_always_fail_slowly_on_a_busy_connection() {
+    let mut cluster = Cluster::start();
+    let clients = [cluster.add_client(&[("items", 1)]), cluster.add_suspending_client(&[("items", 1)])];
+    configure_fetches(&mut cluster, 0, 3000, Some("query_failed"));
+    configure_fetches(&mut cluster, 2, 2200, Some("result_too_large"));
+    clients.into_iter().for_each(|client| cluster.subscribe_views(client, &[("items", 0), ("items", 2)]));
+    for _ in 0..12 {
+        commit_for_ms(&mut cluster, 1, 1000);
+        clients.into_iter().for_each(|client| cluster.subscribe_views(client, &[("items", 3)]));
+    }
+    commit_for_ms(&mut cluster, 1, 1000);
+    assert_eq!(clients.map(|client| cluster.clients[client].errors.len()), [2, 2]);
+    clients.into_iter().for_each(|client| cluster.assert_current(client));
+    assert_eq!(cluster.clients[clients[0]].staleness_changes, [Some(StaleCause::Query), None]);
+    assert_eq!(cluster.clients[clients[1]].staleness_changes, []);
+}
+
+#[test]
+fn evaluate_a_failing_query_once_on_a_quiet_connection() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 1)]);
+    configure_fetches(&mut cluster, 0, 1000, Some("result_too_large"));
+    cluster.subscribe_views(client, &[("items", 0)]);
+    cluster.run_for_ms(1100);
+    assert_eq!(cluster.clients[client].errors, [(Some(2), "result_too_large".to_owned())]);
 }

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::harness::{Cluster, Table, Upstream};
 
-fn commit_for_ms(cluster: &mut Cluster, list_id: i64, duration_ms: u64) {
+pub fn commit_for_ms(cluster: &mut Cluster, list_id: i64, duration_ms: u64) {
     for _ in 0..duration_ms / 100 {
         cluster.commit_change(list_id);
         cluster.run_for_ms(100);

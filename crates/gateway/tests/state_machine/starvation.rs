@@ -78,6 +78,29 @@ fn answer_a_subscribe_whose_view_has_a_constant_lag() {
 }
 
 #[test]
+fn report_staleness_while_a_connection_waits_for_a_new_subscription() {
+    const LAG_MS: u64 = 5000;
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    commit_with_lag(&mut cluster, LAG_MS, LAG_MS);
+    cluster.subscribe_views(client, &[("items", 1)]);
+    let mut delay_max_ms = 0;
+    for _ in 0..4 * LAG_MS / COMMIT_INTERVAL_MS {
+        commit_with_lag(&mut cluster, LAG_MS, COMMIT_INTERVAL_MS);
+        let client = &cluster.clients[client];
+        let missing_records = cluster.log.records.iter().filter(|record| Some(record.version) > client.version);
+        let delay_ms = missing_records.count() as u64 * COMMIT_INTERVAL_MS;
+        let is_stale = client.staleness_changes.last().is_some_and(Option::is_some);
+        assert!(is_stale || delay_ms < 2500, "the connection is {delay_ms} ms behind, and not stale");
+        delay_max_ms = delay_ms.max(delay_max_ms);
+    }
+    assert!(delay_max_ms >= 2500, "the longest delay is {delay_max_ms} ms");
+    cluster.clear_stalls();
+    cluster.run_for_ms(1000);
+    assert_eq!(cluster.clients[client].staleness_changes.last(), Some(&None));
+}
+
+#[test]
 fn answer_above_a_previous_version_while_a_large_result_keeps_changing() {
     let mut cluster = Cluster::start();
     let client = cluster.add_client(&[]);

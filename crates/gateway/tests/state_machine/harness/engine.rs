@@ -32,6 +32,8 @@ pub struct Engine {
     pub stalled_lists: BTreeMap<i64, usize>,
     /// The time that each fetch of a list takes.
     pub fetch_durations: BTreeMap<i64, Duration>,
+    /// The error code with which a fetch of a list fails, at the version at which the engine has started it.
+    pub failure_codes: BTreeMap<i64, &'static str>,
 }
 
 struct View {
@@ -47,6 +49,8 @@ pub struct Link {
     pub fetches: Vec<Fetch>,
     /// When each fetch of `Engine::fetch_durations` is complete, by request id.
     fetch_deadlines: BTreeMap<u64, Instant>,
+    /// The outcome of each started fetch, by request id.
+    fetch_failures: BTreeMap<u64, Option<EndCause>>,
     /// Events to send in the next batch, before the others.
     events: Vec<ViewEvent>,
     views: BTreeMap<ViewId, View>,
@@ -211,10 +215,18 @@ impl Link {
                 return false;
             };
             let list_id = (0..LIST_COUNT).find(|&id| encode_parameters(query, id) == fetch.parameters).unwrap();
+            let create_failure =
+                |&code: &&str| EndCause::Failed { version: head.version, code: code.into(), message: String::new() };
+            let failure = self.fetch_failures.entry(fetch.request_id);
+            let failure = failure.or_insert_with(|| engine.failure_codes.get(&list_id).map(create_failure));
             if let Some(&duration) = engine.fetch_durations.get(&list_id)
                 && now < *self.fetch_deadlines.entry(fetch.request_id).or_insert(now + duration)
             {
                 return true;
+            }
+            if let Some(cause) = failure.take() {
+                self.events.push(ViewEvent::Ended { view: fetch.view, cause });
+                return false;
             }
             let create_view =
                 || View { query: query.clone(), list_id, record_index: engine.get_complete_index(list_id) };
