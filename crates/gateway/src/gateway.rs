@@ -224,7 +224,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     /// Reports that a blocked connection has written everything.
     pub fn handle_client_writable(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(id) {
-            connection.blocked_since = None;
+            connection.handle_writable(self.services.now);
             self.enqueue_connection(id);
         }
     }

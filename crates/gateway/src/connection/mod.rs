@@ -187,6 +187,8 @@ pub(crate) struct Connection {
     is_empty_update_due: bool,
     pub heartbeat: Heartbeat,
     pub blocked_since: Option<Instant>,
+    /// The longest time for which the socket was blocked before it became writable again.
+    longest_blocked_duration: Duration,
     /// Whether the connection is in the gateway's queue of connections to advance.
     pub is_queued: bool,
 }
@@ -218,6 +220,7 @@ impl Connection {
             is_empty_update_due: false,
             heartbeat: Heartbeat { interval_ms: 0, written_at: now },
             blocked_since: None,
+            longest_blocked_duration: Duration::ZERO,
             is_queued: false,
         };
         connection.schedule_empty_update(now);
@@ -264,11 +267,7 @@ impl Connection {
         if let Some(credentials) = &self.credentials {
             credentials.key.check_presence().map_err(|error| ClientError::new(error_code::UNAUTHORIZED, error))?;
         }
-        if self.blocked_since.is_some_and(|since| services.now >= since + BLOCKED_TIMEOUT) {
-            // Pending groups stay attached. Otherwise the next update could block the socket before their fetches end.
-            let cursors = self.active_subscriptions.iter().flat_map(Subscription::list_cursors);
-            cursors.for_each(|cursor| services.upstream.suspend_cursor(cursor));
-        }
+        self.suspend_blocked_cursors(services);
         self.stall.release_held_changes(&mut services.upstream, &self.active_subscriptions, services.now);
         let is_heartbeat_due = self.blocked_since.is_none() && self.heartbeat.is_heartbeat_due(services.now);
         // An empty update that would be due before the next heartbeat replaces this one.
@@ -290,6 +289,21 @@ impl Connection {
             || !self.sync_versions.is_empty()
             || self.kind == ConnectionKind::Query
             || self.pending_groups.iter().any(is_group_waiting))
+    }
+
+    fn suspend_blocked_cursors(&self, services: &mut Services) {
+        let blocked_duration = self.blocked_since.map(|since| services.now - since);
+        let Some(duration) = blocked_duration.filter(|&duration| duration >= BLOCKED_TIMEOUT) else { return };
+        // Pending groups outlast a usual block. Otherwise each update could block the socket before their fetches end.
+        let groups = self.pending_groups.iter().filter(|_| duration >= 2 * self.longest_blocked_duration);
+        let subscriptions = self.active_subscriptions.iter().chain(groups.flat_map(|group| &group.subscriptions));
+        subscriptions.flat_map(Subscription::list_cursors).for_each(|cursor| services.upstream.suspend_cursor(cursor));
+    }
+
+    pub fn handle_writable(&mut self, now: Instant) {
+        if let Some(since) = self.blocked_since.take() {
+            self.longest_blocked_duration = self.longest_blocked_duration.max(now - since);
+        }
     }
 
     pub fn is_keepalive_due(&self, now: Instant) -> bool {

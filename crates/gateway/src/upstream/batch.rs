@@ -11,11 +11,11 @@ use livejoin_progress::{Frontier, Version};
 use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{Batch, BatchPart, EndCause, ResetReason, ViewEvent};
 
+use super::compaction::Compactions;
 use super::cursor::{Cursor, CursorRole, CursorState, Failure};
 use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
-use crate::merge::MergeCache;
 use crate::{ClientError, ConnectionId};
 
 impl Upstream {
@@ -181,12 +181,12 @@ impl Upstream {
         {
             // Beyond the total limit, every delta would cause a merge.
             let is_view_full = view.buffered_bytes > self.config.max_view_buffer_bytes;
-            let mut cache = MergeCache::default();
+            let mut compactions = Compactions::default();
             for id in view.cursors.clone() {
                 let cursor = &self.cursors[id];
                 if matches!(cursor.state, CursorState::Attached { version, .. } if version < oldest_version) {
                     self.woken_connections.push(cursor.connection);
-                    if !(is_view_full && self.compact_answer(id, &mut cache)) {
+                    if !(is_view_full && self.compact_answer(id, &mut compactions)) {
                         self.suspend_cursor(id);
                     }
                 }
@@ -254,7 +254,9 @@ impl Upstream {
         for id in self.views[key].cursors.clone() {
             let Cursor { role, start, state, connection, has_consumed_changes, .. } = &self.cursors[id];
             let is_below = match state {
-                CursorState::Failed(_) | CursorState::Diverged => false,
+                // A blocked connection has not fetched again since the rewind.
+                CursorState::Failed(failure) => self.is_discarded(failure.version),
+                CursorState::Diverged => false,
                 _ if *has_consumed_changes => start.minimum_version < version,
                 CursorState::Attached { version: answer_version, .. } => *answer_version < version,
                 CursorState::Fetching { .. } | CursorState::Suspended { .. } => false,

@@ -6,11 +6,20 @@
 
 use std::sync::Arc;
 
-use livejoin_protocol::view::ResultChange;
+use livejoin_protocol::change::ChangeBody;
+use livejoin_protocol::view::{FetchKind, ResultChange};
 
 use super::cursor::{Answer, CursorState};
 use super::{CursorId, CursorRole, Upstream, VERSION_MAX};
 use crate::merge::{MergeCache, merge_changes};
+
+/// The merges for the cursors of one view, up to its newest delta.
+#[derive(Default)]
+pub(super) struct Compactions {
+    differences: MergeCache,
+    /// All whole results are equal there, whichever fetch they started from.
+    whole_result: Option<ChangeBody>,
+}
 
 impl Upstream {
     pub fn has_unconsumed_answer(&self, id: CursorId) -> bool {
@@ -18,7 +27,7 @@ impl Upstream {
     }
 
     /// Merges all deltas of the cursor into its unconsumed answer. Returns false if it cannot, and then changes nothing.
-    pub(super) fn compact_answer(&mut self, id: CursorId, cache: &mut MergeCache) -> bool {
+    pub(super) fn compact_answer(&mut self, id: CursorId, compactions: &mut Compactions) -> bool {
         let cursor = &self.cursors[id];
         let view = &self.views[cursor.view];
         let (CursorState::Attached { version, answer: Some(answer) }, Some(last_delta), Some(query)) =
@@ -42,7 +51,12 @@ impl Upstream {
             self.subjects.charge_change(cursor.connection, &mut body);
             Ok(body)
         };
-        let Ok(body) = cache.get_or_merge(changes.clone(), merge) else { return false };
+        let body = match (answer.kind, &compactions.whole_result) {
+            (FetchKind::Resumed, _) => compactions.differences.get_or_merge(changes.clone(), merge),
+            (_, Some(body)) => Ok(body.clone()),
+            (_, None) => merge().inspect(|body| compactions.whole_result = Some(body.clone())),
+        };
+        let Ok(body) = body else { return false };
         let answer = Answer { kind: answer.kind, change: ResultChange { body, ..last_delta.change } };
         let cursor = &mut self.cursors[id];
         cursor.state = CursorState::Attached { version: last_delta.version, answer: Some(Arc::new(answer)) };

@@ -58,6 +58,8 @@ pub(super) struct Link {
     pub withheld_views: FxHashMap<ViewId, Option<Version>>,
     pub chunks: ChunkBuffer,
     pub fetches: FetchQueue,
+    /// Since when every tick has found the link behind or silent.
+    pub lagging_since: Option<Instant>,
     /// When bytes last arrived.
     pub heard_at: Instant,
     /// When bytes of an incomplete message or batch last arrived.
@@ -110,6 +112,7 @@ impl Link {
             withheld_views: FxHashMap::default(),
             chunks: ChunkBuffer::default(),
             fetches: FetchQueue::default(),
+            lagging_since: None,
             heard_at: now,
             partial_receive_time: None,
             is_following_log: false,

@@ -8,13 +8,15 @@
 //! from there. So a view stays on its working engine until all its clients have reached that version.
 //!
 //! A link can lag because of the bytes that its views need, and the lag then moves with them. So a view that has left one
-//! such link stays on the next until its clients are answered: every move would start its transfer again.
+//! such link stays on the next until its clients are answered: every move would start its transfer again. Only a lag
+//! that begins later, or a drain, ends that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use livejoin_cluster::{Environment, Member, MemberState};
 use livejoin_progress::Version;
+use livejoin_protocol::Address;
 use livejoin_protocol::view::{Availability, ViewId, ViewRequest};
 
 use super::router::Health;
@@ -36,6 +38,9 @@ const WARMUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// For this long after a load, views wait for their clients to reach its version.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A link that begins to lag within this time of a view's move may do so because of that move.
+const TRANSFER_LAG_DELAY_MAX: Duration = Duration::from_secs(3);
 
 /// An engine's newest report of an input that it could not serve before.
 #[derive(Clone, Copy)]
@@ -141,22 +146,32 @@ impl Upstream {
 
     /// Returns whether `view` has left a congested link, and a move would discard an answer that is arriving or unsent.
     fn is_repeating_transfer(&self, view: &View, now: Instant) -> bool {
-        let Some(opening) = &view.opening else { return false };
-        let is_arriving = opening.head.is_none() && self.links[opening.link].is_transferring(now);
-        view.has_left_congested_link
-            && (is_arriving || view.cursors.iter().any(|&cursor| self.has_unconsumed_answer(cursor)))
+        let (Some(opening), Some(moved_at)) = (&view.opening, view.left_congested_link_at) else { return false };
+        let link = &self.links[opening.link];
+        if opening.head.is_none() {
+            return link.is_transferring(now);
+        }
+        // The view's other clients would wait for as long as one client does not take its answer.
+        let has_later_lag = link.lagging_since.is_some_and(|since| since >= moved_at + TRANSFER_LAG_DELAY_MAX);
+        !has_later_lag
+            && !self.is_draining(&link.address)
+            && view.cursors.iter().any(|&cursor| self.has_unconsumed_answer(cursor))
+    }
+
+    fn is_draining(&self, address: &Address) -> bool {
+        let is_draining = |member: &Member| member.state == MemberState::Draining && member.address == *address;
+        self.router.get_members().iter().any(is_draining)
     }
 
     /// Returns whether `source` can keep serving `view`, and some client would resume before the history of `target`.
     fn should_defer_move(&self, view: &View, source: LinkKey, target: LinkKey, now: Instant) -> bool {
         let Some(load) = self.links[target].reported_load else { return false };
         let address = &self.links[source].address;
-        let is_draining_source = |member: &Member| member.state == MemberState::Draining && member.address == *address;
         let is_behind = |&cursor| self.find_resume_version(cursor).is_some_and(|version| version < load.version);
         now < load.reported_at + CATCH_UP_TIMEOUT
             && self.router.get_health(address) < Health::Lagging
             && self.router.get_availability(address, &view.spec) < Availability::Unavailable
-            && !self.router.get_members().iter().any(is_draining_source)
+            && !self.is_draining(address)
             && view.cursors.iter().any(is_behind)
     }
 
@@ -181,8 +196,9 @@ impl Upstream {
     pub(super) fn move_view(&mut self, key: ViewKey, now: Instant) {
         let view = &mut self.views[key];
         let link = view.opening.as_ref().map(|opening| &self.links[opening.link]);
-        view.has_left_congested_link = link
+        let is_congested = link
             .is_some_and(|link| link.is_transferring(now) && self.router.get_health(&link.address) != Health::Healthy);
+        view.left_congested_link_at = is_congested.then_some(now);
         self.metrics.moved_views.inc();
         self.reopen_view(key, None);
     }

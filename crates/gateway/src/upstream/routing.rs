@@ -186,6 +186,7 @@ impl Upstream {
                 now >= link.heard_at + LAG_TIMEOUT || (is_log_followed && now >= link.followed_log_at + LAG_TIMEOUT);
             let is_lagging =
                 is_report_overdue || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
+            link.lagging_since = is_lagging.then(|| link.lagging_since.unwrap_or(now));
             let silence_timeout = if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT };
             if now >= link.heard_at + silence_timeout {
                 self.abandon_link(environment, link_id);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::{Fetch, Handle, Lane, ResultChange, ViewId};
@@ -27,8 +28,8 @@ pub(super) struct View {
     pub buffered_bytes: usize,
     pub cursors: Vec<CursorId>,
     pub fetches: Vec<PendingFetch>,
-    /// Whether its latest move was from a link that lagged while it delivered bytes.
-    pub has_left_congested_link: bool,
+    /// The time of its latest move, if that was from a link that lagged while it delivered bytes.
+    pub left_congested_link_at: Option<Instant>,
 }
 
 /// The state of a view on its link.
@@ -133,7 +134,7 @@ impl Upstream {
                 buffered_bytes: 0,
                 cursors: Vec::with_capacity(1),
                 fetches: Vec::new(),
-                has_left_congested_link: false,
+                left_congested_link_at: None,
             })
         })
     }

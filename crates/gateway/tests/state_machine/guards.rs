@@ -249,3 +249,22 @@ fn ignore_a_denial_that_a_rewind_discarded_while_the_client_did_not_read() {
     assert_eq!(cluster.clients[client].errors, []);
     cluster.assert_current(client);
 }
+
+#[test]
+fn end_a_subscription_whose_denial_is_repeated_after_a_rewind_while_its_client_does_not_read() {
+    let mut cluster = start_with_member();
+    let client = cluster.add_client(&[("private_items", 0)]);
+    cluster.set_blocked(client, true);
+    let kept_version = cluster.commit_change(0);
+    cluster.run_for_ms(3000);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.run_for_ms(10);
+    cluster.log.rewind_to(kept_version.position);
+    cluster.run_for_ms(10);
+    cluster.commit_rows(Table::Members, 0, &[]);
+    cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+    cluster.run_for_ms(10);
+    cluster.set_blocked(client, false);
+    cluster.run_for_ms(10);
+    assert_forbidden(&cluster, client, 1);
+}

@@ -1,6 +1,9 @@
 //! Links to engines on which one message takes seconds.
 
+use std::time::Duration;
+
 use crate::harness::Cluster;
+use crate::staleness::commit_for_ms;
 
 #[test]
 fn keep_the_clients_for_as_long_as_a_message_is_arriving() {
@@ -60,4 +63,36 @@ fn move_an_answered_view_from_the_only_slow_link() {
     cluster.commit_change(0);
     cluster.run_for_ms(2000);
     cluster.assert_current(client);
+}
+
+/// Changes list 0 continuously, while an engine reads only one record in four.
+fn commit_with_lagging_engine(cluster: &mut Cluster, engine_index: usize, duration_ms: u64) {
+    for _ in 0..duration_ms / 400 {
+        cluster.engines[engine_index].record_lag += 3;
+        commit_for_ms(cluster, 0, 400);
+    }
+    cluster.engines[engine_index].record_lag = 0;
+}
+
+#[test]
+fn move_a_shared_view_from_a_lagging_engine_although_a_client_does_not_take_its_answer() {
+    for is_blocked in [false, true] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        let other_client = cluster.add_client(&[("items", 1)]);
+        cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(2, Duration::from_secs(60)));
+        cluster.set_blocked(other_client, is_blocked);
+        cluster.commit_change(1);
+        cluster.run_for_ms(5);
+        cluster.subscribe_views(other_client, &[("items", 0), ("items", 2)]);
+        cluster.network.is_receiving = true;
+        let first_index = cluster.find_engine(0);
+        commit_with_lagging_engine(&mut cluster, first_index, 4000);
+        let second_index = cluster.find_serving_engine(0);
+        assert_ne!(second_index, first_index);
+        commit_for_ms(&mut cluster, 0, 1000);
+        commit_with_lagging_engine(&mut cluster, second_index, 4000);
+        assert_ne!(cluster.find_serving_engine(0), second_index, "blocked: {is_blocked}");
+        cluster.assert_current(client);
+    }
 }

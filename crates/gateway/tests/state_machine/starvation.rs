@@ -133,3 +133,39 @@ fn answer_a_subscribe_while_every_update_blocks_the_socket() {
     }
     assert!(cluster.clients[client].subscriptions[&2].is_active);
 }
+
+/// Returns the number of merges that 100 commits cause, while 10 separately fetched first results of their list are unsent.
+fn count_merges_of_unsent_results(is_blocked: bool) -> u64 {
+    let mut cluster = Cluster::start_with_config(GatewayConfig { max_view_buffer_bytes: 5000, ..Default::default() });
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(2, Duration::from_secs(5)));
+    let clients = [(); 10].map(|()| cluster.add_client(&[("items", 1)]));
+    for client in clients {
+        cluster.set_blocked(client, is_blocked);
+        cluster.commit_change(1);
+        cluster.run_for_ms(5);
+        cluster.subscribe_views(client, &[("items", 0), ("items", 2)]);
+        cluster.run_for_ms(5);
+    }
+    cluster.run_for_ms(2000);
+    let initial_count = cluster.metrics.merges.get();
+    for _ in 0..100 {
+        cluster.commit_change(0);
+        cluster.run_for_ms(1);
+    }
+    let merge_count = cluster.metrics.merges.get() - initial_count;
+    clients.into_iter().for_each(|client| cluster.set_blocked(client, false));
+    cluster.run_for_ms(6000);
+    clients.into_iter().for_each(|client| cluster.assert_current(client));
+    merge_count
+}
+
+#[test]
+fn merge_no_first_result_of_a_client_that_does_not_read() {
+    assert_eq!(count_merges_of_unsent_results(true), 0);
+}
+
+#[test]
+fn merge_the_unsent_first_results_of_one_view_together() {
+    let merge_count = count_merges_of_unsent_results(false);
+    assert!((1..10).contains(&merge_count), "{merge_count} merges");
+}

@@ -18,6 +18,8 @@ use super::log::{LIST_COUNT, Log, Record, Row, encode_parameters};
 pub struct Engine {
     /// The index of the newest record that the engine has read.
     pub record_index: usize,
+    /// The number of the newest records that the engine does not read.
+    pub record_lag: usize,
     /// The engine neither reads nor sends.
     pub is_paused: bool,
     /// The engine serves, and reads no records.
@@ -87,6 +89,10 @@ impl Link {
 
     pub fn get_view_count(&self) -> usize {
         self.views.len()
+    }
+
+    pub fn has_list(&self, list_id: i64) -> bool {
+        self.views.values().any(|view| view.list_id == list_id)
     }
 
     pub fn end_views(&mut self, query_name: &str, list_id: i64, cause: &EndCause) {

@@ -197,7 +197,8 @@ impl Cluster {
         for _ in 0..duration_ms {
             self.network.elapsed += Duration::from_millis(1);
             for engine in self.engines.iter_mut().filter(|engine| !engine.is_paused && !engine.is_cut_off) {
-                engine.record_index = self.log.records.len() - 1;
+                engine.record_index =
+                    self.log.records.len().saturating_sub(1 + engine.record_lag).max(engine.record_index);
             }
             self.network.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.serve_link(id));
             while self.poll_deadline <= self.network.get_time() {
@@ -253,6 +254,11 @@ impl Cluster {
         let query = self.log.get_head().application.get_query("items").unwrap();
         let partition = query.get_partition(&log::encode_parameters(query, list_id));
         Placement::new(&self.members).get_replicas(partition).next().unwrap().address.parse().unwrap()
+    }
+
+    /// Returns an engine on which a view of the list is open.
+    pub fn find_serving_engine(&self, list_id: i64) -> usize {
+        self.network.links.values().find(|link| link.has_list(list_id)).unwrap().engine_index
     }
 
     /// Returns a list on another engine than list 0.
