@@ -113,6 +113,7 @@ impl Engine {
         match request {
             ViewRequest::Hello => {}
             ViewRequest::Pong => gateway.window.handle_pong(environment.get_time()),
+            ViewRequest::Cancel(fetches) => fetches.into_iter().for_each(|(view, id)| gateway.cancel_fetch(view, id)),
             ViewRequest::Fetch(fetches) => {
                 let now = environment.get_time();
                 fetches.iter().for_each(|fetch| self.reader.await_version(fetch.minimum_version));

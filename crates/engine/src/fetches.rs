@@ -86,7 +86,7 @@ impl PendingFetch {
             resume: Some((Handle { log_tag: 0, query_tag: 0, checksum: 0 }, Version::INITIAL)),
             tenant: request_id.to_string(),
         };
-        let link_view = LinkView { generation: 0, view: Some(ViewId(0)) };
+        let link_view = LinkView { view: Some(ViewId(0)), ..LinkView::default() };
         gateways.get_or_insert_link(LinkId(0)).views.insert(request.view, link_view);
         let mut fetches = Fetches::default();
         fetches.add_fetch(gateways, None, LinkId(0), request, Instant::now());
@@ -202,8 +202,10 @@ impl Fetches {
     ) {
         let Some(views) = gateways.links.get_mut(&link).map(|link| &mut link.views) else { return };
         self.next_generation += 1;
-        let create_view = || LinkView { generation: self.next_generation, view: None };
-        let generation = views.entry(request.view).or_insert_with(create_view).generation;
+        let create_view = || LinkView { generation: self.next_generation, ..LinkView::default() };
+        let link_view = views.entry(request.view).or_insert_with(create_view);
+        link_view.awaited_requests.push(request.request_id);
+        let generation = link_view.generation;
         let subscriber = Subscriber { link, view: request.view };
         let tenant = Tenant::from(std::mem::take(&mut request.tenant));
         let partition = replica.as_ref().and_then(|replica| replica.views.find_partition(&request));
@@ -408,8 +410,8 @@ impl Fetches {
     fn open_view(&mut self, context: &mut FetchContext<'_>, fetch: &PendingFetch) -> Progress<PlanId> {
         let FetchContext { environment, reader, replica, gateways, memory_pressure, .. } = context;
         let now = environment.get_time();
-        let Some(link_view) = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation)
-        else {
+        let link_view = gateways.get_view(fetch.subscriber).filter(|view| view.generation == fetch.generation);
+        let Some(link_view) = link_view.filter(|view| view.awaited_requests.contains(&fetch.request.request_id)) else {
             return Progress::Ended;
         };
         if !reader.get_committed_frontier().is_version_complete(self.get_required_version(fetch, replica)) {

@@ -56,11 +56,26 @@ pub(crate) struct LogContact {
     pub attestation: Option<Attestation>,
 }
 
+#[derive(Default)]
 pub(crate) struct LinkView {
     /// Distinguishes this entry from an ended one with the same id, whose fetches are cancelled.
     pub generation: u64,
     /// Set once a fetch has created the view in the dataflow.
     pub view: Option<livejoin_dataflow::ViewId>,
+    /// The request ids of its fetches that are neither answered nor cancelled.
+    pub awaited_requests: Vec<u64>,
+}
+
+impl LinkView {
+    /// Returns whether the request was awaited.
+    fn remove_request(&mut self, request_id: u64) -> bool {
+        let index = self.awaited_requests.iter().position(|&id| id == request_id);
+        let is_awaited = index.map(|index| self.awaited_requests.swap_remove(index)).is_some();
+        if self.awaited_requests.is_empty() {
+            self.awaited_requests = Vec::new();
+        }
+        is_awaited
+    }
 }
 
 pub(crate) struct GatewayLink {
@@ -107,7 +122,7 @@ impl GatewayLink {
     pub fn add_event(&mut self, event: ViewEvent) {
         match &event {
             ViewEvent::Ended { view, .. } => self.withheld.remove_view(*view),
-            _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event, false),
+            _ if self.withheld.is_view_withheld(event.get_view()) => return self.withhold_event(event),
             _ => {}
         }
         match &event {
@@ -124,13 +139,20 @@ impl GatewayLink {
         self.views.remove(&view)
     }
 
+    /// Handles an entry of `ViewRequest::Cancel`.
+    pub fn cancel_fetch(&mut self, view: ViewId, request_id: u64) {
+        if self.views.get_mut(&view).is_some_and(|link_view| !link_view.remove_request(request_id)) {
+            self.withheld.cancel_answer(view, request_id);
+        }
+    }
+
     fn push_event(&mut self, event: ViewEvent) {
         self.event_bytes += event.get_size_bytes();
         self.events.push(event);
     }
 
-    fn withhold_event(&mut self, event: ViewEvent, is_large: bool) {
-        if let Some(notice) = self.withheld.push_event(event, is_large) {
+    fn withhold_event(&mut self, event: ViewEvent) {
+        if let Some(notice) = self.withheld.push_event(event) {
             self.push_event(notice);
         }
     }
@@ -223,13 +245,18 @@ impl Gateways {
     /// Adds a `Delta` or a `Fetched`, or closes the view on the link if the link cannot carry the event.
     pub fn add_change(&mut self, subscriber: Subscriber, event: ViewEvent) {
         let Some(link) = self.links.get_mut(&subscriber.link) else { return };
+        if let ViewEvent::Fetched { view, request_id, .. } = &event
+            && !link.views.get_mut(view).is_some_and(|link_view| link_view.remove_request(*request_id))
+        {
+            return;
+        }
         let event_bytes = event.get_size_bytes();
         let is_large = event_bytes > self.slice_bytes_max;
         let is_result = matches!(event, ViewEvent::Fetched { .. });
-        // Behind other withheld events, the result would wait for another tenant's large one.
+        // Beside other withheld events, the result's view would get only a share of the link.
         if is_result && !is_large && link.window.is_oversized(event_bytes) && link.withheld.get_size_bytes() == 0 {
             link.oversized_result_bytes = event_bytes;
-            return link.withhold_event(event, is_large);
+            return link.withhold_event(event);
         }
         // The fetch of a large result does not wait for the window, but its difference can have any size.
         let exceeds_window = is_result && link.is_window_full() && event_bytes > self.slice_bytes_max / CHUNK_RATIO_MAX;
@@ -246,7 +273,7 @@ impl Gateways {
                 message: format!("the result has {event_bytes} bytes as JSON; the limit is {EVENT_BYTES_MAX}"),
             },
             ViewEvent::Delta { .. } if is_congested || event_bytes > EVENT_BYTES_MAX => EndCause::Invalidated,
-            _ => return link.withhold_event(event, is_large),
+            _ => return link.withhold_event(event),
         };
         if let Some(link_view) = link.views.remove(&subscriber.view) {
             self.closed_subscribers.extend(link_view.view.map(|view| (view, subscriber)));
@@ -346,7 +373,7 @@ mod tests {
 
     use livejoin_progress::Version;
     use livejoin_protocol::change::ChangeWriter;
-    use livejoin_protocol::view::{Handle, ResultChange};
+    use livejoin_protocol::view::{FetchKind, Handle, ResultChange};
     use livejoin_protocol::{Address, Message};
 
     use super::*;
@@ -382,6 +409,13 @@ mod tests {
         }
     }
 
+    fn create_change(size: usize) -> ResultChange {
+        let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
+        let mut writer = ChangeWriter::default();
+        writer.append_delete(&vec![b'k'; size]);
+        ResultChange { handle, row_count: 0, body: writer.finish_body(&[]) }
+    }
+
     /// Adds a delta of each size, each for a view of its own.
     fn add_deltas(sizes: impl IntoIterator<Item = usize>) -> Gateways {
         add_view_deltas(sizes.into_iter().zip(0..))
@@ -392,13 +426,9 @@ mod tests {
         let mut gateways = Gateways::new(256 << 10);
         for (size, index) in deltas {
             let view = ViewId(index.into());
-            let link_view = LinkView { generation: 0, view: Some(livejoin_dataflow::ViewId(index)) };
+            let link_view = LinkView { view: Some(livejoin_dataflow::ViewId(index)), ..LinkView::default() };
             gateways.get_or_insert_link(LINK).views.insert(view, link_view);
-            let handle = Handle { log_tag: 0, query_tag: 0, checksum: 0 };
-            let mut writer = ChangeWriter::default();
-            writer.append_delete(&vec![b'k'; size]);
-            let change = ResultChange { handle, row_count: 0, body: writer.finish_body(&[]) };
-            let version = Version::INITIAL;
+            let (version, change) = (Version::INITIAL, create_change(size));
             let event = ViewEvent::Delta { view, version, commit_unix_time_us: 0, previous_checksum: 0, change };
             gateways.add_change(Subscriber { link: LINK, view }, event);
         }
@@ -449,16 +479,52 @@ mod tests {
     }
 
     #[test]
-    fn send_large_events_in_arrival_order() {
-        let gateways = add_view_deltas([(300 << 10, 0), (300 << 10, 1), (300 << 10, 0), (20, 0), (20, 1)]);
-        assert_eq!(list_released_views(gateways), [ViewId(1), ViewId(0)]);
+    fn release_a_view_before_an_earlier_and_much_larger_event() {
+        let views = list_released_views(add_view_deltas([(3 << 20, 0), (300 << 10, 1), (20, 1)]));
+        assert_eq!(views, [ViewId(1), ViewId(0)]);
     }
 
     #[test]
-    #[should_panic(expected = "N473: a view waits for an earlier large event of another view")]
-    fn release_a_view_before_an_earlier_and_much_larger_event() {
-        let views = list_released_views(add_view_deltas([(3 << 20, 0), (300 << 10, 1), (20, 1)]));
-        assert_eq!(views, [ViewId(1), ViewId(0)], "N473: a view waits for an earlier large event of another view");
+    fn release_a_view_before_the_many_small_deltas_of_an_earlier_one() {
+        let deltas = [(300 << 10, 0), (400 << 10, 1)].into_iter().chain([(1000, 0); 1000]);
+        assert_eq!(list_released_views(add_view_deltas(deltas)), [ViewId(1), ViewId(0)]);
+    }
+
+    /// Adds a result of 1 MiB for view 0.
+    fn add_answer(gateways: &mut Gateways, request_id: u64) {
+        let (view, version, change) = (ViewId(0), Version::INITIAL, create_change(1 << 20));
+        let event = ViewEvent::Fetched { view, request_id, lane: 0, version, kind: FetchKind::Initial, change };
+        gateways.add_change(Subscriber { link: LINK, view }, event);
+    }
+
+    #[test]
+    fn send_no_more_of_a_cancelled_answer() {
+        let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
+        gateways.get_view(subscriber).unwrap().awaited_requests = vec![1, 2, 3, 4];
+        (1..=2).for_each(|request_id| add_answer(&mut gateways, request_id));
+        let link = gateways.get_or_insert_link(LINK);
+        link.withheld.pop_event(16 << 10);
+        (1..=3).for_each(|request_id| link.cancel_fetch(ViewId(0), request_id));
+        (3..=4).for_each(|request_id| add_answer(&mut gateways, request_id));
+        let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
+        let describe_event = |(event, _)| match event {
+            ViewEvent::Chunk { offset, body_bytes, .. } => format!("chunk {} of {}", offset >> 10, body_bytes >> 10),
+            ViewEvent::Fetched { request_id, .. } => format!("answer {request_id}"),
+            _ => panic!("unexpected {event:?}"),
+        };
+        let events: Vec<_> = std::iter::from_fn(|| withheld.pop_event(600 << 10)).map(describe_event).collect();
+        assert_eq!(events, ["chunk 0 of 0", "chunk 0 of 0", "chunk 0 of 1024", "answer 4"]);
+        assert_eq!(withheld.get_size_bytes(), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "N541: the deltas of a view wait for the first result of its next tab")]
+    fn send_a_delta_before_the_first_result_of_another_tab() {
+        let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
+        gateways.get_view(subscriber).unwrap().awaited_requests.push(1);
+        add_answer(&mut gateways, 1);
+        let is_withheld = gateways.links[&LINK].withheld.is_view_withheld(ViewId(0));
+        assert!(!is_withheld, "N541: the deltas of a view wait for the first result of its next tab");
     }
 
     #[test]

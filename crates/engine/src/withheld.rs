@@ -1,86 +1,103 @@
 //! The events of one link that wait behind a large one, so that the events of other views overtake them.
 //!
 //! A large event is sent in chunks, only while the link has little queued. From then until its last event has been sent, its
-//! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too. The small
-//! ones directly follow the view's previous event, so that they do not wait for a later large event of another view.
+//! view is *withheld*: the gateway does not apply the link's frontiers to it, and all its later events queue here too. The
+//! withheld views take turns of about one chunk, so that none waits for a much larger event of another.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 
+use bytes::Bytes;
 use livejoin_protocol::view::{ViewEvent, ViewId};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(crate) struct WithheldEvents {
-    /// Groups of consecutive events of one view, in sending order. No group is empty.
-    groups: VecDeque<(ViewId, VecDeque<ViewEvent>)>,
-    /// The number of events of each withheld view.
-    event_counts: FxHashMap<ViewId, usize>,
-    size_bytes: usize,
+struct ViewQueue {
+    /// Never empty.
+    events: VecDeque<ViewEvent>,
     /// The part of the first event's body that has been sent.
-    sent_chunk_bytes: usize,
+    sent_chunk_bytes: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct WithheldEvents {
+    queues: FxHashMap<ViewId, ViewQueue>,
+    /// The keys of `queues`, in the order of their turns.
+    turns: VecDeque<ViewId>,
+    /// The bytes that have been sent in the current turn.
+    turn_bytes: usize,
+    size_bytes: usize,
 }
 
 impl WithheldEvents {
+    pub fn is_view_withheld(&self, view: ViewId) -> bool {
+        self.queues.contains_key(&view)
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
     }
 
-    pub fn is_view_withheld(&self, view: ViewId) -> bool {
-        self.event_counts.contains_key(&view)
-    }
-
     /// Returns `ViewEvent::Withheld` if the event's view was not withheld before.
-    pub fn push_event(&mut self, event: ViewEvent, is_large: bool) -> Option<ViewEvent> {
+    pub fn push_event(&mut self, event: ViewEvent) -> Option<ViewEvent> {
         let view = event.get_view();
         self.size_bytes += event.get_size_bytes();
-        match self.groups.iter_mut().rfind(|(id, _)| *id == view) {
-            Some((_, events)) if !is_large => events.push_back(event),
-            _ => self.groups.push_back((view, [event].into())),
-        }
-        let event_count = self.event_counts.entry(view).or_default();
-        *event_count += 1;
-        (*event_count == 1).then_some(ViewEvent::Withheld { view })
+        let events = &mut self.queues.entry(view).or_default().events;
+        events.push_back(event);
+        (events.len() == 1).then(|| {
+            self.turns.push_back(view);
+            ViewEvent::Withheld { view }
+        })
     }
 
-    /// Drops the events of a view that is closed.
+    /// Drops the events of a view that has ended.
     pub fn remove_view(&mut self, view: ViewId) {
-        if self.event_counts.remove(&view).is_none() {
-            return;
+        if let Some(queue) = self.queues.remove(&view) {
+            self.size_bytes -= queue.events.iter().map(ViewEvent::get_size_bytes).sum::<usize>();
+            self.turns.retain(|&id| id != view);
         }
-        if self.groups.front().is_some_and(|(id, _)| *id == view) {
-            self.sent_chunk_bytes = 0;
-        }
-        self.groups.retain(|(id, _)| *id != view);
-        self.size_bytes = self.groups.iter().flat_map(|(_, events)| events).map(ViewEvent::get_size_bytes).sum();
+    }
+
+    /// Replaces the answer to a fetch with the event that discards its chunks.
+    pub fn cancel_answer(&mut self, view: ViewId, cancelled_id: u64) {
+        let Some(queue) = self.queues.get_mut(&view) else { return };
+        let is_answer = |event: &_| matches!(event, ViewEvent::Fetched { request_id, .. } if *request_id == cancelled_id);
+        let Some(index) = queue.events.iter().position(is_answer) else { return };
+        let replacement = ViewEvent::Chunk { view, offset: 0, body_bytes: 0, bytes: Bytes::new() };
+        self.size_bytes += replacement.get_size_bytes();
+        self.size_bytes -= std::mem::replace(&mut queue.events[index], replacement).get_size_bytes();
     }
 
     /// Returns the next event or chunk, and `ViewEvent::Released` if that was the last one of its view.
     pub fn pop_event(&mut self, chunk_bytes_max: usize) -> Option<(ViewEvent, Option<ViewEvent>)> {
-        let (_, events) = self.groups.front_mut()?;
-        let event = events.front_mut()?;
-        let view = event.get_view();
-        self.size_bytes -= event.get_size_bytes();
-        if let Some(body) = event.get_body_mut().filter(|body| body.get_size_bytes() > chunk_bytes_max) {
-            let (offset, body_bytes) = (self.sent_chunk_bytes, self.sent_chunk_bytes + body.get_size_bytes());
-            let bytes = body.split_chunk(chunk_bytes_max);
-            self.sent_chunk_bytes += bytes.len();
-            self.size_bytes += event.get_size_bytes();
-            return Some((
-                ViewEvent::Chunk { view, offset: offset as u32, body_bytes: body_bytes as u32, bytes },
-                None,
-            ));
-        }
-        self.sent_chunk_bytes = 0;
-        let Entry::Occupied(mut event_count) = self.event_counts.entry(view) else {
-            unreachable!("events are counted")
+        let view = *self.turns.front()?;
+        let queue = self.queues.get_mut(&view).expect("a view with a turn has a queue");
+        let first_event = queue.events.front_mut().expect("no queue is empty");
+        self.size_bytes -= first_event.get_size_bytes();
+        let event = match first_event.get_body_mut().filter(|body| body.get_size_bytes() > chunk_bytes_max) {
+            Some(body) => {
+                let offset = queue.sent_chunk_bytes;
+                let body_bytes = offset + body.get_size_bytes() as u32;
+                let bytes = body.split_chunk(chunk_bytes_max);
+                queue.sent_chunk_bytes += bytes.len() as u32;
+                self.size_bytes += first_event.get_size_bytes();
+                ViewEvent::Chunk { view, offset, body_bytes, bytes }
+            }
+            None => {
+                queue.sent_chunk_bytes = 0;
+                queue.events.pop_front()?
+            }
         };
-        *event_count.get_mut() -= 1;
-        let release = (*event_count.get() == 0).then(|| ViewEvent::Released { view: event_count.remove_entry().0 });
-        let event = events.pop_front()?;
-        if events.is_empty() {
-            self.groups.pop_front();
+        if queue.events.is_empty() {
+            self.queues.remove(&view);
+            self.turns.pop_front();
+            self.turn_bytes = 0;
+            return Some((event, Some(ViewEvent::Released { view })));
         }
-        Some((event, release))
+        self.turn_bytes += event.get_size_bytes();
+        if self.turn_bytes >= chunk_bytes_max {
+            self.turns.rotate_left(1);
+            self.turn_bytes = 0;
+        }
+        Some((event, None))
     }
 }

@@ -63,6 +63,8 @@ pub enum ViewRequest {
     AnnounceTimeline { log_tag: u32, timeline: u32, superseded_log_tags: Vec<u32> },
     /// Answers one `Ping`, and thereby acknowledges every message before it.
     Pong,
+    /// Cancels fetches by their view and request id. The views stay open, and an answer may already be in transit.
+    Cancel(Vec<(ViewId, u64)>),
 }
 
 /// Opens `view` on this link unless it is open. Answered by one `Fetched`, or by `Ended` for the view.
@@ -187,7 +189,8 @@ pub enum ViewEvent {
     Ended { view: ViewId, cause: EndCause },
     /// The view's next events wait behind a large one. No later frontier holds for the view until `Released`.
     Withheld { view: ViewId },
-    /// The part at `offset` of the body of the view's next `Delta` or `Fetched`, which itself holds the last part.
+    /// The part at `offset` of the body of the view's next `Delta` or `Fetched`, which itself holds the last part. The chunks
+    /// of different views alternate. With `body_bytes` 0, it discards the view's earlier parts, whose fetch was cancelled.
     Chunk { view: ViewId, offset: u32, body_bytes: u32, bytes: Bytes },
     /// Every withheld event of the view has been sent.
     Released { view: ViewId },

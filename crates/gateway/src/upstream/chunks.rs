@@ -1,12 +1,16 @@
-//! Reassembles the body of a large event from its chunks. A link carries one such body at a time.
+//! Reassembles the bodies of large events from their chunks. A link carries one such body per view at a time.
+//!
+//! The engine's limits on withheld events bound the buffers.
 
 use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::frame::PAYLOAD_BYTES_MAX;
 use livejoin_protocol::view::ViewId;
+use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(super) struct ChunkBuffer {
-    view: Option<ViewId>,
+pub(super) struct ChunkBuffers(FxHashMap<ViewId, ChunkBuffer>);
+
+struct ChunkBuffer {
     /// The size of the whole body.
     body_bytes: usize,
     bytes: Vec<u8>,
@@ -15,7 +19,7 @@ pub(super) struct ChunkBuffer {
 /// The chunks of a body have a gap or a duplicate.
 pub(super) struct BrokenBodyError;
 
-impl ChunkBuffer {
+impl ChunkBuffers {
     pub fn append_chunk(
         &mut self,
         view: ViewId,
@@ -23,29 +27,26 @@ impl ChunkBuffer {
         body_bytes: usize,
         chunk: &[u8],
     ) -> Result<(), BrokenBodyError> {
+        if body_bytes == 0 {
+            self.remove_view(view);
+            return Ok(());
+        }
         if offset == 0 && body_bytes <= PAYLOAD_BYTES_MAX {
-            *self = Self { view: Some(view), body_bytes, bytes: Vec::with_capacity(body_bytes) };
+            self.0.insert(view, ChunkBuffer { body_bytes, bytes: Vec::with_capacity(body_bytes) });
         }
-        if self.view != Some(view) || offset != self.bytes.len() {
-            return Err(BrokenBodyError);
-        }
-        self.bytes.extend_from_slice(chunk);
+        let buffer = self.0.get_mut(&view).filter(|buffer| offset == buffer.bytes.len()).ok_or(BrokenBodyError)?;
+        buffer.bytes.extend_from_slice(chunk);
         Ok(())
     }
 
     /// Prepends the chunks of `view` to `body`, if there are any.
     pub fn complete_body(&mut self, view: ViewId, body: &mut ChangeBody) -> Result<(), BrokenBodyError> {
-        if self.view != Some(view) {
-            return Ok(());
-        }
-        let Self { body_bytes, bytes, .. } = std::mem::take(self);
+        let Some(ChunkBuffer { body_bytes, bytes }) = self.0.remove(&view) else { return Ok(()) };
         body.prepend_chunks(bytes);
         if body.get_size_bytes() == body_bytes { Ok(()) } else { Err(BrokenBodyError) }
     }
 
     pub fn remove_view(&mut self, view: ViewId) {
-        if self.view == Some(view) {
-            *self = Self::default();
-        }
+        self.0.remove(&view);
     }
 }

@@ -8,7 +8,7 @@ use livejoin_cluster::Environment;
 use livejoin_progress::Version;
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange, ViewRequest};
 
-use super::cursor::{Answer, CursorState};
+use super::cursor::{Answer, CursorRole, CursorState};
 use super::queue::QueuedFetch;
 use super::{CursorId, Upstream, ViewKey, get_successor};
 
@@ -107,8 +107,13 @@ impl Upstream {
         let mut fetches = self.views[view_key].fetches.iter_mut();
         let fetch = fetches.find(|fetch| fetch.request_id == request_id).expect("a cursor's fetch exists");
         fetch.cursors.retain(|&cursor| cursor != id);
-        if fetch.cursors.is_empty() {
-            self.remove_fetch(view_key, request_id);
+        if fetch.cursors.is_empty()
+            && self.remove_fetch(view_key, request_id).is_some_and(|fetch| fetch.is_sent)
+            // A view gets deltas only after an answer, and a suspended guard needs those to notice a denial.
+            && self.cursors[id].role == CursorRole::Result
+            && let Some(opening) = &self.views[view_key].opening
+        {
+            self.links[opening.link].cancelled_fetches.push((opening.id, request_id));
         }
     }
 

@@ -10,7 +10,7 @@ use livejoin_protocol::Address;
 use livejoin_protocol::view::{FrontierException, Lane, ViewId, ViewRequest};
 use rustc_hash::FxHashMap;
 
-use super::chunks::ChunkBuffer;
+use super::chunks::ChunkBuffers;
 use super::moves::ReportedLoad;
 use super::queue::FetchQueue;
 use super::{VERSION_MAX, ViewKey};
@@ -56,7 +56,7 @@ pub(super) struct Link {
     pub views: FxHashMap<ViewId, ViewKey>,
     /// The frontier that each withheld view had at `ViewEvent::Withheld`. It replaces the link's.
     pub withheld_views: FxHashMap<ViewId, Option<Version>>,
-    pub chunks: ChunkBuffer,
+    pub chunks: ChunkBuffers,
     pub fetches: FetchQueue,
     /// Since when every tick has found the link behind or silent.
     pub lagging_since: Option<Instant>,
@@ -73,6 +73,8 @@ pub(super) struct Link {
     /// When the link last had views.
     pub used_at: Instant,
     closed_views: Vec<ViewId>,
+    /// The view and the request id of each sent fetch that has lost its cursors since the last requests.
+    pub cancelled_fetches: Vec<(ViewId, u64)>,
     waiters: BTreeSet<Waiter>,
     /// The version of the `AwaitFrontier` that was sent last, until the frontier passes it.
     awaited_version: Option<Version>,
@@ -110,7 +112,7 @@ impl Link {
             exceptions: FxHashMap::default(),
             views: FxHashMap::default(),
             withheld_views: FxHashMap::default(),
-            chunks: ChunkBuffer::default(),
+            chunks: ChunkBuffers::default(),
             fetches: FetchQueue::default(),
             lagging_since: None,
             heard_at: now,
@@ -120,6 +122,7 @@ impl Link {
             has_followed_log: false,
             used_at: now,
             closed_views: Vec::new(),
+            cancelled_fetches: Vec::new(),
             waiters: BTreeSet::new(),
             awaited_version: None,
             advance_above: None,
@@ -262,6 +265,10 @@ impl Link {
         }
         if !self.closed_views.is_empty() {
             environment.send_message(self.id, ViewRequest::Close(std::mem::take(&mut self.closed_views)).into());
+        }
+        self.cancelled_fetches.retain(|(view, _)| self.views.contains_key(view));
+        if !self.cancelled_fetches.is_empty() {
+            environment.send_message(self.id, ViewRequest::Cancel(std::mem::take(&mut self.cancelled_fetches)).into());
         }
         if !self.is_streaming
             && let Some(version) = self.get_version_to_await()

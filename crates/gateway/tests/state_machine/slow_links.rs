@@ -96,3 +96,17 @@ fn move_a_shared_view_from_a_lagging_engine_although_a_client_does_not_take_its_
         cluster.assert_current(client);
     }
 }
+
+#[test]
+fn cancel_the_abandoned_fetch_of_a_view_that_stays_open() {
+    let mut cluster = Cluster::start();
+    let clients = [cluster.add_client(&[("items", 0)]), cluster.add_client(&[("items", 1)])];
+    cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, Duration::from_secs(1)));
+    cluster.subscribe_views(clients[1], &[("items", 0)]);
+    cluster.run_for_ms(100);
+    cluster.unsubscribe_view(clients[1], 2);
+    cluster.commit_change(0);
+    cluster.run_for_ms(5);
+    assert!(cluster.network.links.values().all(|link| link.fetches.is_empty()));
+    cluster.assert_current(clients[0]);
+}

@@ -168,6 +168,7 @@ impl Link {
             match request {
                 ViewRequest::Hello | ViewRequest::Pong | ViewRequest::AnnounceTimeline { .. } => {}
                 ViewRequest::Fetch(fetches) => self.fetches.extend(fetches),
+                ViewRequest::Cancel(ids) => self.fetches.retain(|it| !ids.contains(&(it.view, it.request_id))),
                 ViewRequest::Close(views) => {
                     self.views.retain(|view, _| !views.contains(view));
                     self.fetches.retain(|fetch| !views.contains(&fetch.view));
