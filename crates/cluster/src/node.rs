@@ -37,6 +37,12 @@ pub trait Environment {
     /// whose time stands still during a call sends nothing.
     fn set_keepalive(&mut self, _keepalive: Option<Keepalive>) {}
 
+    /// Returns whether the peer's machine has accepted a link from `open_link`, whose handshake then takes several more round
+    /// trips. It is always false in an environment without a handshake, and for a node with link threads.
+    fn is_link_accepted(&self, _link: LinkId) -> bool {
+        false
+    }
+
     /// Returns when `link` last received bytes of a message that they did not complete. A silence timeout must count
     /// them, or it closes a slow link within every large message. An environment that transfers messages at once has none.
     fn get_partial_receive_time(&self, _link: LinkId) -> Option<Instant> {

@@ -60,7 +60,8 @@ impl WithheldEvents {
     /// Replaces the answer to a fetch with the event that discards its chunks.
     pub fn cancel_answer(&mut self, view: ViewId, cancelled_id: u64) {
         let Some(queue) = self.queues.get_mut(&view) else { return };
-        let is_answer = |event: &_| matches!(event, ViewEvent::Fetched { request_id, .. } if *request_id == cancelled_id);
+        let is_answer =
+            |event: &_| matches!(event, ViewEvent::Fetched { request_id, .. } if *request_id == cancelled_id);
         let Some(index) = queue.events.iter().position(is_answer) else { return };
         let replacement = ViewEvent::Chunk { view, offset: 0, body_bytes: 0, bytes: Bytes::new() };
         self.size_bytes += replacement.get_size_bytes();

@@ -31,7 +31,7 @@ pub(super) enum Health {
     Lagging,
     /// The link is open, and silent or behind, and its frontier does not advance.
     Stalled,
-    /// The link has closed, and no new one has delivered a batch.
+    /// The link has closed or its context is overdue, and no link has delivered a batch since.
     Down,
 }
 

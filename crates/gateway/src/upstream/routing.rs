@@ -23,6 +23,9 @@ const LAG_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent link is closed after this time, since its TCP connection may never recover.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// The time until the first context of a link that TCP has connected within `LAG_TIMEOUT`: five round trips of that length.
+const CONTEXT_TIMEOUT: Duration = LAG_TIMEOUT.saturating_mul(5);
+
 /// How long an engine has to be healthy before its views return.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
 
@@ -187,9 +190,15 @@ impl Upstream {
             let is_lagging =
                 is_report_overdue || (link.frontier.is_some() && link.get_complete_version() < expected_frontier);
             link.lagging_since = is_lagging.then(|| link.lagging_since.unwrap_or(now));
-            let silence_timeout = if link.has_context() { SILENCE_TIMEOUT } else { LAG_TIMEOUT };
+            let silence_timeout = match link.has_context() {
+                true => SILENCE_TIMEOUT,
+                false if environment.is_link_accepted(link_id) => CONTEXT_TIMEOUT,
+                false => LAG_TIMEOUT,
+            };
             if now >= link.heard_at + silence_timeout {
                 self.abandon_link(environment, link_id);
+            } else if !link.has_context() && now >= link.heard_at + LAG_TIMEOUT {
+                self.set_health(&address, Health::Down, now);
             } else if is_lagging {
                 let has_progress = now < link.advanced_at + LAG_TIMEOUT || link.is_transferring(now);
                 let health = if has_progress { Health::Lagging } else { Health::Stalled };

@@ -110,3 +110,23 @@ fn cancel_the_abandoned_fetch_of_a_view_that_stays_open() {
     assert!(cluster.network.links.values().all(|link| link.fetches.is_empty()));
     cluster.assert_current(clients[0]);
 }
+
+#[test]
+fn keep_a_client_through_a_rolling_restart_of_distant_engines() {
+    for round_trip_ms in [230, 900] {
+        let mut cluster = Cluster::start();
+        let client = cluster.add_client(&[("items", 0)]);
+        cluster.network.handshake_round_trip = Duration::from_millis(round_trip_ms);
+        // Opens the links to all engines.
+        cluster.subscribe_views(client, &[("items", 1), ("items", 2), ("items", 3)]);
+        commit_for_ms(&mut cluster, 0, 6000);
+        for engine_index in 0..cluster.engines.len() {
+            cluster.engines[engine_index].is_down = true;
+            commit_for_ms(&mut cluster, 0, 200);
+            cluster.engines[engine_index].is_down = false;
+            commit_for_ms(&mut cluster, 0, 8000);
+        }
+        assert_eq!(cluster.clients[client].termination, None);
+        cluster.assert_current(client);
+    }
+}

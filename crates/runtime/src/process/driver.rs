@@ -101,7 +101,12 @@ impl<N: Node + 'static> Driver<N> {
     }
 
     async fn connect_link(self: Rc<Self>, link_id: LinkId, address: String) {
-        match self.authenticator.connect_to(&address, Purpose::Link).await {
+        let handle_accept = || {
+            if let Some(link) = self.state.borrow_mut().table.links.get_mut(&link_id) {
+                link.is_accepted = true;
+            }
+        };
+        match self.authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await {
             Ok(connection) => self.serve_link(link_id, connection).await,
             Err(error) => self.fail_link(link_id, &error.into()),
         }

@@ -170,6 +170,10 @@ impl Environment for LinkTable {
         });
     }
 
+    fn is_link_accepted(&self, link_id: LinkId) -> bool {
+        self.links.get(&link_id).is_some_and(|link| link.is_accepted)
+    }
+
     fn get_partial_receive_time(&self, link_id: LinkId) -> Option<Instant> {
         self.links.get(&link_id)?.partial_receive_time.get_time()
     }

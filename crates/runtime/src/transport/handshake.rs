@@ -101,8 +101,19 @@ impl Authenticator {
     }
 
     pub async fn connect_to(&self, address: &str, purpose: Purpose) -> Result<Connection, HandshakeError> {
+        self.connect_with_callback(address, purpose, || {}).await
+    }
+
+    /// Calls `handle_accept` between the TCP handshake and this one.
+    pub async fn connect_with_callback(
+        &self,
+        address: &str,
+        purpose: Purpose,
+        handle_accept: impl FnOnce(),
+    ) -> Result<Connection, HandshakeError> {
         run_with_timeout(async {
             let mut stream = TcpStream::connect(address).await?;
+            handle_accept();
             let [client_hello, server_hello] = self.exchange_hellos(&mut stream, purpose).await?;
             let (mut connection, binding) = start_session(stream, [client_hello, server_hello], connect_tls).await?;
             let [client_proof, server_proof] = self.compute_proofs(&client_hello, &server_hello, &binding);

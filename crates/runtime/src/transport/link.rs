@@ -51,6 +51,8 @@ impl PartialReceiveTime {
 #[derive(Default)]
 pub(crate) struct Link {
     pub peer_address: String,
+    /// As `Environment::is_link_accepted`.
+    pub is_accepted: bool,
     /// Whether the link is in the list of links to flush after the next poll.
     pub is_flush_scheduled: bool,
     /// Whether the node has ever asked for this link's queue length, and so may be waiting for it to drain.

@@ -47,6 +47,7 @@ struct View {
 #[derive(Default)]
 pub struct Link {
     pub engine_index: usize,
+    pub opened_at: Duration,
     pub requests: Vec<ViewRequest>,
     pub fetches: Vec<Fetch>,
     /// When each fetch of `Engine::fetch_durations` is complete, by request id.
@@ -83,8 +84,8 @@ impl Engine {
 }
 
 impl Link {
-    pub fn new(engine_index: usize) -> Self {
-        Self { engine_index, ..Self::default() }
+    pub fn new(engine_index: usize, opened_at: Duration) -> Self {
+        Self { engine_index, opened_at, ..Self::default() }
     }
 
     pub fn get_view_count(&self) -> usize {

@@ -34,6 +34,8 @@ pub struct Network {
     link_count: u64,
     /// Whether bytes of an incomplete message keep arriving on every link.
     pub is_receiving: bool,
+    /// A new link is accepted after one round trip, and served after five.
+    pub handshake_round_trip: Duration,
 }
 
 impl Environment for Network {
@@ -47,7 +49,7 @@ impl Environment for Network {
 
     fn open_link(&mut self, address: &Address) -> LinkId {
         self.link_count += 1;
-        self.links.insert(LinkId(self.link_count), Link::new(address.parse().unwrap()));
+        self.links.insert(LinkId(self.link_count), Link::new(address.parse().unwrap(), self.elapsed));
         LinkId(self.link_count)
     }
 
@@ -58,6 +60,10 @@ impl Environment for Network {
 
     fn close_link(&mut self, link: LinkId) {
         self.links.remove(&link);
+    }
+
+    fn is_link_accepted(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| self.elapsed >= link.opened_at + self.handshake_round_trip)
     }
 
     fn get_partial_receive_time(&self, _link: LinkId) -> Option<Instant> {
@@ -152,6 +158,7 @@ impl Cluster {
                 links: BTreeMap::new(),
                 link_count: 0,
                 is_receiving: false,
+                handshake_round_trip: Duration::ZERO,
             },
             log: Log::new(1),
             upstream: Upstream::Reached,
@@ -237,7 +244,7 @@ impl Cluster {
         if engine.is_down {
             self.network.links.remove(&id);
             self.call_gateway(|gateway, network| gateway.handle_link_closed(network, id));
-        } else if !engine.is_paused {
+        } else if !engine.is_paused && self.network.elapsed >= link.opened_at + 5 * self.network.handshake_round_trip {
             for mut response in link.serve_requests(engine, &mut self.log, attestation, now) {
                 if let ViewResponse::Batch(batch) = &mut response {
                     self.batch_editor.take_if(|edit_batch| edit_batch(batch));
