@@ -190,6 +190,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N363: the smallest windows of three links overflow the queue of their bottleneck")]
+    fn fit_the_windows_of_three_links_into_the_queue_of_a_slow_bottleneck() {
+        /// A token bucket of 2 Mbit/s with a burst of 16 KiB and a queue of 100 ms. TCP stalls on the packets that it drops.
+        const QUEUE_BYTES: usize = (16 << 10) + 25_000;
+        let (mut window, start) = (SendWindow::new(WINDOW_BYTES_MIN), Instant::now());
+        for round_index in 0..10 {
+            assert!(window.record_sent_bytes(window.get_free_bytes(), start + Duration::from_secs(2 * round_index)));
+            window.handle_pong(start + Duration::from_secs(2 * (round_index + 1)));
+        }
+        assert!(
+            3 * window.get_free_bytes() <= QUEUE_BYTES,
+            "N363: the smallest windows of three links overflow the queue of their bottleneck"
+        );
+    }
+
+    #[test]
     fn use_the_rate_of_a_link_and_keep_its_queue_short() {
         for (bytes_per_second, round_trip_ms) in [(250_000, 1), (12_000_000, 1), (12_000_000, 400)] {
             let (mut window, start) = (SendWindow::new(WINDOW_BYTES_MIN), Instant::now());

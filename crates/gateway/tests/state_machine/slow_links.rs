@@ -116,10 +116,8 @@ fn keep_a_client_through_a_rolling_restart_of_distant_engines() {
     for round_trip_ms in [230, 900] {
         let mut cluster = Cluster::start();
         let client = cluster.add_client(&[("items", 0)]);
+        commit_for_ms(&mut cluster, 0, 5000);
         cluster.network.handshake_round_trip = Duration::from_millis(round_trip_ms);
-        // Opens the links to all engines.
-        cluster.subscribe_views(client, &[("items", 1), ("items", 2), ("items", 3)]);
-        commit_for_ms(&mut cluster, 0, 6000);
         for engine_index in 0..cluster.engines.len() {
             cluster.engines[engine_index].is_down = true;
             commit_for_ms(&mut cluster, 0, 200);

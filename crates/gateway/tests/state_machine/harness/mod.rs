@@ -204,8 +204,9 @@ impl Cluster {
         for _ in 0..duration_ms {
             self.network.elapsed += Duration::from_millis(1);
             for engine in self.engines.iter_mut().filter(|engine| !engine.is_paused && !engine.is_cut_off) {
+                let head_index = self.log.records.len() - 1;
                 engine.record_index =
-                    self.log.records.len().saturating_sub(1 + engine.record_lag).max(engine.record_index);
+                    engine.record_index.clamp(head_index.saturating_sub(engine.record_lag), head_index);
             }
             self.network.links.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.serve_link(id));
             while self.poll_deadline <= self.network.get_time() {
