@@ -8,4 +8,4 @@ delivery of 2.1 and 4.2 s with no fault.
 slowest delivery took 4.8 s through the failed engine and 0.16 s through the other. That is within the limits of 10 s and 2 s.
 
 The delays without a fault were not reproduced. In over 20 runs for C5, each 3 to 10 s long before its fault, none exceeded 2 s. That is too
-short to refute them.
+short to refute them. Without a trigger or a cause, they have no expected failure.

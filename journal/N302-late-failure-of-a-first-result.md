@@ -8,13 +8,18 @@
 **Cause.** A failure was [fetched again](Q-failure-of-another-version.md) only if it was below the connection's version at the time of the request.
 The first three tests of that guess did not show the error. Dropping the engine's packets for 150 ms showed it in 7 of 10 attempts, and in none with the fix.
 
-**Fix.** A first result that failed below the version of its answer is evaluated once more. The connection waits up to 500 ms for that, so that a
-repeated failure is reported in order.
+**Fix.** A first result that failed below the version of its answer is evaluated again, also after `result_too_large`. The connection waits for that,
+so that a repeated failure is reported in order. Each wait is twice as long as the previous attempt, and at least 500 ms, so a query that always
+fails slowly is reported too. For a client that accepts suspension, there are at most two waits of 1.5 s.
 
-**Tests.** `ignore_the_failure_of_a_first_result_that_the_connection_has_passed`, `ignore_a_failure_below_the_other_first_results_of_its_subscribe` and
-`report_a_repeated_failure_before_a_later_update`.
+**Failed attempts.** One wait of 500 ms: at a round trip of 800 ms to one engine, 8 of 36 errors still followed a later update. Waiting at the
+connection's own version: the waits of two groups then added up to 3 s.
 
-**Cost and limit.** A failing query may be evaluated twice, and delays its connection by up to 500 ms. A slower second failure can still follow a later update:
-a longer wait would delay the other subscriptions, and further attempts would never report a query that always fails slowly. `result_too_large` is not evaluated again.
+**Tests.** `ignore_the_failure_of_a_first_result_that_the_connection_has_passed`, `ignore_a_failure_below_the_other_first_results_of_its_subscribe`,
+`report_no_slow_failure_after_an_update_at_which_the_query_succeeds` and `report_several_queries_that_always_fail_slowly_on_a_busy_connection`.
 
-**Expected failure** for what remains: `report_a_slowly_repeated_failure_before_a_later_update`.
+**Cost.** On a busy connection, a failing query is evaluated two or three times, and delays the other subscriptions by one evaluation.
+
+**Still open.** With suspension, a third failure that takes over 1.5 s can follow a later update. While its inputs change, a failure is known only for the
+version at which the evaluation began. So it can be in order only if the other subscriptions wait, which suspension rules out, or if it is never reported.
+The expected failure is `report_a_slowly_repeated_failure_before_a_later_update`.

@@ -13,7 +13,8 @@ The tabs are answered after 10 s, and the other tenant waits 0.4 s.
 
 **Still open.** At 2 Mbit/s, with 30 results of 235 kB, other tenants waited 4.9 s. So a result above twice the window is now sent in chunks,
 unless the link has other withheld events. That did not suffice: the backlog completes, but other tenants waited 5.1 s, and 1.5 s with 16 results.
-Probably a shaper's burst inflates the window, so that a result is still sent whole. No test shows this case.
+Later runs delayed them by under 1.7 s with one or two engines, and by 1.2 and 9.3 s with three. The smallest windows of three links exceed the shaper's queue of
+41 kB, so TCP probably stalled on dropped packets. The expected failure `fit_the_windows_of_three_links_into_the_queue_of_a_slow_bottleneck` shows only that excess.
 
 **Limit.** Deltas below 256 KiB are not paced, so one commit that changes hundreds of views by that much may still fill a slow link.
 

@@ -7,12 +7,12 @@
 **Cause.** Since [N363](N363-backlog-of-results.md), a result above twice the send window is withheld, and with it its view. The view's next
 deltas went to the end of the link's queue, behind the large result.
 
-**Fix.** A small event of a withheld view directly follows that view's previous event.
+**Fix.** The withheld views take turns of about one chunk, and the gateway reassembles one body per view.
 
-**Still open.** A gateway reassembles one body per link at a time. So a view whose own event needs chunks waits for the large events that
-were queued *before* it. Serving the views in turns needs a buffer per view in the gateway, and was not tried.
+**First attempt.** A small event directly followed its view's previous event. The tab then waited 0.2 s, but a view whose own event needed chunks still waited for
+all large events before it.
 
-**Tests.** `release_a_view_with_small_deltas_before_a_later_large_event` and the expected failure
-`release_a_view_before_an_earlier_and_much_larger_event` in `crates/engine`.
+**Tests.** `release_a_view_with_small_deltas_before_a_later_large_event`, `release_a_view_before_an_earlier_and_much_larger_event` and
+`release_a_view_before_the_many_small_deltas_of_an_earlier_one` in `crates/engine`.
 
-**Cost.** A large event also waits for the later small events of the views ahead of it.
+**Cost.** Large events of equal size now all arrive when the last one did.

@@ -357,7 +357,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N360 | fixed | [a deploy below its token ended a resume](N360-resume-across-two-deploys.md) |
 | N361 | fixed | [a large result alternates between the replicas](N361-result-alternates-between-replicas.md) |
 | N362 | fixed | [a gateway behind a slow link declares itself cut off](N362-slow-link-counts-as-isolation.md) |
-| N363 | **open** | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
+| N363 | **partly fixed** | [a backlog of first results delays other tenants; fixed at 100 Mbit/s, not at 2](N363-backlog-of-results.md) |
 | N380 | fixed | [`minimum_version` disabled `previous` in a one-shot query](N380-minimum-version-hides-previous.md) |
 | N381 | fixed | [results after `fetchRows` could be older than its answer](N381-version-of-a-one-shot-answer.md) |
 | N382 | fixed | [a hook without parameters ended all subscriptions](N382-undefined-hook-parameters.md) |
@@ -378,24 +378,34 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
 | N451 | fixed | [a subscription failed for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |
+| N471 | **partly fixed** | [the send window barely grew on a long round trip](N471-large-delta-slow-start.md) |
 | N472 | fixed | [a keyless failover discards twice after a short pause](N472-close-counted-as-delivery.md) |
-| N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
-| N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
-| N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
+| N473 | fixed | [a second tab put a live view behind another tenant's large result](N473-second-tab-withholds-live-view.md) |
 | N501 | fixed | [at the upgrade, a source deployed a directory that lacked a guard](N501-guard-lost-at-the-upgrade.md) |
+| N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N503 | fixed | [one comment kept a stored application from opening](N503-full-width-name-line.md) |
 | N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |
+| N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
+| N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N520 | fixed | [a refused deploy cancelled the one before it](N520-refused-deploy-cancels-another.md) |
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |
+| N540 | fixed | [a tab that did not read kept a shared view on a lagging engine](N540-unsent-answer-pins-a-view.md) |
+| N541 | **partly fixed** | [opening a large view delays the tabs that already have it](N541-first-result-delays-its-view.md) |
+| N542 | fixed | [a gateway could not open a link over a round trip of more than 200 ms](N542-no-link-over-a-long-round-trip.md) |
+| N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
-| N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
 | N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |
 | N563 | **open** | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |
 | N564 | fixed | [a pattern operator before a concatenation was grouped differently](N564-pattern-operator-precedence.md) |
+| N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
+| N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
+| N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
+| N610 | fixed | [a connection that waited for a new subscription was not `stale`](N610-unreported-wait-for-a-subscription.md) |
+| N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 
 ### Without a number
 
