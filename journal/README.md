@@ -395,6 +395,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N540 | fixed | [a tab that did not read kept a shared view on a lagging engine](N540-unsent-answer-pins-a-view.md) |
 | N541 | **partly fixed** | [opening a large view delays the tabs that already have it](N541-first-result-delays-its-view.md) |
 | N542 | fixed | [a gateway could not open a link over a round trip of more than 200 ms](N542-no-link-over-a-long-round-trip.md) |
+| N543 | fixed | [pacing hid the slow link of one engine](N543-pacing-hides-a-slow-link.md) |
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |

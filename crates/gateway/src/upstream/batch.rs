@@ -96,7 +96,8 @@ impl Upstream {
                 self.links[link_key].withheld_views.insert(view, frontier);
             }
             ViewEvent::Chunk { offset, body_bytes, bytes, .. } => {
-                if link.chunks.append_chunk(view, offset as usize, body_bytes as usize, &bytes).is_err() {
+                if link.chunks.append_chunk(view, offset as usize, body_bytes as usize, &bytes, link.heard_at).is_err()
+                {
                     self.repair_broken_body(key);
                 }
             }

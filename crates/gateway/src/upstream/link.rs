@@ -60,6 +60,8 @@ pub(super) struct Link {
     pub fetches: FetchQueue,
     /// Since when every tick has found the link behind or silent.
     pub lagging_since: Option<Instant>,
+    /// When a tick last found a slow transfer of chunks.
+    pub slow_transfer_at: Option<Instant>,
     /// When bytes last arrived.
     pub heard_at: Instant,
     /// When bytes of an incomplete message or batch last arrived.
@@ -115,6 +117,7 @@ impl Link {
             chunks: ChunkBuffers::default(),
             fetches: FetchQueue::default(),
             lagging_since: None,
+            slow_transfer_at: None,
             heard_at: now,
             partial_receive_time: None,
             is_following_log: false,

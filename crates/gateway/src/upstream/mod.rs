@@ -20,6 +20,7 @@ mod queue;
 mod rewind;
 mod router;
 mod routing;
+mod slow_transfers;
 mod spread;
 mod view;
 

@@ -149,7 +149,7 @@ impl Upstream {
         let (Some(opening), Some(moved_at)) = (&view.opening, view.left_congested_link_at) else { return false };
         let link = &self.links[opening.link];
         if opening.head.is_none() {
-            return link.is_transferring(now);
+            return link.is_transferring(now) || link.withheld_views.contains_key(&opening.id);
         }
         // The view's other clients would wait for as long as one client does not take its answer.
         let has_later_lag = link.lagging_since.is_some_and(|since| since >= moved_at + TRANSFER_LAG_DELAY_MAX);
@@ -164,7 +164,7 @@ impl Upstream {
     }
 
     /// Returns whether `source` can keep serving `view`, and some client would resume before the history of `target`.
-    fn should_defer_move(&self, view: &View, source: LinkKey, target: LinkKey, now: Instant) -> bool {
+    pub(super) fn should_defer_move(&self, view: &View, source: LinkKey, target: LinkKey, now: Instant) -> bool {
         let Some(load) = self.links[target].reported_load else { return false };
         let address = &self.links[source].address;
         let is_behind = |&cursor| self.find_resume_version(cursor).is_some_and(|version| version < load.version);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use livejoin_cluster::{Member, Placement};
+use livejoin_cluster::{Member, MemberState, Placement};
 use livejoin_data::PartitionId;
 use livejoin_protocol::Address;
 use livejoin_protocol::view::{Availability, AvailabilityReport};
@@ -152,6 +152,16 @@ impl Router {
         self.routes[&key].as_ref()
     }
 
+    /// Returns a healthy replica other than `excluded`, which is not draining and is current for the view.
+    pub fn find_alternative(&self, view: &ViewSpec, excluded: &Address) -> Option<&Address> {
+        let replicas = self.placement.get_replicas(view.partition).filter(|it| it.state != MemberState::Draining);
+        replicas.map(|member| &member.address).find(|&address| {
+            address != excluded
+                && self.get_health(address) == Health::Healthy
+                && self.get_availability(address, view) == Availability::Current
+        })
+    }
+
     /// Returns the partitions that working engines should load, whether or not they own them.
     pub fn list_leases(&self) -> Vec<(PartitionId, Address)> {
         let mut leases = self.spreads.list_leases(&self.placement);
@@ -234,7 +244,6 @@ fn find_availability(report: Option<&AvailabilityReport>, key: RouteKey) -> Avai
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use livejoin_cluster::MemberState;
 
     use super::*;
 

@@ -212,6 +212,7 @@ impl Upstream {
                 environment.close_link(self.remove_link(key).id);
             }
         }
+        self.move_slow_transfers(environment);
         self.open_spare_links(environment);
         if Some(now) >= self.next_lease_at {
             self.next_lease_at = Some(now + LEASE_INTERVAL);
@@ -275,14 +276,18 @@ impl Upstream {
                 && !self.views[key].spec.is_waiting
                 && let Some(address) = self.router.get_route(&self.views[key].spec).cloned()
             {
-                let (link, id) = (self.get_or_open_link(environment, &address), ViewId(self.allocate_id()));
-                self.views[key].opening =
-                    Some(Opening { link, id, lane: 0, head: None, gaps: None, cached_result: None });
-                self.links[link].views.insert(id, key);
-                self.queue_fetches(key);
+                let link = self.get_or_open_link(environment, &address);
+                self.open_view(key, link);
             }
         }
         deadline
+    }
+
+    pub(super) fn open_view(&mut self, key: ViewKey, link: LinkKey) {
+        let id = ViewId(self.allocate_id());
+        self.views[key].opening = Some(Opening { link, id, lane: 0, head: None, gaps: None, cached_result: None });
+        self.links[link].views.insert(id, key);
+        self.queue_fetches(key);
     }
 
     /// Compares every view with its route. Runs once per change of the routes.

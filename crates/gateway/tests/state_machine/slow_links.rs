@@ -128,3 +128,16 @@ fn keep_a_client_through_a_rolling_restart_of_distant_engines() {
         cluster.assert_current(client);
     }
 }
+
+#[test]
+fn move_a_view_once_if_its_large_event_would_take_long() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 0)]);
+    for (body_bytes, expected_move_count) in [(1500, 0), (100_000, 1), (100_000, 1)] {
+        cluster.network.links.values_mut().for_each(|link| link.start_transfers(body_bytes));
+        cluster.run_for_ms(1300);
+        assert_eq!(cluster.metrics.moved_views.get(), expected_move_count);
+    }
+    assert_ne!(cluster.find_serving_engine(0), cluster.find_engine(0));
+    cluster.assert_current(client);
+}

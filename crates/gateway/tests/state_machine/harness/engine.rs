@@ -111,6 +111,14 @@ impl Link {
             .extend(self.fetches.drain(..).map(|fetch| ViewEvent::Ended { view: fetch.view, cause: cause.clone() }));
     }
 
+    /// Sends the first 1,000 bytes of a large event for each view, and never the rest.
+    pub fn start_transfers(&mut self, body_bytes: u32) {
+        for &view in self.views.keys() {
+            let chunk = ViewEvent::Chunk { view, offset: 0, body_bytes, bytes: vec![0; 1000].into() };
+            self.events.extend([ViewEvent::Withheld { view }, chunk]);
+        }
+    }
+
     pub fn report_empty_result(&mut self, query_name: &str, version: Version) {
         let views = self.views.iter().filter(|(_, view)| view.query.name == query_name);
         self.events.extend(views.map(|(&view, _)| ViewEvent::Emptied { view, version }));

@@ -1,0 +1,58 @@
+//! Moves a view to another replica if its large event would take long on its link.
+//!
+//! An engine paces large events, so a slow link keeps its frontier current and counts as healthy. The bottleneck may also be
+//! the gateway's own network, and a move then only repeats the transfer. So no view moves to a link that was recently slow too.
+
+use std::time::{Duration, Instant};
+
+use livejoin_cluster::Environment;
+
+use super::{LinkKey, Upstream, ViewKey};
+
+/// The time for which the rate of a transfer is measured before it is judged.
+const MEASUREMENT_DURATION_MIN: Duration = Duration::from_secs(1);
+
+/// A transfer is slow if its remainder needs this long at the measured rate.
+const REMAINING_DURATION_MIN: Duration = Duration::from_secs(2);
+
+/// For this long after a slow transfer, a link is not the target of such a move.
+const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
+
+impl Upstream {
+    pub(super) fn move_slow_transfers(&mut self, environment: &mut dyn Environment) {
+        let now = environment.get_time();
+        let mut slow_views = Vec::new();
+        for (link_key, link) in &mut self.links {
+            for (id, progress) in link.chunks.list_progress() {
+                let duration = now - progress.started_at;
+                let remaining_ratio = progress.remaining_bytes as f64 / progress.received_bytes as f64;
+                if duration >= MEASUREMENT_DURATION_MIN
+                    && duration.as_secs_f64() * remaining_ratio >= REMAINING_DURATION_MIN.as_secs_f64()
+                {
+                    link.slow_transfer_at = Some(now);
+                    slow_views.push((link.views[&id], link_key));
+                }
+            }
+        }
+        slow_views.sort_unstable();
+        slow_views.into_iter().for_each(|(key, source)| self.move_slow_transfer(environment, key, source, now));
+    }
+
+    fn move_slow_transfer(&mut self, environment: &mut dyn Environment, key: ViewKey, source: LinkKey, now: Instant) {
+        let alternative = self.router.find_alternative(&self.views[key].spec, &self.links[source].address);
+        let Some(address) = alternative.cloned() else { return };
+        let target = self.get_or_open_link(environment, &address);
+        let link = &self.links[target];
+        if link.frontier.is_none()
+            || link.slow_transfer_at.is_some_and(|time| now < time + SLOW_LINK_PERIOD)
+            || self.should_defer_move(&self.views[key], source, target, now)
+        {
+            return;
+        }
+        self.move_view(key, now);
+        self.views[key].left_congested_link_at = Some(now);
+        if self.unrouted_views.remove(&key) {
+            self.open_view(key, target);
+        }
+    }
+}
