@@ -397,6 +397,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N542 | fixed | [a gateway could not open a link over a round trip of more than 200 ms](N542-no-link-over-a-long-round-trip.md) |
 | N543 | fixed | [pacing hid the slow link of one engine](N543-pacing-hides-a-slow-link.md) |
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
+| N547 | fixed | [a connection that waited for a new subscription was not `stale`](N547-unreported-wait-for-a-subscription.md) |
+| N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
 | N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |

@@ -264,8 +264,10 @@ impl Gateways {
             link.windowed_bytes += if is_result { event_bytes } else { 0 };
             return link.add_event(event);
         }
-        let withheld_bytes_max = if is_large { LARGE_DELTA_WITHHELD_BYTES_MAX } else { WITHHELD_BYTES_MAX };
-        let is_congested = link.withheld.get_size_bytes() >= withheld_bytes_max;
+        // Closing a view would discard the sent part of its answer, whose next fetch would start from nothing again.
+        let prefers_refetch = is_large && !link.withheld.is_sending_answer(subscriber.view);
+        let withheld_bytes_max = if prefers_refetch { LARGE_DELTA_WITHHELD_BYTES_MAX } else { WITHHELD_BYTES_MAX };
+        let is_congested = link.withheld.has_backlog(withheld_bytes_max);
         let cause = match event {
             ViewEvent::Fetched { version, .. } if event_bytes > EVENT_BYTES_MAX => EndCause::Failed {
                 version,
@@ -416,6 +418,12 @@ mod tests {
         ResultChange { handle, row_count: 0, body: writer.finish_body(&[]) }
     }
 
+    fn add_delta(gateways: &mut Gateways, view: ViewId, size: usize) {
+        let (version, change) = (Version::INITIAL, create_change(size));
+        let event = ViewEvent::Delta { view, version, commit_unix_time_us: 0, previous_checksum: 0, change };
+        gateways.add_change(Subscriber { link: LINK, view }, event);
+    }
+
     /// Adds a delta of each size, each for a view of its own.
     fn add_deltas(sizes: impl IntoIterator<Item = usize>) -> Gateways {
         add_view_deltas(sizes.into_iter().zip(0..))
@@ -428,9 +436,7 @@ mod tests {
             let view = ViewId(index.into());
             let link_view = LinkView { view: Some(livejoin_dataflow::ViewId(index)), ..LinkView::default() };
             gateways.get_or_insert_link(LINK).views.insert(view, link_view);
-            let (version, change) = (Version::INITIAL, create_change(size));
-            let event = ViewEvent::Delta { view, version, commit_unix_time_us: 0, previous_checksum: 0, change };
-            gateways.add_change(Subscriber { link: LINK, view }, event);
+            add_delta(&mut gateways, view, size);
         }
         gateways
     }
@@ -490,22 +496,32 @@ mod tests {
         assert_eq!(list_released_views(add_view_deltas(deltas)), [ViewId(1), ViewId(0)]);
     }
 
-    /// Adds a result of 1 MiB for view 0.
-    fn add_answer(gateways: &mut Gateways, request_id: u64) {
-        let (view, version, change) = (ViewId(0), Version::INITIAL, create_change(1 << 20));
+    /// Adds a result for view 0.
+    fn add_answer(gateways: &mut Gateways, request_id: u64, size: usize) {
+        let (view, version, change) = (ViewId(0), Version::INITIAL, create_change(size));
         let event = ViewEvent::Fetched { view, request_id, lane: 0, version, kind: FetchKind::Initial, change };
         gateways.add_change(Subscriber { link: LINK, view }, event);
+    }
+
+    #[test]
+    fn close_no_view_because_of_a_large_answer() {
+        let mut gateways = add_deltas([20, 20]);
+        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        add_answer(&mut gateways, 1, 35 << 20);
+        add_delta(&mut gateways, ViewId(1), 400 << 10);
+        (0..3).for_each(|_| add_delta(&mut gateways, ViewId(0), 10 << 20));
+        assert_eq!(gateways.closed_subscribers.len(), 0);
     }
 
     #[test]
     fn send_no_more_of_a_cancelled_answer() {
         let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
         gateways.get_view(subscriber).unwrap().awaited_requests = vec![1, 2, 3, 4];
-        (1..=2).for_each(|request_id| add_answer(&mut gateways, request_id));
+        (1..=2).for_each(|request_id| add_answer(&mut gateways, request_id, 1 << 20));
         let link = gateways.get_or_insert_link(LINK);
         link.withheld.pop_event(16 << 10);
         (1..=3).for_each(|request_id| link.cancel_fetch(ViewId(0), request_id));
-        (3..=4).for_each(|request_id| add_answer(&mut gateways, request_id));
+        (3..=4).for_each(|request_id| add_answer(&mut gateways, request_id, 1 << 20));
         let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
         let describe_event = |(event, _)| match event {
             ViewEvent::Chunk { offset, body_bytes, .. } => format!("chunk {} of {}", offset >> 10, body_bytes >> 10),
@@ -522,7 +538,7 @@ mod tests {
     fn send_a_delta_before_the_first_result_of_another_tab() {
         let (mut gateways, subscriber) = (add_deltas([20]), Subscriber { link: LINK, view: ViewId(0) });
         gateways.get_view(subscriber).unwrap().awaited_requests.push(1);
-        add_answer(&mut gateways, 1);
+        add_answer(&mut gateways, 1, 1 << 20);
         let is_withheld = gateways.links[&LINK].withheld.is_view_withheld(ViewId(0));
         assert!(!is_withheld, "N541: the deltas of a view wait for the first result of its next tab");
     }

@@ -18,6 +18,13 @@ struct ViewQueue {
     sent_chunk_bytes: u32,
 }
 
+impl ViewQueue {
+    /// Returns the first event, if it is the answer to a fetch.
+    fn get_answer(&self) -> Option<&ViewEvent> {
+        self.events.front().filter(|event| matches!(event, ViewEvent::Fetched { .. }))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WithheldEvents {
     queues: FxHashMap<ViewId, ViewQueue>,
@@ -35,6 +42,17 @@ impl WithheldEvents {
 
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    pub fn is_sending_answer(&self, view: ViewId) -> bool {
+        self.queues.get(&view).and_then(ViewQueue::get_answer).is_some()
+    }
+
+    /// Returns whether at least `limit_bytes` are withheld besides the answers that are being sent.
+    pub fn has_backlog(&self, limit_bytes: usize) -> bool {
+        let answers = self.queues.values().filter_map(ViewQueue::get_answer);
+        self.size_bytes >= limit_bytes
+            && self.size_bytes - answers.map(ViewEvent::get_size_bytes).sum::<usize>() >= limit_bytes
     }
 
     /// Returns `ViewEvent::Withheld` if the event's view was not withheld before.

@@ -47,7 +47,7 @@ fn check_added_delay(mut simulation: Simulation, description: &str, apply_trigge
 }
 
 #[test]
-#[should_panic(expected = "C5: after the loss of an engine, deliveries wait for the other replica's disk")]
+#[should_panic(expected = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk")]
 fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
     for seed in SEEDS {
         let config = SimulationConfig {
@@ -62,7 +62,7 @@ fn deliver_in_time_after_the_loss_of_an_engine_with_rows_on_disk() {
             host.disk
                 .set_limits(Some(DiskLimits { bytes_per_second: u32::MAX, job_delay: Duration::from_millis(450) }));
         }
-        let description = "C5: after the loss of an engine, deliveries wait for the other replica's disk";
+        let description = "C5, K3: after the loss of an engine, deliveries wait for the other replica's disk";
         check_added_delay(simulation, description, |simulation| simulation.cluster.crash_process(engines.start, false));
     }
 }
