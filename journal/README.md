@@ -407,7 +407,6 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
-| N610 | fixed | [a connection that waited for a new subscription was not `stale`](N610-unreported-wait-for-a-subscription.md) |
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 
 ### Without a number

@@ -190,7 +190,8 @@ export class ResultStore {
     subscription.isRequestDue = error.code === "too_many_subscriptions" && areLimitsConfirmed;
     if (error.code === "forbidden") {
       this.#scheduleAccessRetry(subscription);
-      if (subscription.result.error?.code === "forbidden") return dropRows(subscription);
+      dropRows(subscription);
+      if (subscription.result.error?.code === "forbidden") return;
     }
     this.#failSubscription(subscription, error);
   }
