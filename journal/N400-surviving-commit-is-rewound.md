@@ -13,7 +13,14 @@ No row was wrong, and no lost commit was confirmed.
 The simulation accepts the same answer whenever the log can fork at the proven position. It fails only where the log could not, so that
 [`upstream_forks`](A11-lost-commit-below-the-fork.md) gives it. The first guess was therefore an error of the check. The check is right, and is unchanged.
 
-**State.** Open, and no fix was built. A restored server writes other commits at the same LSNs, so an exact answer needs the identity of every commit,
-and the log keeps [one per 16 MiB of WAL](N95-failover-after-restore.md). Guessing the other way would confirm a lost commit, which is [A10](A10-lsn-of-another-server.md).
+**Fix.** The first analysis held that an exact answer needs the identity of every commit. One commit per run is enough, since the WAL after it is that
+run's up to the next shutdown checkpoint. So the [proof for failovers](N95-failover-after-restore.md) now also follows a restore or a restart, and the log
+forks where it ends. The checkpoint names the run for which a pending reload has its result. A repeated reload keeps that, since the first has dropped the slot and its WAL.
 
-**Test.** The expected failure `confirm_a_restored_commit_above_the_position_of_the_slot`.
+**Tests.** `confirm_a_restored_commit_without_a_slot`, `confirm_a_commit_between_two_restores_if_the_second_disk_has_it` and `keep_the_proof_of_an_interrupted_reload`.
+
+**Cost and limits.** For the cost, see [N414](N414-second-restore.md). Nothing is proven if the server has removed the WAL or refuses to send it, if the copy is
+more than 64 WAL files old, or if the only cause of the reload is the publication. Guessing would confirm a lost commit, which is
+[A10](A10-lsn-of-another-server.md). A log that is restored to before a reload still counts that reload's versions as lost.
+
+**Expected failure** for what remains: `confirm_a_restored_commit_whose_wal_is_removed`.

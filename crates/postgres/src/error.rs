@@ -58,7 +58,7 @@ impl From<Reload> for SourceError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Reload {
     pub message: String,
-    /// The commits at or below this LSN are known to be in the database still.
+    /// The commits at or below this LSN seem to be in the database still. `History::compare_run` decides that.
     pub surviving_lsn: u64,
 }
 

@@ -5,7 +5,9 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer, query_text};
-use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
+use crate::restores::{
+    create_disk_copy, insert_row, promote_standby, query_commit_kept_without_slot, query_rows_after_commit,
+};
 use crate::script::Script;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
@@ -52,25 +54,17 @@ fn report_the_lsn_of_a_lost_and_undelivered_commit_as_rewound() {
 }
 
 #[test]
-#[should_panic(expected = "N400: a commit that the restored database has is reported as rewound")]
-fn confirm_a_restored_commit_above_the_position_of_the_slot() {
-    let mut database = Database::start(SCHEMA);
-    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
-    let kept_parameters = insert_row(&database, 1, 0);
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
-    let copy = create_disk_copy(&database);
-    cluster.restart(QUERY, || {
-        database.server.stop("fast");
-        database.server = copy;
-        database.server.resume_on_port(database.port.get_address().port());
-        // A base backup has no slot.
-        let sql = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
-        database.server.connect().batch_execute(sql).unwrap();
-    });
-    let expected_rows = query_rows_after_commit(&cluster, &insert_row(&database, 2, 0));
-    assert_eq!(expected_rows, Some(json!([[1], [2]])));
-    let rows = query_rows_after_commit(&cluster, &kept_parameters);
-    assert_eq!(rows, expected_rows, "N400: a commit that the restored database has is reported as rewound");
+#[should_panic(expected = "N400: a commit whose WAL the restored database has removed is reported as rewound")]
+fn confirm_a_restored_commit_whose_wal_is_removed() {
+    let rows = query_commit_kept_without_slot(&[
+        "ALTER SYSTEM SET wal_keep_size = 0",
+        "SELECT pg_reload_conf()",
+        "SELECT pg_switch_wal()",
+        "CHECKPOINT",
+        "SELECT pg_switch_wal()",
+        "CHECKPOINT",
+    ]);
+    assert!(rows.is_some(), "N400: a commit whose WAL the restored database has removed is reported as rewound");
 }
 
 #[test]

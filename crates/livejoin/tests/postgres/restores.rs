@@ -1,6 +1,7 @@
-//! Failovers while no source runs, with and without an earlier restore of the primary's disk, and a restore of the log's.
+//! Failovers and restores of the primary's disk while no source runs, and a restore of the log's disk.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use livejoin_runtime::ReservedPort;
@@ -10,6 +11,7 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
+use crate::snapshot_races::OpenTransaction;
 use crate::url_target::start_rewriting_forwarder;
 
 const SCHEMA: &str = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint);";
@@ -28,6 +30,12 @@ pub fn create_disk_copy(database: &Database) -> TestPostgres {
     let copy = database.server.create_disk_copy();
     database.server.resume();
     copy
+}
+
+fn restore_disk(database: &mut Database, copy: TestPostgres) {
+    database.server.stop("fast");
+    database.server = copy;
+    database.server.resume_on_port(database.port.get_address().port());
 }
 
 /// Replaces the database's server with the stopped `standby`, on a new PostgreSQL timeline.
@@ -66,9 +74,7 @@ fn query_commit_lost_before_failover(
     let lost_parameters = insert_row(&database, 1, 0);
     assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1]])));
     cluster.restart(QUERY, || {
-        database.server.stop("fast");
-        database.server = copy;
-        database.server.resume_on_port(database.port.get_address().port());
+        restore_disk(&mut database, copy);
         insert_row(&database, 2, 4 << 20);
         let standby = create_disk_copy(&database);
         configure_standby(&standby);
@@ -92,12 +98,13 @@ fn report_a_lost_commit_as_rewound_if_the_new_primary_has_no_free_wal_sender() {
 
 #[test]
 fn report_a_lost_commit_as_rewound_if_the_new_primary_refuses_physical_replication() {
-    let corrupt_command = |bytes: &mut [u8]| {
-        if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
-            bytes[index] = b'X';
-        }
-    };
-    assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_command), None);
+    assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_physical_replication_command), None);
+}
+
+fn corrupt_physical_replication_command(bytes: &mut [u8]) {
+    if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
+        bytes[index] = b'X';
+    }
 }
 
 /// Commits row 1, copies the disk, and commits row 2 and `lost_padding_bytes` of WAL. `prepare_standby` gets the copy, and
@@ -128,9 +135,7 @@ fn confirm_the_commits_that_a_lagging_standby_has() {
 #[test]
 fn confirm_only_the_commits_before_a_restore_whose_standby_is_promoted_below_the_head_of_the_log() {
     check_partial_survival(4 << 20, |database, copy| {
-        database.server.stop("fast");
-        database.server = copy;
-        database.server.resume_on_port(database.port.get_address().port());
+        restore_disk(database, copy);
         insert_row(database, 4, 1 << 20);
         create_disk_copy(database)
     });
@@ -163,6 +168,124 @@ fn report_a_version_that_a_restore_of_the_log_lost_as_rewound() {
     });
     Recorder::start(&cluster).wait_for_rows(&cluster, &query_rows(&mut client, QUERY));
     assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
+}
+
+/// Returns a disk copy whose slot has passed every commit so far.
+fn create_disk_copy_with_current_slot(cluster: &Cluster, database: &Database) -> TestPostgres {
+    let lsn = query_flush_lsn(&mut database.server.connect());
+    wait_for_slot(cluster, database, lsn);
+    // Before PostgreSQL 17, a shutdown does not save the position of the slot. An advance does.
+    cluster.kill_source(|| {
+        let sql = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots";
+        cluster.wait_until("the slot is saved", || database.server.connect().batch_execute(sql).is_ok());
+    });
+    create_disk_copy(database)
+}
+
+/// Restores an older disk, commits there, and restores a newer disk of the original server. The log's head is then
+/// `padding_bytes` above that commit, and the newer disk's WAL ends about 4 MiB above it.
+fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mut [u8])) {
+    let mut database = Database::start(SCHEMA);
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    let kept_parameters = insert_row(&database, 1, 0);
+    let older_copy = create_disk_copy_with_current_slot(&cluster, &database);
+    insert_row(&database, 2, 5 << 20);
+    let newer_copy = create_disk_copy_with_current_slot(&cluster, &database);
+    cluster.restart(QUERY, || restore_disk(&mut database, older_copy));
+    let lost_parameters = insert_row(&database, 3, 0);
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), Some(json!([[1], [3]])));
+    let lost_version = cluster.wait_for_status(&lost_parameters).sync_version.unwrap();
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, padding_bytes)).is_some());
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, newer_copy);
+        insert_row(&database, 5, 2 << 20);
+    });
+    let expected_rows = query_rows_after_commit(&cluster, &insert_row(&database, 6, 0));
+    assert_eq!(expected_rows, Some(json!([[1], [2], [5], [6]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), expected_rows);
+}
+
+#[test]
+fn report_a_commit_between_two_restores_as_rewound() {
+    check_commit_between_two_restores(8 << 20, |_| {});
+}
+
+#[test]
+fn report_a_commit_between_two_restores_as_rewound_after_a_failed_replay_without_physical_replication() {
+    check_commit_between_two_restores(5 << 20, corrupt_physical_replication_command);
+}
+
+#[test]
+fn confirm_a_commit_between_two_restores_if_the_second_disk_has_it() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let mut kept_parameters = Vec::new();
+    for kept_id in [1, 2] {
+        kept_parameters.push(insert_row(&database, kept_id, 0));
+        assert!(query_rows_after_commit(&cluster, kept_parameters.last().unwrap()).is_some());
+        let copy = create_disk_copy(&database);
+        let lost_parameters = insert_row(&database, 10, 4 << 20);
+        assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+        cluster.restart(QUERY, || restore_disk(&mut database, copy));
+        assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    }
+    for parameters in kept_parameters {
+        assert_eq!(query_rows_after_commit(&cluster, &parameters), Some(json!([[1], [2]])));
+    }
+}
+
+/// Restores a disk, drops its slot, and runs `statements`. Returns `query_rows_after_commit` for a commit that the disk has.
+pub fn query_commit_kept_without_slot(statements: &[&str]) -> Option<Value> {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let kept_parameters = insert_row(&database, 1, 0);
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let copy = create_disk_copy(&database);
+    let lost_parameters = insert_row(&database, 3, 0);
+    assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, copy);
+        database.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+        insert_row(&database, 2, 1 << 20);
+        statements.iter().for_each(|sql| database.execute(sql));
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 0)), Some(json!([[1], [2], [4]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+    query_rows_after_commit(&cluster, &kept_parameters)
+}
+
+#[test]
+fn confirm_a_restored_commit_without_a_slot() {
+    assert_eq!(query_commit_kept_without_slot(&[]), Some(json!([[1], [2], [4]])));
+}
+
+#[test]
+fn keep_the_proof_of_an_interrupted_reload() {
+    static REFUSES_WAL: AtomicBool = AtomicBool::new(false);
+    let rewrite_bytes = |bytes: &mut [u8]| {
+        if REFUSES_WAL.load(Ordering::SeqCst) {
+            corrupt_physical_replication_command(bytes);
+        }
+    };
+    let mut database = Database::start(SCHEMA);
+    let target = Arc::new(Mutex::new(database.port.get_address()));
+    let address = start_rewriting_forwarder(target.clone(), rewrite_bytes);
+    let cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    let kept_parameters = insert_row(&database, 1, 0);
+    assert!(query_rows_after_commit(&cluster, &kept_parameters).is_some());
+    let target_guard = target.lock().unwrap();
+    let standby = create_disk_copy(&database);
+    promote_standby(&mut database, standby);
+    let mut transaction = OpenTransaction::start(&database, "SELECT txid_current()");
+    drop(target_guard);
+    transaction.wait_for_blocked_source(&cluster);
+    REFUSES_WAL.store(true, Ordering::SeqCst);
+    database.execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'walsender'");
+    transaction.commit();
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
 }
 
 fn wait_for_slot(cluster: &Cluster, database: &Database, lsn: u64) {

@@ -18,7 +18,8 @@ pub(crate) struct Upstream<'a> {
     pub slot_lsn: Option<u64>,
     /// Where the server's timeline left that of the checkpoint. `None` if it is the same, or no descendant.
     pub switch_lsn: Option<u64>,
-    pub mapping: &'a Mapping,
+    /// `None` skips the check of the publication.
+    pub mapping: Option<&'a Mapping>,
 }
 
 /// Returns the server's identity and the end of its flushed WAL.
@@ -58,7 +59,8 @@ pub(crate) fn check_continuity(
     let Some(slot_lsn) = upstream.slot_lsn else {
         return Err(Reload::new("the replication slot is missing or has lost WAL"));
     };
-    snapshot.check_publication(upstream.mapping).map(|()| Proof { anchor, slot_lsn })
+    upstream.mapping.map_or(Ok(()), |mapping| snapshot.check_publication(mapping))?;
+    Ok(Proof { anchor, slot_lsn })
 }
 
 /// Returns where the history of `timeline` leaves `ancestor`, or `None` if that is no ancestor.

@@ -17,7 +17,7 @@ mod stream;
 mod subtransactions;
 mod table_reader;
 mod target;
-mod wal_proof;
+pub(crate) mod wal_proof;
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -32,6 +32,7 @@ pub(crate) use self::revert_guard::TableStates;
 use self::stream::StreamStart;
 use self::target::Target;
 pub(crate) use self::target::run_probe;
+use self::wal_proof::WalProof;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
@@ -75,6 +76,8 @@ pub(crate) async fn run_sessions(handle: RemoteHandle<Source>, config: SessionCo
 struct Retry {
     /// A reload that the stream asked for and that has not started.
     reload: Option<Reload>,
+    /// The run of the last session's server.
+    server_start_us: i64,
     /// The start of a snapshot that has not finished.
     snapshot_started_at: Option<Instant>,
     /// The streams that ended because no connection was free. Each halves the number of concurrent copies.
@@ -117,58 +120,65 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
     let mut control = Connection::open_for_queries(&config.url, &application_name).await?;
     let slot = check_server(&mut control, &config.slot_name).await?;
     let target = Target::read(&mut control).await?;
-    let (mut replication, failover) = tokio::select! {
-        result = open_replication(link, &config.url, &target, &application_name) => result?,
+    if std::mem::replace(&mut retry.server_start_us, target.server_start_us) != target.server_start_us {
+        // The slot of the former run shows nothing about this one.
+        retry.reload = retry.reload.take().map(|reload| Reload::new(reload.message));
+    }
+    let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
+    let (mut replication, wal_proof) = tokio::select! {
+        result = open_replication(link, &config.url, &target, &application_name, slot_lsn, retry) => result?,
         result = target.watch_backends(&config.url, vec![control.get_backend_pid()]) => match result? {},
     };
     enable_statistics(&mut replication).await?;
     let server_start_us = target.server_start_us;
-    link.call(move |ingest| ingest.mark_connected(Some(server_start_us))).await?;
+    link.call(move |ingest| ingest.mark_connected(server_start_us)).await?;
     let backend_pids = vec![control.get_backend_pid(), replication.get_backend_pid()];
     let session = Session { link, config, control, replication };
     tokio::select! {
-        result = replicate_tables(session, slot, failover, &application_name, &target, retry) => result,
+        result = replicate_tables(session, slot, wal_proof, &application_name, &target, retry) => result,
         result = target.watch_backends(&config.url, backend_pids) => result,
     }
 }
 
-/// The server's timeline descends from the one that the log has followed.
-#[derive(Clone, Copy)]
-struct Failover {
-    switch_lsn: u64,
-    /// The server provably has the log's commits up to this LSN.
-    proven_lsn: u64,
-}
-
-/// Returns a replication connection to `target`. After a failover, it first reads the proof while the session has no
+/// Returns a replication connection to `target`. Before a reload, it first reads the proof while the session has no
 /// other WAL sender, since the server may have only one free.
 async fn open_replication(
     link: &SourceLink,
     url: &PostgresUrl,
     target: &Target,
     application_name: &str,
-) -> Result<(Connection, Option<Failover>)> {
+    slot_lsn: Option<u64>,
+    retry: &Retry,
+) -> Result<(Connection, WalProof)> {
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
-    let (server, _) = continuity::identify_server(&mut replication).await?;
-    let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
-    let old_timeline = followed_server.map_or(server.timeline, |followed| followed.identity.timeline);
-    let Some(switch_lsn) = continuity::read_switch_lsn(&mut replication, old_timeline, server.timeline).await? else {
-        return Ok((replication, None));
+    let (server, flush_lsn) = continuity::identify_server(&mut replication).await?;
+    let (followed_server, resume_point) =
+        link.call(|ingest| (ingest.get_followed_server(), ingest.get_resume_point())).await?;
+    let Some(old) = followed_server.map(|it| it.identity).filter(|old| old.system_id == server.system_id) else {
+        return Ok((replication, WalProof::default()));
     };
+    let switch_lsn = continuity::read_switch_lsn(&mut replication, old.timeline, server.timeline).await?;
+    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: None };
+    let can_resume = continuity::check_continuity(&upstream, followed_server, resume_point).is_ok();
+    let (timeline, end_lsn) = switch_lsn.map_or((server.timeline, flush_lsn), |lsn| (old.timeline, lsn));
+    let server_start_us = target.server_start_us;
+    let commits = link.call(move |ingest| ingest.list_commits_to_prove(server_start_us, end_lsn)).await?;
+    if commits.is_empty() || can_resume && retry.reload.is_none() {
+        return Ok((replication, WalProof { switch_lsn, proven_lsn: 0 }));
+    }
     drop(replication);
-    let commits = link.call(move |ingest| ingest.list_known_commits(switch_lsn)).await?;
-    let proven_lsn = wal_proof::read_proven_lsn(url, old_timeline, &commits, switch_lsn).await?;
+    let proven_lsn = wal_proof::read_proven_lsn(url, timeline, &commits, end_lsn).await?;
     let mut replication = wal_proof::wait_for_wal_sender(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
-    Ok((replication, Some(Failover { switch_lsn, proven_lsn })))
+    Ok((replication, WalProof { switch_lsn, proven_lsn }))
 }
 
 /// Reloads if it must, and follows the stream.
 async fn replicate_tables(
     mut session: Session<'_>,
     slot: Option<Slot>,
-    failover: Option<Failover>,
+    wal_proof: WalProof,
     application_name: &str,
     target: &Target,
     retry: &mut Retry,
@@ -184,8 +194,8 @@ async fn replicate_tables(
     let (server, flush_lsn) = continuity::identify_server(&mut session.replication).await?;
     let slot_lsn = slot.as_ref().and_then(|slot| slot.confirmed_lsn);
     let followed_server = link.call(|ingest| ingest.get_followed_server()).await?;
-    let switch_lsn = failover.map(|failover| failover.switch_lsn);
-    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: &compiled.current };
+    let switch_lsn = wal_proof.switch_lsn;
+    let upstream = continuity::Upstream { server, flush_lsn, slot_lsn, switch_lsn, mapping: Some(&compiled.current) };
     let proof = continuity::check_continuity(&upstream, followed_server, resume_point);
     let proof = proof.and_then(|proof| retry.reload.clone().map_or(Ok(proof), Err));
     let (compiled, guard, proof) = match proof {
@@ -203,10 +213,7 @@ async fn replicate_tables(
                 mapping = target;
                 sources.current = source;
             }
-            session.start_reload(&mapping, reload).await?;
-            if let Some(failover) = failover {
-                link.call(move |ingest| ingest.apply_wal_proof(failover.proven_lsn)).await?;
-            }
+            session.start_reload(&mapping, reload, wal_proof).await?;
             retry.reload = None;
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =

@@ -12,6 +12,7 @@ use super::revert_guard::RevertGuard;
 use super::schema_guard::SchemaGuard;
 use super::stream::{read_xid_snapshot, wait_for_visibility};
 use super::table_reader::{TableReader, check_copied_tables};
+use super::wal_proof::WalProof;
 use crate::connection::{format_id_array, get_lsn};
 use crate::error::{Reload, Result, SourceError};
 use crate::generated::KnownExpressions;
@@ -36,10 +37,10 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Session<'_> {
     /// Does everything that precedes the snapshot. A table must be published before the slot is created.
-    pub(super) async fn start_reload(&mut self, mapping: &Mapping, reload: Reload) -> Result<()> {
+    pub(super) async fn start_reload(&mut self, mapping: &Mapping, reload: Reload, proof: WalProof) -> Result<()> {
         publish_tables(&mut self.control, mapping, &self.config.slot_name).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
-        self.link.call(move |ingest| ingest.start_reload(&reload)).await?;
+        self.link.call(move |ingest| ingest.start_reload(&reload, proof)).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
         let slot_name = self.config.slot_name.clone();
         self.link.call(move |ingest| ingest.claim_slot(&slot_name)).await?;

@@ -1,8 +1,8 @@
-//! Proves that a promoted server descends from the history that the log has followed, by reading its physical WAL.
+//! Proves how much of the log's history a promoted or restored server has, by reading its physical WAL.
 //!
-//! The switch point of a timeline does not show that: a restored disk keeps its timeline, and writes other commits at the
-//! same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from the same run
-//! up to the next shutdown checkpoint or end of recovery, one of which precedes every start and promotion.
+//! Neither the switch point of a timeline nor a restored slot shows that: a restored disk keeps its timeline, and writes other
+//! commits at the same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from
+//! the same run up to the next shutdown checkpoint or end of recovery, one of which precedes every start and promotion.
 
 use std::time::{Duration, Instant};
 
@@ -34,30 +34,56 @@ const RUN_BOUNDARY_TYPES: [[u8; 2]; 2] = [[0, 0], [0x90, 0]];
 /// Includes the time of a commit record, with or without a replication origin.
 const RECORD_PREFIX_BYTES: usize = 48;
 
-/// Returns the LSN, at most `switch_lsn`, up to which the server's WAL of `timeline` is that of the run which wrote the
+/// What the server's WAL shows of the log's history.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WalProof {
+    /// Where the server's timeline left that of the checkpoint. `None` if it is the same, or no descendant.
+    pub switch_lsn: Option<u64>,
+    /// The result of `read_proven_lsn`, or 0 if the WAL was not read.
+    pub proven_lsn: u64,
+}
+
+/// Compares `commits`, the newest first, with a server's WAL, until one of them is part of it.
+pub(crate) struct CommitSearch {
+    end_lsn: u64,
+    /// The start of the oldest commit so far that the WAL lacks.
+    disproved_lsn: u64,
+}
+
+impl CommitSearch {
+    pub fn new(end_lsn: u64) -> Self {
+        Self { end_lsn, disproved_lsn: u64::MAX }
+    }
+
+    /// `run_end_lsn` is where the WAL of the run that wrote `commit` ends, or 0 if the server lacks `commit`. Returns the
+    /// proven LSN, or `None` if the next commit has to be compared.
+    pub fn add_result(&mut self, commit: Commit, run_end_lsn: u64) -> Option<u64> {
+        if run_end_lsn == 0 {
+            self.disproved_lsn = commit.start_lsn;
+            return None;
+        }
+        // The log has left this run, at an unknown LSN, if the run has other WAL in place of a later commit.
+        let proven_lsn = run_end_lsn.min(self.end_lsn);
+        Some(if proven_lsn > self.disproved_lsn { commit.end_lsn } else { proven_lsn })
+    }
+}
+
+/// Returns the LSN, at most `end_lsn`, up to which the server's WAL of `timeline` is that of the run which wrote the
 /// first of `commits` that it has. Returns 0 if it has none of them, has removed that WAL, or refuses to send it.
 ///
 /// Uses one WAL sender at a time, and fails if it gets none.
-pub(super) async fn read_proven_lsn(
-    url: &PostgresUrl,
-    timeline: u32,
-    commits: &[Commit],
-    switch_lsn: u64,
-) -> Result<u64> {
-    let mut disproved_lsn = u64::MAX;
+pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &[Commit], end_lsn: u64) -> Result<u64> {
+    let mut search = CommitSearch::new(end_lsn);
     for &commit in commits {
         let connection = wait_for_wal_sender(url, "livejoin-history").await?;
         let mut scan = WalScan::new(commit);
-        let result = scan.read_wal(connection, timeline, switch_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
+        let result = scan.read_wal(connection, timeline, end_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
         if let Err(error) = &result {
-            tracing::warn!("cannot read the WAL that precedes the failover: {error}");
+            tracing::warn!("cannot read the WAL that precedes the failover or restart: {error}");
         }
-        if result.is_err() || scan.proven_lsn > 0 {
-            // The log has left this run, at an unknown LSN, if the run has other WAL in place of a later commit.
-            let proven_lsn = scan.proven_lsn.min(switch_lsn);
-            return Ok(if proven_lsn > disproved_lsn { commit.end_lsn } else { proven_lsn });
+        if let Some(proven_lsn) = search.add_result(commit, scan.proven_lsn).or(result.is_err().then_some(0)) {
+            return Ok(proven_lsn);
         }
-        disproved_lsn = commit.start_lsn;
     }
     Ok(0)
 }
@@ -119,6 +145,10 @@ impl WalScan {
             self.header_word_count = if is_long { LONG_PAGE_HEADER_WORD_COUNT } else { SHORT_PAGE_HEADER_WORD_COUNT };
         }
         self.lsn += WORD_BYTES as u64;
+        // Other WAL in place of the commit can have any record length.
+        if self.proven_lsn == 0 && self.lsn > self.commit.end_lsn {
+            return false;
+        }
         if self.header_word_count > 0 {
             self.header_word_count -= 1;
             return true;

@@ -27,6 +27,8 @@ const STANDBY_STEP_INTERVAL: Duration = Duration::from_millis(25);
 const STEP_DELAY_MAX: Duration = Duration::from_millis(20);
 
 pub struct ServerState {
+    /// Identifies the server's run.
+    pub server_start_us: i64,
     pub timeline: u32,
     /// Where the server's history leaves each earlier timeline.
     pub switch_lsns: BTreeMap<u32, u64>,
@@ -67,6 +69,8 @@ pub trait ServerConnection {
     fn is_open(&self) -> bool;
 
     fn get_server_state(&self) -> ServerState;
+    /// Returns where the WAL of the run that wrote the commit ends, or 0 if the server lacks that commit.
+    fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64;
     /// Returns what `catalog.sql` does.
     fn read_catalog(&self) -> serde_json::Value;
     /// Returns the visible rows of a table, with the text of each column in order.

@@ -15,6 +15,7 @@ use crate::error::{Reload, Result, SourceError};
 use crate::mapping::Mapping;
 use crate::session::TableStates;
 use crate::session::continuity::{Upstream, check_continuity};
+use crate::session::wal_proof::{CommitSearch, WalProof};
 use crate::setup::SlotName;
 use crate::source::{CompiledSources, Ingest, Observation, ServerIdentity, Sources};
 use crate::tables::CatalogCheck;
@@ -39,7 +40,7 @@ enum Phase {
 }
 
 enum ReloadStep {
-    Fork(Reload),
+    Fork(Reload, WalProof),
     ClaimSlot,
     DropSlot,
     CreateSlot,
@@ -110,12 +111,12 @@ impl Step<'_, '_> {
         if !self.connection.is_open() {
             return Err(create_error("the connection is closed"));
         }
-        self.ingest.mark_connected(None);
         match phase {
-            Phase::Connecting => Ok(Phase::Confirming {
-                confirmation_id: self.ingest.request_confirmation(),
-                server_state: self.connection.get_server_state(),
-            }),
+            Phase::Connecting => {
+                let server_state = self.connection.get_server_state();
+                self.ingest.mark_connected(server_state.server_start_us);
+                Ok(Phase::Confirming { confirmation_id: self.ingest.request_confirmation(), server_state })
+            }
             Phase::Confirming { confirmation_id, server_state } if self.ingest.is_confirmed(confirmation_id) => {
                 self.resume_or_reload(server_state.slot_lsn)
             }
@@ -160,7 +161,7 @@ impl Step<'_, '_> {
             flush_lsn: state.flush_lsn,
             slot_lsn,
             switch_lsn,
-            mapping: &compiled.current,
+            mapping: Some(&compiled.current),
         };
         let proof = check_continuity(&upstream, followed_server, resume_point);
         match proof.and_then(|proof| self.pending_reload.clone().map_or(Ok(proof), Err)) {
@@ -169,16 +170,26 @@ impl Step<'_, '_> {
                 if let Some((_, source)) = sources.target.take().filter(|(id, _)| self.ingest.adopt_deploy(*id)) {
                     sources.current = source;
                 }
-                Ok(Phase::PreparingReload { step: ReloadStep::Fork(reload), sources, has_slot: slot_lsn.is_some() })
+                let step = ReloadStep::Fork(reload, self.read_wal_proof(&state, switch_lsn));
+                Ok(Phase::PreparingReload { step, sources, has_slot: slot_lsn.is_some() })
             }
         }
     }
 
+    fn read_wal_proof(&self, state: &ServerState, switch_lsn: Option<u64>) -> WalProof {
+        let end_lsn = switch_lsn.unwrap_or(state.flush_lsn);
+        let mut search = CommitSearch::new(end_lsn);
+        let mut commits = self.ingest.list_commits_to_prove(state.server_start_us, end_lsn).into_iter();
+        let proven_lsn =
+            commits.find_map(|it| search.add_result(it, self.connection.find_run_end(it.end_lsn, it.time_us)));
+        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0) }
+    }
+
     fn prepare_reload(&mut self, step: ReloadStep, sources: Sources, has_slot: bool) -> Result<Phase> {
         let step = match step {
-            ReloadStep::Fork(reload) => {
+            ReloadStep::Fork(reload, proof) => {
                 self.connection.report_event(SessionEvent::ReloadStarted { head: self.ingest.get_version() });
-                self.ingest.start_reload(&reload);
+                self.ingest.start_reload(&reload, proof);
                 ReloadStep::ClaimSlot
             }
             ReloadStep::ClaimSlot => {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ServerIdentity, Snapshot, Source};
 use crate::decoder::Commit;
+use crate::session::wal_proof::WalProof;
 
 /// Above every real position, and exact as a JavaScript number.
 const UNREACHED_POSITION: u64 = (1 << 53) - (1 << 32);
@@ -69,8 +70,11 @@ pub(crate) struct FollowedServer {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct PendingReload {
     pub server: FollowedServer,
-    /// See `Reload::surviving_lsn`.
-    pub surviving_lsn: u64,
+    /// The database provably has the log's commits up to this LSN.
+    surviving_lsn: u64,
+    /// The run that has lowered `surviving_lsn` last.
+    #[serde(default)]
+    compared_server_start_us: Option<i64>,
     snapshot_position: u64,
     lsn_offset: u64,
 }
@@ -81,6 +85,7 @@ impl PendingReload {
         Self {
             server: FollowedServer { identity: snapshot.server, head_lsn: head_position - snapshot.lsn_offset },
             surviving_lsn: u64::MAX,
+            compared_server_start_us: None,
             snapshot_position: snapshot.position,
             lsn_offset: snapshot.lsn_offset,
         }
@@ -114,18 +119,51 @@ impl History {
         }
     }
 
+    /// Returns whether the pending reload has a result for the run `server_start_us`. A second comparison would prove less,
+    /// since the reload drops the slot, and the server then removes WAL.
+    fn is_compared(&self, server_start_us: Option<i64>) -> bool {
+        server_start_us.is_some() && self.reload.is_some_and(|it| it.compared_server_start_us == server_start_us)
+    }
+
+    /// Returns whether the WAL of the run `server_start_us` is worth reading for a reload. A run that the log has followed
+    /// can only have gone back with a restored memory image, which leaves no record in the WAL.
+    pub fn needs_wal_proof(&self, server_start_us: i64) -> bool {
+        self.server_start_us != Some(server_start_us)
+            && self.earlier_runs.iter().all(|run| run.server_start_us != server_start_us)
+            && !self.is_compared(Some(server_start_us))
+    }
+
+    /// Records which commits of the log the run `server_start_us` provably has. `estimated_lsn` is `Reload::surviving_lsn`.
+    /// Returns the LSN at which the log forks.
+    pub fn compare_run(&mut self, server_start_us: Option<i64>, estimated_lsn: u64, proof: WalProof) -> u64 {
+        if self.is_compared(server_start_us) {
+            return estimated_lsn;
+        }
+        let is_other_run = self.server_start_us.is_some_and(|time| Some(time) != server_start_us);
+        let trusted_lsn = match estimated_lsn {
+            // A restore may have preceded the failover.
+            _ if proof.switch_lsn.is_some() => 0,
+            // Without a replay of the anchor, only the WAL tells a restart from a restored disk.
+            u64::MAX if is_other_run => 0,
+            u64::MAX => return estimated_lsn,
+            // A slot above an earlier loss may have been restored together with the WAL that was lost.
+            slot_lsn => self.losses.iter().map(|loss| loss.surviving_lsn).fold(slot_lsn, u64::min),
+        };
+        let proven_lsn = self.limit_proven_lsn(proof.proven_lsn);
+        if let Some(reload) = &mut self.reload {
+            reload.surviving_lsn = reload.surviving_lsn.min(trusted_lsn.max(proven_lsn));
+            reload.compared_server_start_us = server_start_us;
+        }
+        estimated_lsn.max(proven_lsn)
+    }
+
     /// Returns the position above which the commits of the earlier timelines may be missing from the new snapshot.
     pub fn finish_reload(&mut self, server_start_us: Option<i64>, snapshot_lsn: u64, unix_time_us: u64) -> Option<u64> {
         let Some(reload) = self.reload.take() else {
             self.set_run(server_start_us, 0);
             return None;
         };
-        let is_other_run = self.server_start_us.is_some_and(|time| Some(time) != server_start_us);
-        let surviving_lsn = match reload.surviving_lsn {
-            // Without a replay of the anchor, nothing tells a restart from a restored disk.
-            u64::MAX if is_other_run => 0,
-            surviving_lsn => surviving_lsn,
-        };
+        let surviving_lsn = reload.surviving_lsn;
         self.set_run(server_start_us, surviving_lsn);
         if surviving_lsn == u64::MAX {
             return None;
@@ -141,7 +179,7 @@ impl History {
 
     /// Returns the LSN up to which WAL that was read up to `proven_lsn` is the log's. Unless it has a commit from after a
     /// loss, it may be the WAL that was lost.
-    pub fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
+    fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
         let commit_lsn = self.sampled_commits.iter().map(|commit| commit.end_lsn).rfind(|&lsn| lsn <= proven_lsn);
         let later_losses = self.losses.iter().rev().take_while(|loss| commit_lsn <= Some(loss.surviving_lsn));
         later_losses.map(|loss| loss.surviving_lsn).fold(proven_lsn, u64::min)
@@ -225,10 +263,15 @@ mod tests {
         let mut history = History::default();
         history.set_run(Some(1), 0);
         // Run 2 is a restore to LSN 100, and run 3 the promoted standby of run 1.
-        for (run, surviving_lsn, snapshot_lsn) in [(2, 100, 200), (3, 500, 600)] {
-            let surviving_lsn = history.limit_proven_lsn(surviving_lsn);
-            let server = FollowedServer { identity, head_lsn: 500 };
-            history.reload = Some(PendingReload { server, surviving_lsn, snapshot_position: 0, lsn_offset: 0 });
+        for (run, proven_lsn, snapshot_lsn) in [(2, 100, 200), (3, 500, 600)] {
+            history.reload = Some(PendingReload {
+                server: FollowedServer { identity, head_lsn: 500 },
+                surviving_lsn: u64::MAX,
+                compared_server_start_us: None,
+                snapshot_position: 0,
+                lsn_offset: 0,
+            });
+            history.compare_run(Some(run), proven_lsn, WalProof { switch_lsn: Some(proven_lsn), proven_lsn });
             history.finish_reload(Some(run), snapshot_lsn, 0);
         }
         assert!(history.may_be_lost(300, Some(2), 0));

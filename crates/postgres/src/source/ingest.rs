@@ -240,8 +240,8 @@ impl Ingest<'_> {
     }
 
     /// Records that the session has opened both of its connections to a primary.
-    pub fn mark_connected(&mut self, server_start_us: Option<i64>) {
-        self.active.server_start_us = server_start_us;
+    pub fn mark_connected(&mut self, server_start_us: i64) {
+        self.active.server_start_us = Some(server_start_us);
         self.active.is_disconnected = false;
     }
 

@@ -24,17 +24,18 @@ use crate::error::Reload;
 use crate::mapping::{Mapping, TableMapping};
 use crate::revision::TableRevision;
 use crate::session::TableStates;
+use crate::session::wal_proof::WalProof;
 use crate::setup::SlotName;
 use crate::tables::CopiedRow;
 
 impl Ingest<'_> {
     /// Forks the log. The caller waits for `is_flushed` before and after.
-    pub fn start_reload(&mut self, reload: &Reload) {
+    pub fn start_reload(&mut self, reload: &Reload, proof: WalProof) {
         self.metrics.reloads.inc();
         let (head, snapshot) = (self.writer.get_version(), self.active.origin.snapshot.take());
         let pending = &mut self.active.origin.history.reload;
         *pending = snapshot.as_ref().map(|snapshot| PendingReload::new(snapshot, head.position)).or(*pending);
-        self.limit_surviving_lsn(reload.surviving_lsn);
+        let fork_lsn = self.active.origin.history.compare_run(self.active.server_start_us, reload.surviving_lsn, proof);
         self.active.anchor = None;
         self.active.origin.revisions.clear();
         self.active.is_origin_changed = true;
@@ -42,7 +43,7 @@ impl Ingest<'_> {
             return;
         }
         let position = snapshot.as_ref().map_or(head.position, |snapshot| {
-            reload.surviving_lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position).min(head.position)
+            fork_lsn.saturating_add(snapshot.lsn_offset).max(snapshot.position).min(head.position)
         });
         // A fork keeps the application, whose tables may have been staged or waiting at that position.
         if snapshot.is_some_and(|snapshot| position < snapshot.deploy_position) {
@@ -57,22 +58,14 @@ impl Ingest<'_> {
         }
     }
 
-    /// Makes the current reload count the commits above `lsn` as lost. It does not move the fork.
-    pub fn limit_surviving_lsn(&mut self, lsn: u64) {
-        if let Some(reload) = &mut self.active.origin.history.reload {
-            reload.surviving_lsn = reload.surviving_lsn.min(lsn);
+    /// Returns the commits by which to recognize the log's history in the WAL of the run `server_start_us`, up to
+    /// `end_lsn` and the newest first. Returns none if no proof is needed.
+    pub fn list_commits_to_prove(&self, server_start_us: i64, end_lsn: u64) -> Vec<Commit> {
+        if !self.active.origin.history.needs_wal_proof(server_start_us) {
+            return Vec::new();
         }
-    }
-
-    /// As `limit_surviving_lsn`, for the result of `session::wal_proof`.
-    pub fn apply_wal_proof(&mut self, proven_lsn: u64) {
-        self.limit_surviving_lsn(self.active.origin.history.limit_proven_lsn(proven_lsn));
-    }
-
-    /// Returns the commits of the checkpoint that end at or below `lsn`, the newest first.
-    pub fn list_known_commits(&self, lsn: u64) -> Vec<Commit> {
         let commits = self.active.origin.history.sampled_commits.iter().chain(&self.active.anchor);
-        commits.rev().copied().filter(|commit| commit.end_lsn <= lsn).collect()
+        commits.rev().copied().filter(|commit| commit.end_lsn <= end_lsn).collect()
     }
 
     fn mark_all_tables_waiting(&mut self, position: u64) {

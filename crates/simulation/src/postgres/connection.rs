@@ -92,6 +92,7 @@ impl ServerConnection for Connection<'_> {
 
     fn get_server_state(&self) -> ServerState {
         ServerState {
+            server_start_us: POSTGRES_EPOCH_UNIX_US + self.server.get_wal().server_start_us,
             timeline: self.server.get_timeline(),
             switch_lsns: self.server.switch_lsns.clone(),
             flush_lsn: self.server.get_wal().get_end_lsn(),
@@ -100,6 +101,10 @@ impl ServerConnection for Connection<'_> {
             snapshot_text: self.server.format_snapshot(),
             catalog_revision: format!("{:?}", self.server.visible_commit.revisions),
         }
+    }
+
+    fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64 {
+        self.server.get_wal().find_run_end(commit_end_lsn, commit_time_us)
     }
 
     fn read_catalog(&self) -> serde_json::Value {

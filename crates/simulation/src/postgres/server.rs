@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rand::Rng;
 
-use super::wal::{UpstreamCommit, Wal, WalChange, WalContent};
+use super::wal::{COMMIT_INTERVAL_US, UpstreamCommit, Wal, WalChange, WalContent};
 use crate::config::choose_value;
 use crate::model::{Column, Deployment, Operation, Table};
 
@@ -105,9 +105,9 @@ impl Server {
         self.get_wal_mut().append_record(byte_count, WalContent::Other);
     }
 
-    /// Returns the microseconds since PostgreSQL's epoch. Each commit takes 50 ms.
+    /// Returns the microseconds since PostgreSQL's epoch.
     pub fn get_time_us(&self) -> i64 {
-        self.commit_count as i64 * 50_000
+        self.commit_count as i64 * COMMIT_INTERVAL_US
     }
 
     /// Returns a commit of `xid` that changes nothing, to follow the newest one.
@@ -251,6 +251,8 @@ impl Server {
             wal.records.pop_if(|record| record.start_lsn >= promotion_lsn);
         }
         let end_lsn = wal.get_end_lsn();
+        // Unique, and between the last commit and the next.
+        wal.server_start_us = self.get_time_us() - COMMIT_INTERVAL_US + self.histories.len() as i64;
         self.histories.push(wal);
         if is_promotion {
             self.switch_lsns.insert(self.get_timeline(), end_lsn);

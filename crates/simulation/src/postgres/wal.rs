@@ -14,6 +14,8 @@ pub struct TableRevision {
 
 pub const POSTGRES_EPOCH_UNIX_US: i64 = 946_684_800_000_000;
 
+pub const COMMIT_INTERVAL_US: i64 = 50_000;
+
 #[derive(Clone)]
 pub enum WalChange {
     Row(Rc<RowChange>),
@@ -66,18 +68,24 @@ pub struct WalRecord {
     pub start_lsn: u64,
     pub end_lsn: u64,
     pub content: WalContent,
+    /// The `Wal::server_start_us` of the run that wrote it.
+    pub server_start_us: i64,
 }
 
 /// One history of the server. It starts with the commit that created the empty tables.
 #[derive(Clone)]
 pub struct Wal {
     pub records: Vec<WalRecord>,
+    /// The start of the run that appends to it, in microseconds since PostgreSQL's epoch. A crash keeps the run.
+    pub server_start_us: i64,
 }
 
 impl Wal {
     pub fn new(end_lsn: u64) -> Self {
         let commit = UpstreamCommit { end_lsn, ..UpstreamCommit::default() };
-        Self { records: vec![WalRecord { start_lsn: 0, end_lsn, content: WalContent::Commit(commit.into()) }] }
+        let record =
+            WalRecord { start_lsn: 0, end_lsn, content: WalContent::Commit(commit.into()), server_start_us: i64::MIN };
+        Self { records: vec![record], server_start_us: -COMMIT_INTERVAL_US }
     }
 
     pub fn get_end_lsn(&self) -> u64 {
@@ -86,7 +94,12 @@ impl Wal {
 
     pub fn append_record(&mut self, byte_count: u64, content: WalContent) {
         let start_lsn = self.get_end_lsn();
-        self.records.push(WalRecord { start_lsn, end_lsn: start_lsn + byte_count, content });
+        self.records.push(WalRecord {
+            start_lsn,
+            end_lsn: start_lsn + byte_count,
+            content,
+            server_start_us: self.server_start_us,
+        });
     }
 
     /// Returns the newest commit that ends at or below `lsn`, or the first one.
@@ -97,6 +110,17 @@ impl Wal {
             _ => None,
         });
         commit.expect("the first record is a commit")
+    }
+
+    /// See `ServerConnection::find_run_end`.
+    pub fn find_run_end(&self, commit_end_lsn: u64, commit_time_us: i64) -> u64 {
+        let commit = self.find_commit_at(commit_end_lsn);
+        if (commit.end_lsn, commit.time_us) != (commit_end_lsn, commit_time_us) {
+            return 0;
+        }
+        let records = &self.records[self.records.partition_point(|record| record.end_lsn < commit_end_lsn)..];
+        let run_records = records.iter().take_while(|record| record.server_start_us == records[0].server_start_us);
+        run_records.last().expect("the commit has a record").end_lsn
     }
 
     pub fn get_last_commit(&self) -> &Rc<UpstreamCommit> {
