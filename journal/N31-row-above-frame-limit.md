@@ -10,6 +10,6 @@ shrinks the row omits them, so the table is then copied. The first fix made the 
 
 **Tests.** `deliver_a_commit_to_a_query_that_excludes_a_row_above_the_frame_limit`, `fail_a_view_of_a_row_above_the_frame_limit_until_the_row_shrinks`,
 `stop_only_the_table_of_a_row_above_the_frame_limit` and `omit_only_the_table_of_a_row_above_the_frame_limit_from_a_snapshot`. The first raises
-`--transaction-bytes-max`, since a table also waits briefly for any staged transaction.
+`--transaction-bytes-max`, since a table also waits briefly for any staged transaction. The third keeps the default, and subscribes before the row is written.
 
 **Cost and limits.** A view that reads such a value fails instead of waiting. Lookup columns are never omitted, so a table still waits if those alone exceed the limit.

@@ -34,10 +34,21 @@ pub struct Recording {
     pub update_count: usize,
     /// Includes the first results that follow an error.
     pub reset_count: usize,
-    /// The newest message with which the gateway refused the query because it did not compile.
+    /// The newest message with which the gateway refused the query because it did not compile, or with `expected_error`.
     pub refusal: Option<String>,
     /// Otherwise a refusal after the first result fails the test.
     is_refusal_expected: bool,
+    /// A part of the message of an error after which the recorder subscribes again.
+    expected_error: Option<&'static str>,
+}
+
+impl Recording {
+    fn is_error_expected(&self, message: &str) -> bool {
+        // A gateway learns of a deploy shortly after its source has answered.
+        let is_refusal = message.contains("is refused by") || message.contains("is not defined");
+        is_refusal && (self.latest.is_none() || self.is_refusal_expected)
+            || self.expected_error.is_some_and(|message_part| message.contains(message_part))
+    }
 }
 
 pub struct Recorder {
@@ -81,6 +92,10 @@ impl Recorder {
 
     pub fn expect_refusal(&self) {
         self.recording.lock().unwrap().is_refusal_expected = true;
+    }
+
+    pub fn expect_error(&self, message_part: &'static str) {
+        self.recording.lock().unwrap().expected_error = Some(message_part);
     }
 
     pub fn forbid_refusal(&self) {
@@ -138,9 +153,7 @@ async fn record_subscription(url: &str, query: &str, recording: &Mutex<Recording
     loop {
         let event = client.receive_update().await.unwrap();
         if let ClientEvent::Error { id: Some(_), message, .. } = &event
-            // A gateway learns of a deploy shortly after its source has answered.
-            && (message.contains("is refused by") || message.contains("is not defined"))
-            && recording.lock().is_ok_and(|recording| recording.latest.is_none() || recording.is_refusal_expected)
+            && recording.lock().is_ok_and(|recording| recording.is_error_expected(message))
         {
             recording.lock().unwrap().refusal = Some(message.clone());
             tokio::time::sleep(RESUBSCRIBE_INTERVAL).await;

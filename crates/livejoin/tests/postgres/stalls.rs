@@ -101,14 +101,23 @@ fn ignore_an_unread_collation_in_an_inaccessible_schema() {
 #[test]
 fn stop_only_the_table_of_a_row_above_the_frame_limit() {
     let columns = Vec::from_iter((0..9).map(|index| format!("ADD body_{index} text"))).join(", ");
-    let fixture = Fixture::start(&format!("ALTER TABLE notes {columns}"), "postgres");
+    let database = Database::start(&format!("{SCHEMA} ALTER TABLE notes {columns}"));
+    let other_notes_sql = "SELECT *, md5(name) FROM notes WHERE id > 1 ORDER BY id";
+    let queries_sql = format!("{QUERIES};\n-- name: other_notes\n{other_notes_sql}");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, SMALL_CLUSTER);
+    let fixture = Fixture { recorder: Recorder::start(&cluster), cluster, database };
+    let [notes, other_notes] = ["notes", "other_notes"].map(|query| Recorder::start_for_query(&fixture.cluster, query));
+    notes.expect_error("its row exceeds the limit");
+    let mut client = fixture.database.server.connect();
     fixture.database.execute(&format!("INSERT INTO notes VALUES (1, ''{})", ", repeat('x', 15000000)".repeat(9)));
     fixture.check_items_are_live();
+    fixture.database.execute("INSERT INTO notes VALUES (3, '')");
+    other_notes.wait_for_rows(&fixture.cluster, &query_rows(&mut client, other_notes_sql));
+    fixture.cluster.wait_for("the query of the large row fails", || notes.get_refusal());
     fixture.database.execute("DELETE FROM notes; INSERT INTO notes VALUES (2, '')");
-    let mut client = fixture.database.server.connect();
-    crate::recorder::wait_for_result_position(&fixture.cluster, query_flush_lsn(&mut client));
     let expected_rows = query_rows(&mut client, "SELECT *, md5(name) FROM notes");
-    Recorder::start_for_query(&fixture.cluster, "notes").wait_for_rows(&fixture.cluster, &expected_rows);
+    notes.wait_for_rows(&fixture.cluster, &expected_rows);
+    other_notes.wait_for_rows(&fixture.cluster, &expected_rows);
 }
 
 #[test]
