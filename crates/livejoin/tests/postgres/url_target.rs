@@ -175,13 +175,11 @@ fn is_stream_paused_by_probes(cluster: &Cluster, silent_listener: &TcpListener) 
 }
 
 #[test]
-#[should_panic(expected = "N411: the stream pauses when the first host falls silent")]
 fn keep_streaming_when_the_first_host_falls_silent() {
     let database = Database::start(SCHEMA);
     let first_port = livejoin_runtime::ReservedPort::reserve(0).unwrap();
     let hosts = format!("{},{}", first_port.get_address(), database.port.get_address());
     let cluster = Cluster::start(&format!("postgresql://postgres@{hosts}/postgres"), QUERY, SMALL_CLUSTER);
     cluster.wait_for_source("streaming");
-    let is_paused = is_stream_paused_by_probes(&cluster, &TcpListener::bind(first_port.get_address()).unwrap());
-    assert!(!is_paused, "N411: the stream pauses when the first host falls silent");
+    assert!(!is_stream_paused_by_probes(&cluster, &TcpListener::bind(first_port.get_address()).unwrap()));
 }

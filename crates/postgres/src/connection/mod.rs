@@ -48,7 +48,7 @@ const UNCONVERTED_SQL: &str = "SET client_encoding = SQL_ASCII";
 #[derive(Clone)]
 pub struct PostgresUrl {
     text: String,
-    silent_hosts: startup::SilentHosts,
+    host_delays: startup::HostDelays,
 }
 
 impl PostgresUrl {
@@ -62,7 +62,7 @@ impl FromStr for PostgresUrl {
     type Err = std::convert::Infallible;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(Self { text: text.to_owned(), silent_hosts: Default::default() })
+        Ok(Self { text: text.to_owned(), host_delays: Default::default() })
     }
 }
 
@@ -130,7 +130,7 @@ impl Connection {
         let settings =
             [("replication", replication_mode), ("client_encoding", "UTF8"), ("application_name", application_name)];
         let settings = settings.map(|(name, value)| (name, value.to_owned()));
-        let wire = startup::open_session(Arc::new(parameters), &settings, &url.silent_hosts).await;
+        let wire = startup::open_session(Arc::new(parameters), &settings, &url.host_delays).await;
         let wire = wire.map_err(|error| SourceError::Setup(error.to_string()))?;
         let mut connection = Self {
             wire,

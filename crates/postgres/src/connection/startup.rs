@@ -1,6 +1,6 @@
 //! Opens a session: chooses the host, negotiates TLS, and authenticates.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,26 +26,27 @@ const KEEPALIVE_INTERVAL_S: u32 = 2;
 const KEEPALIVE_COUNT: u32 = 5;
 const TCP_USER_TIMEOUT_MS: u32 = 15_000;
 
-/// How long the later hosts wait for one of `SilentHosts`. It is well below the duration after which a probe pauses the stream.
+/// How long the later hosts wait for one whose last attempt has timed out, and for one that has failed otherwise. Both are
+/// well below the duration after which a probe pauses the stream.
 const SILENT_HOST_DELAY: Duration = Duration::from_millis(250);
+const FAILED_HOST_DELAY: Duration = Duration::from_millis(750);
 
-/// The indexes of the hosts whose last connection attempt has timed out.
-pub(super) type SilentHosts = Arc<Mutex<BTreeSet<usize>>>;
+/// That delay, by the index of each host whose last connection attempt has failed.
+pub(super) type HostDelays = Arc<Mutex<BTreeMap<usize, Duration>>>;
 
 /// Tries each host in order. `settings` are sent with the startup message.
 ///
-/// The attempt on a silent host continues in the background, so the host regains its rank once it responds at all.
+/// An attempt that outlasts its delay continues in the background, so the host regains its rank once it accepts a session.
 pub(super) async fn open_session(
     parameters: Arc<Parameters>,
     settings: &[(&'static str, String)],
-    silent_hosts: &SilentHosts,
+    host_delays: &HostDelays,
 ) -> Result<Wire> {
     let mut errors = Vec::new();
     let mut deferred_attempts = Vec::new();
     for index in 0..parameters.hosts.len() {
-        let is_silent = silent_hosts.lock().expect("no holder panics").contains(&index);
-        let delay = if is_silent { SILENT_HOST_DELAY } else { Duration::MAX };
-        let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), silent_hosts.clone()));
+        let delay = host_delays.lock().expect("no holder panics").get(&index).copied().unwrap_or(Duration::MAX);
+        let mut attempt = tokio::spawn(try_host(parameters.clone(), index, settings.to_vec(), host_delays.clone()));
         match tokio::time::timeout(delay, &mut attempt).await.ok().transpose()? {
             Some(Ok(wire)) => return Ok(wire),
             Some(Err(error)) => errors.push(error),
@@ -65,7 +66,7 @@ async fn try_host(
     parameters: Arc<Parameters>,
     index: usize,
     settings: Vec<(&'static str, String)>,
-    silent_hosts: SilentHosts,
+    host_delays: HostDelays,
 ) -> Result<Wire, String> {
     let timeout = match parameters.get_integer("connect_timeout", CONNECT_TIMEOUT_S) {
         0 => Duration::MAX,
@@ -74,12 +75,12 @@ async fn try_host(
     let host = &parameters.hosts[index];
     let startup = Startup { parameters: &parameters, host, settings: &settings };
     let result = tokio::time::timeout(timeout, startup.try_tls_modes()).await;
-    let mut silent_hosts = silent_hosts.lock().expect("no holder panics");
-    if result.is_err() {
-        silent_hosts.insert(index);
-    } else {
-        silent_hosts.remove(&index);
-    }
+    let mut host_delays = host_delays.lock().expect("no holder panics");
+    match result {
+        Ok(Ok(_)) => host_delays.remove(&index),
+        Ok(Err(_)) => host_delays.insert(index, FAILED_HOST_DELAY),
+        Err(_) => host_delays.insert(index, SILENT_HOST_DELAY),
+    };
     let result = result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
     result.map_err(|error| format!("cannot connect to {}, port {}: {error:#}", host.address, host.port))
 }
