@@ -7,7 +7,7 @@ fraction.
 
 **Fix.** It omits the tables that have a generated interval with a modifier, so they are copied.
 
-**Test.** `keep_no_rows_of_the_first_release_that_have_a_generated_interval_with_a_modifier` covers the selection. The whole
+**Test.** `keep_no_rows_of_the_first_release_that_have_a_stored_generated_column` covers the selection. The whole
 upgrade was checked only with a script and both binaries.
 
 **Cost and limits.** One copy of such a table. Its old values are served until the upgraded source has connected.

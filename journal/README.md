@@ -367,11 +367,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N386 | fixed | [an invalid date of a date library was sent as NULL](N386-invalid-date-objects.md) |
 | N387 | fixed | [a one-shot query with `previous` was refused by an older application](N387-previous-before-a-deploy.md) |
 | N410 | fixed | [the WAL proof credits a run with the WAL of another](N410-proof-of-another-run.md) |
-| N411 | **partly fixed** | [a silent first host pauses the stream at every probe](N411-silent-first-host.md) |
+| N411 | fixed | [a silent first host pauses the stream at every probe](N411-silent-first-host.md) |
 | N412 | fixed | [rows are parsed with old types during the migration timeout](N412-old-types-during-migration.md) |
 | N413 | fixed | [a transaction widens a column and writes to it](N413-widen-and-write.md) |
 | N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
 | N400 | **partly fixed** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
+| N500 | fixed | [an upgrade keeps the wrong values of a widened generated column](N500-upgrade-keeps-generated-values.md) |
+| N600 | fixed | [a stale generated value that contains `NaN` is not kept](N600-stale-value-with-nan.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |

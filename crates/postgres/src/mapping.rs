@@ -161,9 +161,12 @@ impl Mapping {
         self.tables.iter().filter(|mapping| mapping.problem.is_none())
     }
 
-    /// Returns the tables whose rows under a checkpoint of format 2 are exact. Its writer ignored interval modifiers.
+    /// Returns the tables whose rows under a checkpoint of format 2 are exact. Its writer ignored interval modifiers, and
+    /// compared no generated value with the stored one.
     pub fn list_upgradable_tables(&self) -> impl Iterator<Item = &Arc<TableMapping>> {
-        self.tables.iter().filter(|mapping| mapping.interval_modifiers.is_empty())
+        self.tables
+            .iter()
+            .filter(|mapping| mapping.interval_modifiers.is_empty() && mapping.list_verifiable_columns().is_empty())
     }
 
     /// Returns the hashes by which a checkpoint of format 2 describes the stored columns.

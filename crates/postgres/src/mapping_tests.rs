@@ -8,14 +8,17 @@ use crate::catalog::Catalog;
 use crate::connection::Connection;
 use crate::error::SourceError;
 use crate::mapping::Mapping;
+use crate::revision::TableRevision;
 use crate::setup::publish_table;
 
-fn check_mapping(check: impl AsyncFnOnce(&mut Connection, Mapping)) {
+fn check_mapping(setup_sql: &str, check: impl AsyncFnOnce(&mut Connection, Mapping)) {
     let server = TestPostgres::start();
     let sql = "CREATE PUBLICATION test; CREATE TABLE items (id integer PRIMARY KEY);
-        CREATE TABLE timers (id integer PRIMARY KEY, exact interval, rounded interval(0) GENERATED ALWAYS AS (exact) STORED)";
-    server.connect().batch_execute(sql).unwrap();
-    let queries_sql = "-- name: result\nSELECT rounded FROM items JOIN timers ON items.id = timers.id;".to_owned();
+        CREATE TABLE timers (id integer PRIMARY KEY, exact interval, rounded interval(0) GENERATED ALWAYS AS (exact) STORED);
+        CREATE TABLE prices (id integer PRIMARY KEY, net numeric, gross numeric GENERATED ALWAYS AS (net * 1.19) STORED)";
+    server.connect().batch_execute(&format!("{sql}; {setup_sql}")).unwrap();
+    let queries_sql =
+        "-- name: result\nSELECT rounded, gross FROM items JOIN timers USING (id) JOIN prices USING (id);".to_owned();
     let source = ApplicationSource { queries_sql, ..ApplicationSource::default() };
     let run_check = async {
         let mut connection = Connection::open_for_queries(&server.get_url().parse()?, "test").await?;
@@ -27,15 +30,29 @@ fn check_mapping(check: impl AsyncFnOnce(&mut Connection, Mapping)) {
 }
 
 #[test]
-fn keep_no_rows_of_the_first_release_that_have_a_generated_interval_with_a_modifier() {
-    check_mapping(async |_, mapping| {
+fn keep_no_rows_of_the_first_release_that_have_a_stored_generated_column() {
+    check_mapping("", async |_, mapping| {
         assert_eq!(Vec::from_iter(mapping.list_upgradable_tables().map(|it| it.table.name.as_str())), ["items"]);
     });
 }
 
 #[test]
+fn keep_no_generated_values_of_an_earlier_revision_format() {
+    check_mapping("ALTER PUBLICATION test ADD TABLE items, prices", async |_, mapping| {
+        for (name, is_kept) in [("items", true), ("prices", false)] {
+            let table = mapping.find_table(name).unwrap();
+            let mut json = serde_json::to_value(TableRevision::new(table)).unwrap();
+            let advance_revision = |json| serde_json::from_value::<TableRevision>(json).unwrap().advance_to(table);
+            assert!(advance_revision(json.clone()).is_ok());
+            json.as_object_mut().unwrap().remove("has_verified_values");
+            assert_eq!(advance_revision(json).is_ok(), is_kept, "{name}");
+        }
+    });
+}
+
+#[test]
 fn report_no_setup_error_for_a_table_that_an_earlier_attempt_published() {
-    check_mapping(async |connection, mapping| {
+    check_mapping("", async |connection, mapping| {
         let (table, name) = (&mapping.tables[0].upstream, "test".parse().unwrap());
         publish_table(connection, table, &name).await.unwrap();
         let result = publish_table(connection, table, &name).await;

@@ -36,6 +36,9 @@ pub(crate) struct TableRevision {
     /// Whether the copy had a stale generated value: see `TableMapping::verify_generated_value`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_stale_values: bool,
+    /// False if an earlier release has copied the rows, which missed some stale values.
+    #[serde(default)]
+    has_verified_values: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +161,7 @@ impl TableRevision {
             columns: mapping.list_stored_columns().map(describe_column).collect(),
             collation_change_lsn: None,
             has_stale_values: false,
+            has_verified_values: true,
         }
     }
 
@@ -173,6 +177,9 @@ impl TableRevision {
         };
         if next.relation_id != self.relation_id {
             return Err("its name refers to another table".to_owned());
+        }
+        if !self.has_verified_values && !mapping.list_verifiable_columns().is_empty() {
+            return Err("an earlier release has stored its generated values".to_owned());
         }
         // A type change rebuilds the key of a partitioned table without a trace, so its copy tests each new key instead.
         let get_revision = |table: &Self, index| table.columns.get(index).map(|column| column.revision.clone());

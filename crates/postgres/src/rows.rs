@@ -65,6 +65,16 @@ fn has_input(expression: &Expr<usize>, predicate: impl Fn(usize) -> bool) -> boo
     has_match
 }
 
+/// Returns false if either value is NULL.
+fn has_equal_text(left: Datum<'_>, right: Datum<'_>) -> bool {
+    let format_datum = |datum| {
+        let mut text = Vec::new();
+        append_text(&mut text, datum);
+        text
+    };
+    !left.is_null() && !right.is_null() && format_datum(left) == format_datum(right)
+}
+
 /// Returns whether `data_type` is an enum or an array of one, and `text` would be readable if it had the labels.
 fn is_list_of_labels(text: &str, data_type: &DataType, arena: &Bump) -> bool {
     match data_type.get_element_type() {
@@ -205,10 +215,12 @@ impl TableMapping {
         arena: &Bump,
     ) -> Result<Option<Vec<u8>>, Reload> {
         let (computed, stored) = (Row::new(row).get_encoded(index), self.parse_cell(index, cell, None, arena)?);
-        // The encodings of NaN differ in their sign.
-        let is_nan = matches!(cell, Cell::Text(text) if text.windows(3).any(|it| it == b"NaN"));
-        let is_unreadable = computed.is_unreadable() || matches!(stored, StoredValue::Unreadable(_));
-        if is_nan || is_unreadable || stored.has_encoding(computed) {
+        let StoredValue::Readable(stored_datum) = stored else { return Ok(None) };
+        if computed.is_unreadable() || stored.has_encoding(computed) {
+            return Ok(None);
+        }
+        // The encodings of NaN differ in their sign, which its text omits.
+        if has_equal_text(computed.decode(), stored_datum) {
             return Ok(None);
         }
         let mut output = Vec::new();

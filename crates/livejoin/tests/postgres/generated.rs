@@ -251,3 +251,18 @@ fn follow_an_update_of_no_input_after_a_stored_generated_column_is_widened() {
         "N22: an update of no input of a rounded value copies the table"
     );
 }
+
+#[test]
+fn keep_the_stored_generated_values_that_contain_nan_after_a_type_change() {
+    let schema_sql = "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, name text, net numeric, size float8,
+            code varchar(5) GENERATED ALWAYS AS (name) STORED,
+            prices numeric(5, 1)[] GENERATED ALWAYS AS (ARRAY[net, 'NaN']) STORED,
+            negated float8 GENERATED ALWAYS AS (-size) STORED);
+        INSERT INTO items VALUES (1, 1, 'a NaN ', 1.26, 'NaN')";
+    let query_sql = "SELECT team_id, code, prices[1]::text AS price, negated::text FROM items";
+    let mut script = Script::start(schema_sql, query_sql, &[]);
+    // The sign of a NaN makes no value stale.
+    script.check_followed("UPDATE items SET team_id = 2");
+    script.check_copied(&["ALTER TABLE items ALTER code TYPE varchar(50), ALTER prices TYPE numeric[]"]);
+    script.check_results();
+}
