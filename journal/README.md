@@ -373,6 +373,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N414 | fixed | [a second restore confirms a lost commit](N414-second-restore.md) |
 | N400 | **partly fixed** | [a commit that survived in PostgreSQL is reported as `rewound`](N400-surviving-commit-is-rewound.md) |
 | N500 | fixed | [an upgrade keeps the wrong values of a widened generated column](N500-upgrade-keeps-generated-values.md) |
+| N506 | fixed | [a restore during the upgrade confirms a lost commit](N506-restore-during-upgrade.md) |
 | N600 | fixed | [a stale generated value that contains `NaN` is not kept](N600-stale-value-with-nan.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |

@@ -163,15 +163,19 @@ async fn open_replication(
     let can_resume = continuity::check_continuity(&upstream, followed_server, resume_point).is_ok();
     let (timeline, end_lsn) = switch_lsn.map_or((server.timeline, flush_lsn), |lsn| (old.timeline, lsn));
     let server_start_us = target.server_start_us;
-    let commits = link.call(move |ingest| ingest.list_commits_to_prove(server_start_us, end_lsn)).await?;
-    if commits.is_empty() || can_resume && retry.reload.is_none() {
-        return Ok((replication, WalProof { switch_lsn, proven_lsn: 0 }));
+    let (commits, is_run_known) = link
+        .call(move |ingest| (ingest.list_commits_to_prove(server_start_us, end_lsn), ingest.is_run_known()))
+        .await?;
+    // An upgrade reloads if the queries have changed, which only their compilation shows.
+    if commits.is_empty() || can_resume && retry.reload.is_none() && is_run_known {
+        return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
     }
     drop(replication);
     let proven_lsn = wal_proof::read_proven_lsn(url, timeline, &commits, end_lsn).await?;
     let mut replication = wal_proof::wait_for_wal_sender(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
-    Ok((replication, WalProof { switch_lsn, proven_lsn }))
+    let is_same_run = switch_lsn.is_none() && proven_lsn == flush_lsn;
+    Ok((replication, WalProof { switch_lsn, proven_lsn, is_same_run }))
 }
 
 /// Reloads if it must, and follows the stream.

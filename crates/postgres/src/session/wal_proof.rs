@@ -41,6 +41,8 @@ pub(crate) struct WalProof {
     pub switch_lsn: Option<u64>,
     /// The result of `read_proven_lsn`, or 0 if the WAL was not read.
     pub proven_lsn: u64,
+    /// Whether the WAL was proven up to its end, so that the server has not restarted since the log's commit.
+    pub is_same_run: bool,
 }
 
 /// Compares `commits`, the newest first, with a server's WAL, until one of them is part of it.
@@ -130,6 +132,10 @@ impl WalScan {
             if !wal.as_chunks().0.iter().all(|word| self.scan_word(word, page_bytes)) {
                 return Ok(());
             }
+        }
+        // `end_lsn` may be within a record.
+        if self.proven_lsn > 0 {
+            self.proven_lsn = end_lsn;
         }
         Ok(())
     }

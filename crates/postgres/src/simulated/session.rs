@@ -182,7 +182,7 @@ impl Step<'_, '_> {
         let mut commits = self.ingest.list_commits_to_prove(state.server_start_us, end_lsn).into_iter();
         let proven_lsn =
             commits.find_map(|it| search.add_result(it, self.connection.find_run_end(it.end_lsn, it.time_us)));
-        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0) }
+        WalProof { switch_lsn, proven_lsn: proven_lsn.unwrap_or(0), is_same_run: false }
     }
 
     fn prepare_reload(&mut self, step: ReloadStep, sources: Sources, has_slot: bool) -> Result<Phase> {

@@ -119,6 +119,10 @@ impl History {
         }
     }
 
+    pub fn is_run_known(&self) -> bool {
+        self.server_start_us.is_some()
+    }
+
     /// Returns whether the pending reload has a result for the run `server_start_us`. A second comparison would prove less,
     /// since the reload drops the slot, and the server then removes WAL.
     fn is_compared(&self, server_start_us: Option<i64>) -> bool {
@@ -139,7 +143,10 @@ impl History {
         if self.is_compared(server_start_us) {
             return estimated_lsn;
         }
-        let is_other_run = self.server_start_us.is_some_and(|time| Some(time) != server_start_us);
+        if proof.is_same_run && !self.is_run_known() {
+            self.server_start_us = server_start_us;
+        }
+        let is_other_run = self.server_start_us != server_start_us;
         let trusted_lsn = match estimated_lsn {
             // A restore may have preceded the failover.
             _ if proof.switch_lsn.is_some() => 0,
@@ -257,21 +264,36 @@ fn find_discarded_version(state: &LogState) -> Option<Version> {
 mod tests {
     use super::*;
 
+    fn create_pending_reload() -> PendingReload {
+        PendingReload {
+            server: FollowedServer { identity: ServerIdentity { system_id: 1, timeline: 1 }, head_lsn: 500 },
+            surviving_lsn: u64::MAX,
+            compared_server_start_us: None,
+            snapshot_position: 0,
+            lsn_offset: 0,
+        }
+    }
+
+    #[test]
+    fn trust_only_the_proven_wal_if_the_checkpoint_names_no_run() {
+        for (proven_lsn, is_same_run, expected_position) in
+            [(0, false, Some(0)), (300, false, Some(300)), (600, true, None)]
+        {
+            let mut history = History { reload: Some(create_pending_reload()), ..History::default() };
+            history.compare_run(Some(1), u64::MAX, WalProof { switch_lsn: None, proven_lsn, is_same_run });
+            assert_eq!(history.finish_reload(Some(1), 700, 0), expected_position);
+        }
+    }
+
     #[test]
     fn credit_no_run_with_wal_that_an_earlier_restore_has_discarded() {
-        let identity = ServerIdentity { system_id: 1, timeline: 1 };
         let mut history = History::default();
         history.set_run(Some(1), 0);
         // Run 2 is a restore to LSN 100, and run 3 the promoted standby of run 1.
         for (run, proven_lsn, snapshot_lsn) in [(2, 100, 200), (3, 500, 600)] {
-            history.reload = Some(PendingReload {
-                server: FollowedServer { identity, head_lsn: 500 },
-                surviving_lsn: u64::MAX,
-                compared_server_start_us: None,
-                snapshot_position: 0,
-                lsn_offset: 0,
-            });
-            history.compare_run(Some(run), proven_lsn, WalProof { switch_lsn: Some(proven_lsn), proven_lsn });
+            history.reload = Some(create_pending_reload());
+            let proof = WalProof { switch_lsn: Some(proven_lsn), proven_lsn, is_same_run: false };
+            history.compare_run(Some(run), proven_lsn, proof);
             history.finish_reload(Some(run), snapshot_lsn, 0);
         }
         assert!(history.may_be_lost(300, Some(2), 0));

@@ -68,6 +68,11 @@ impl Ingest<'_> {
         commits.rev().copied().filter(|commit| commit.end_lsn <= end_lsn).collect()
     }
 
+    /// Returns false for a checkpoint of format 2.
+    pub fn is_run_known(&self) -> bool {
+        self.active.origin.history.is_run_known()
+    }
+
     fn mark_all_tables_waiting(&mut self, position: u64) {
         let deployed = self.replica.get_application().expect("the log has a snapshot");
         let mut schema = Schema::clone(deployed.get_schema());
