@@ -391,8 +391,6 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |
-| N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
-| N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N520 | fixed | [a refused deploy cancelled the one before it](N520-refused-deploy-cancels-another.md) |
 | N521 | fixed | [the newest edit was ignored if an older directory's deploy had waited](N521-edit-during-a-waiting-deploy.md) |
 | N540 | fixed | [a tab that did not read kept a shared view on a lagging engine](N540-unsent-answer-pins-a-view.md) |
