@@ -12,6 +12,7 @@ use livejoin_data::StreamId;
 use rustc_hash::FxHashMap;
 
 use super::data_file::{Block, BlockContent, DataFile};
+use super::row_measurement::MeasuredRows;
 
 #[derive(Default)]
 pub struct StreamBlocks {
@@ -21,6 +22,8 @@ pub struct StreamBlocks {
     /// The stored size of `part_blocks`.
     pub part_bytes: u64,
     pub examination: Examination,
+    /// The newest measurement since the snapshot and since the start.
+    pub measured_rows: MeasuredRows,
 }
 
 /// What the last merge of a stream has measured. Lost at a restart, after which the first expired change repeats it.
@@ -117,6 +120,7 @@ impl BlockIndex {
             let blocks = self.streams.entry(stream).or_default();
             blocks.snapshot = segments;
             blocks.examination = Examination::default();
+            blocks.measured_rows = MeasuredRows::default();
         }
     }
 

@@ -17,6 +17,7 @@ use super::block_index::{Examination, FileUsage, StreamBlocks};
 use super::data_file::{Block, BlockContent, DataFile, DataFileBuilder, JobError};
 use super::merge::{Merge, MergeOutput, MergeTarget, build_empty_snapshots};
 use super::reserve::is_merge_due_at_low_space;
+use super::row_measurement::{MeasuredRows, RowMeasurement};
 use super::space::measure_free_bytes;
 use crate::FileSystem;
 use crate::consensus::ReplicatedState;
@@ -29,6 +30,7 @@ const RELOCATED_FILE_COUNT_MAX: usize = 4;
 
 pub enum Compaction {
     Merge(Box<Merge>),
+    Measure(Box<RowMeasurement>),
     Clear { streams: Vec<StreamId>, target: MergeTarget },
     Relocate { blocks: Vec<Block>, file_numbers: Vec<u64> },
 }
@@ -40,7 +42,8 @@ pub struct CompactionOutput {
     pub replaced_numbers: Vec<u64>,
     /// They hold once `file` has been added.
     pub examinations: Vec<(StreamId, Examination)>,
-    /// The rest of a merge that needs another job.
+    pub measurement: Option<(StreamId, MeasuredRows)>,
+    /// The rest of a merge or measurement that needs another job.
     pub continuation: Option<Compaction>,
     /// Whether the compaction was abandoned because its next file did not fit.
     pub is_out_of_space: bool,
@@ -61,6 +64,11 @@ impl Compaction {
                 let MergeOutput { builder, examinations } = merge.run_job(file_system)?;
                 let continuation = (!merge.is_complete()).then_some(Self::Merge(merge));
                 (builder, CompactionOutput { examinations, continuation, ..CompactionOutput::default() })
+            }
+            Self::Measure(mut measurement) => {
+                let result = measurement.run_job(file_system, reserved_bytes)?.map(|rows| (measurement.stream, rows));
+                let continuation = result.is_none().then_some(Self::Measure(measurement));
+                return Ok(CompactionOutput { measurement: result, continuation, ..CompactionOutput::default() });
             }
             Self::Clear { streams, target } => (build_empty_snapshots(&streams, target), CompactionOutput::default()),
             Self::Relocate { blocks, file_numbers } => {
@@ -121,6 +129,11 @@ impl Storage {
         let (is_urgent, is_due) = (is_wasteful(3), is_wasteful(5));
         if let Some(clearing) = self.plan_clearing(state) {
             return Some(clearing);
+        }
+        if let Some(stream) = self.reserve.unmeasured_stream.take() {
+            let history = self.get_history(stream, 0, state.head.index);
+            let measurement = RowMeasurement::new(history, state.head.version, self.create_scan_context(state));
+            return Some(Compaction::Measure(measurement.into()));
         }
         if self.is_space_low() {
             return self.plan_at_low_space(state);

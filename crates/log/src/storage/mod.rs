@@ -21,6 +21,7 @@ mod quarantine;
 mod record_file;
 mod replay;
 mod reserve;
+mod row_measurement;
 mod row_sizes;
 mod scans;
 mod scratch;
@@ -277,7 +278,7 @@ impl Storage {
             self.reserve = CompactionReserve::default();
             self.is_reserve_outdated = true;
         } else if std::mem::take(&mut self.is_reserve_outdated) {
-            self.reserve = CompactionReserve::measure(&self.blocks);
+            self.reserve = CompactionReserve::measure(&self.blocks, self.space.free_bytes);
         }
     }
 
@@ -492,8 +493,15 @@ impl Storage {
     }
 
     fn apply_compaction(&mut self, output: CompactionOutput, now: Instant) {
-        let CompactionOutput { file, replaced_numbers, examinations, continuation, is_out_of_space, abandoned_streams } =
-            output;
+        let CompactionOutput {
+            file,
+            replaced_numbers,
+            examinations,
+            measurement,
+            continuation,
+            is_out_of_space,
+            abandoned_streams,
+        } = output;
         if is_out_of_space {
             tracing::warn!(
                 free_bytes = self.space.free_bytes,
@@ -514,6 +522,9 @@ impl Storage {
         }
         for (stream, examination) in examinations {
             self.blocks.streams.entry(stream).and_modify(|blocks| blocks.examination = examination);
+        }
+        if let Some((stream, rows)) = measurement {
+            self.blocks.streams.entry(stream).and_modify(|blocks| blocks.measured_rows = rows);
         }
         if let Some(compaction) = continuation {
             self.start_compaction(compaction);

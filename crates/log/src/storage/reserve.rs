@@ -2,8 +2,14 @@
 //!
 //! A merge frees no file by itself, since each flushed file has blocks of many streams. So the reserve holds the output of
 //! a merge, and after that the live blocks of any file. Relocations then return at least what the merge has taken.
+//!
+//! The output is estimated from the rows that a merge has examined. Those lag by the retention, so a stream that may have
+//! outgrown the free space is also measured at the head.
+
+use livejoin_data::StreamId;
 
 use super::block_index::{BlockIndex, StreamBlocks};
+use super::row_measurement::MeasuredRows;
 
 /// At low space, a stream is merged once its unexamined parts exceed its size divided by this.
 const LOW_SPACE_MERGE_DIVISOR: u64 = 8;
@@ -11,6 +17,8 @@ const LOW_SPACE_MERGE_DIVISOR: u64 = 8;
 const MERGE_ROUND_COUNT: u64 = 16;
 /// A merge is expected to add a stream's unexamined parts divided by this to its rows. That is twice the parts that make it due.
 const GROWTH_DIVISOR: u64 = LOW_SPACE_MERGE_DIVISOR / 2;
+/// A stream is measured again once it has grown by its size divided by this.
+const MEASUREMENT_GROWTH_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy, Default)]
 pub struct CompactionReserve {
@@ -19,6 +27,29 @@ pub struct CompactionReserve {
     /// The live bytes of the fullest file.
     pub file_bytes: u64,
     pub total_bytes: u64,
+    /// The largest stream that needs a `RowMeasurement`.
+    pub unmeasured_stream: Option<StreamId>,
+}
+
+/// Returns whether the stream has grown since its last measurement, and a copy of all of it would soon not fit.
+fn needs_measurement(blocks: &StreamBlocks, free_bytes: u64) -> bool {
+    let stored_bytes = blocks.get_stored_bytes();
+    stored_bytes.saturating_sub(blocks.measured_rows.stream_bytes) > stored_bytes / MEASUREMENT_GROWTH_DIVISOR
+        && free_bytes < stored_bytes * 3 / 2
+}
+
+/// Returns the expected output of the stream's merge.
+fn estimate_merge_bytes(blocks: &StreamBlocks) -> u64 {
+    let stored_bytes = blocks.get_stored_bytes();
+    let unexamined_bytes = blocks.part_bytes.saturating_sub(blocks.examination.dense_bytes);
+    let examined_estimate = stored_bytes - unexamined_bytes + unexamined_bytes / GROWTH_DIVISOR;
+    let MeasuredRows { row_bytes, stream_bytes } = blocks.measured_rows;
+    // With so little garbage, as in a bulk load, a merge would write nothing.
+    if stream_bytes.saturating_sub(row_bytes) <= stream_bytes / LOW_SPACE_MERGE_DIVISOR {
+        return examined_estimate;
+    }
+    let growth_bytes = stored_bytes.saturating_sub(stream_bytes);
+    examined_estimate.max(row_bytes + growth_bytes / GROWTH_DIVISOR)
 }
 
 /// Returns whether a server that is low on space merges the stream once `expired_bytes` of its parts have expired.
@@ -29,19 +60,22 @@ pub fn is_merge_due_at_low_space(blocks: &StreamBlocks, expired_bytes: u64) -> b
 impl CompactionReserve {
     /// Takes time proportional to the number of streams. A stream counts only until it is next examined, so its share delays
     /// commits for about one retention period at most, also if its merge does not fit.
-    pub fn measure(index: &BlockIndex) -> Self {
-        let needs_space = |blocks: &&StreamBlocks| {
+    pub fn measure(index: &BlockIndex, free_bytes: u64) -> Self {
+        let needs_space = |blocks: &StreamBlocks| {
             !blocks.examination.is_out_of_space && is_merge_due_at_low_space(blocks, blocks.part_bytes)
         };
         let (mut stream_bytes, mut due_bytes) = (0, 0);
-        for blocks in index.streams.values().filter(needs_space) {
-            let stored_bytes = blocks.get_stored_bytes();
-            let unexamined_bytes = blocks.part_bytes.saturating_sub(blocks.examination.dense_bytes);
-            stream_bytes = stream_bytes.max(stored_bytes - unexamined_bytes + unexamined_bytes / GROWTH_DIVISOR);
-            due_bytes += stored_bytes;
+        let mut unmeasured = None;
+        for (stream, blocks) in index.streams.iter().filter(|(_, blocks)| needs_space(blocks)) {
+            stream_bytes = stream_bytes.max(estimate_merge_bytes(blocks));
+            due_bytes += blocks.get_stored_bytes();
+            if needs_measurement(blocks, free_bytes) {
+                unmeasured = unmeasured.max(Some((blocks.get_stored_bytes(), *stream)));
+            }
         }
         let file_bytes = index.files.values().map(|usage| usage.live_bytes).max().unwrap_or(0);
         let merge_bytes = (stream_bytes + due_bytes / MERGE_ROUND_COUNT).saturating_sub(index.get_staged_bytes());
-        Self { stream_bytes, file_bytes, total_bytes: merge_bytes + file_bytes }
+        let unmeasured_stream = unmeasured.map(|(_, stream)| stream);
+        Self { stream_bytes, file_bytes, total_bytes: merge_bytes + file_bytes, unmeasured_stream }
     }
 }

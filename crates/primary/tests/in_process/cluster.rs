@@ -68,6 +68,8 @@ pub struct Cluster {
     /// Used, with a name and a seed, by primaries that start from now on.
     pub config: PrimaryConfig,
     pub disks: Vec<MemoryDisk>,
+    /// Overrides `LogConfig::flush_bytes` for servers that start from now on.
+    pub flush_bytes: Option<usize>,
     servers: Vec<LogServer>,
     server_node_indexes: [usize; SERVER_COUNT],
     pub primaries: Vec<Primary>,
@@ -121,6 +123,7 @@ impl Cluster {
             metrics: (0..PRIMARY_COUNT).map(|_| PrimaryMetrics::default()).collect(),
             is_server_paused: [false; SERVER_COUNT],
             is_primary_paused: [false; PRIMARY_COUNT],
+            flush_bytes: None,
             are_loads_withheld: false,
             are_responses_unwritten: false,
             responses: BTreeMap::new(),
@@ -133,7 +136,9 @@ impl Cluster {
     }
 
     fn create_server(&mut self, index: usize) -> LogServer {
-        let config = LogConfig::new(LogTopology { servers: self.config.log_servers.clone(), shard_count: 4 }, index);
+        let mut config =
+            LogConfig::new(LogTopology { servers: self.config.log_servers.clone(), shard_count: 4 }, index);
+        config.flush_bytes = self.flush_bytes.unwrap_or(config.flush_bytes);
         let metrics = LogMetrics::register(&mut Registry::default());
         LogServer::open(config, self.disks[index].clone(), metrics, &mut self.random).unwrap()
     }

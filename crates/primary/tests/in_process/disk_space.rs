@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
-use crate::cluster::{Cluster, create_insert, create_update};
+use crate::cluster::{Cluster, SERVER_COUNT, create_insert, create_update};
 use crate::stalls::create_large_operations;
 
 #[test]
@@ -50,7 +50,39 @@ fn keep_committing_while_the_retained_changes_of_one_stream_take_half_of_the_dis
 }
 
 #[test]
-#[should_panic(expected = "N103, N265: commits do not continue if a stream leaves no space for its merge")]
+fn continue_after_overwrites_of_a_stream_that_was_loaded_within_the_retention() {
+    // The rows take 38% of the disks.
+    const ROW_COUNT: u64 = 100;
+    for is_interleaved in [false, true] {
+        let mut cluster = Cluster::start(2);
+        cluster.flush_bytes = Some(500_000);
+        (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+        cluster.run_for(Duration::from_secs(3));
+        cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
+        let title = Alphanumeric.sample_string(&mut cluster.random, 100_000);
+        let mut transactions: Vec<_> =
+            (0..ROW_COUNT).map(|id| vec![create_insert(id, 1), create_update(id, json!({"title": title}))]).collect();
+        for priority in 1..=2 * ROW_COUNT as usize {
+            let index = if is_interleaved { (2 * priority - 1).min(transactions.len()) } else { transactions.len() };
+            transactions.insert(index, vec![create_update(0, json!({"priority": priority}))]);
+        }
+        let mut wait_count = 0;
+        for operations in transactions {
+            if cluster.commit_operations(&operations).is_err() {
+                wait_count += 1;
+                // Exceeds the retention.
+                cluster.run_for(Duration::from_secs(400));
+                let outcome = cluster.commit_operations(&[]);
+                assert!(outcome.is_ok(), "is_interleaved={is_interleaved}, wait {wait_count}: {outcome:?}");
+            }
+            cluster.run_for(Duration::from_millis(20));
+        }
+        assert!(wait_count > 0, "the disks never filled");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N103: commits do not continue if a stream leaves no space for its merge")]
 fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
     const ROW_COUNT: u64 = 62;
     let mut cluster = Cluster::start(2);
@@ -70,7 +102,7 @@ fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
         let outcome = commit_with_retry(&[create_update(0, json!({"priority": priority}))]);
         assert!(
             outcome.is_ok(),
-            "N103, N265: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
+            "N103: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
         );
     }
 }
