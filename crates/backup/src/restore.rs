@@ -230,9 +230,11 @@ impl Job for RestoreJob {
         let added_application = self.backup.as_ref().and_then(|backup| backup.added_application.clone());
         while let Some(event) = self.writer.poll_event() {
             match event {
-                WriterEvent::EpochGranted(state)
-                    if added_application.is_some() && state.application == added_application =>
-                {
+                WriterEvent::EpochGranted(state) if added_application.is_some() => {
+                    anyhow::ensure!(
+                        state.application == added_application,
+                        "the log restarted, or another writer took over. Stop all primaries, empty the log, and repeat"
+                    );
                     return Ok(Step::Finished(state.head.version));
                 }
                 WriterEvent::EpochGranted(state) => require_empty_log(&state)?,

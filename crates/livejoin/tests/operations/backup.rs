@@ -182,6 +182,31 @@ pub async fn commit_note(cluster: &Cluster, id: u64) -> Version {
     serde_json::from_value(response.unwrap().json::<Value>().await.unwrap()["version"].take()).unwrap()
 }
 
+/// The leader delays the fork to a timeline just ahead of its clock, so the log restarts with only the marker, unless the test is slow.
+#[test]
+fn report_no_success_for_a_restore_whose_records_a_restart_has_discarded() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&["primary-0"]).await;
+        cluster.run_command("backup --output=backup").await.unwrap();
+        cluster.stop_node("primary-0", Signal::KILL).await;
+        cluster.replace_log().await;
+        let timeline = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+        let mut command = cluster.create_command(&format!("restore --input=backup --timeline={timeline}"));
+        let mut restore = command.spawn().unwrap();
+        let has_marker = async || cluster.get_json("log-0", "/v1/node").await["status"]["head_index"] != 0;
+        wait_until("the marker is committed", has_marker).await;
+        let log_names = ["log-0", "log-1", "log-2"];
+        for name in log_names {
+            cluster.stop_node(name, Signal::KILL).await;
+        }
+        cluster.start_nodes(&log_names).await;
+        if restore.wait().await.unwrap().success() {
+            let version = cluster.get_json("log-0", "/v1/node").await["status"]["version"].take();
+            assert_eq!(version[0], timeline, "the restore succeeded, but the log is at {version}");
+        }
+    });
+}
+
 #[test]
 fn refuse_a_log_whose_restore_ended_during_the_verification() {
     run_test(async {
