@@ -19,5 +19,4 @@ also cover a response that is received and never read: callers that always close
 `discard_commits_once_for_a_keyless_failover_whose_response_the_network_loses` in `crates/primary`. They replace an expected failure that
 called `confirm_delivery` itself, and so modeled the HTTP thread's mistake.
 
-**Cost.** The primary steps down one round trip later, or after 1 s if the caller has left. If a caller reads the response and resets the connection before its
-kernel acknowledges it, its next keyless failover with that lag returns the same fork.
+**Cost.** The primary steps down one round trip later, or after 1 s if the caller has left. The fix caused [N631](N631-caller-that-closes-with-a-reset.md).

@@ -161,6 +161,12 @@ async fn discard_further_commits_for_each_keyless_failover_whose_response_was_wr
     assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
 }
 
+#[cfg(target_os = "linux")]
+async fn send_keyless_failover(stream: &mut TcpStream) {
+    let head = format!("POST /v1/admin/failover HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 9");
+    stream.write_all(format!("{head}\r\n\r\n{}", json!({"lag": 2})).as_bytes()).await.unwrap();
+}
+
 /// The caller's socket drops every packet, so the primary writes the response but gets no acknowledgement.
 #[tokio::test]
 #[cfg(target_os = "linux")]
@@ -172,13 +178,31 @@ async fn discard_commits_once_for_a_keyless_failover_whose_response_the_network_
     }
     let mut stream = TcpStream::connect(&primary.address).await.unwrap();
     socket2::SockRef::from(&stream).attach_filter(&[socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)]).unwrap();
-    let head = format!("POST /v1/admin/failover HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: 9");
-    stream.write_all(format!("{head}\r\n\r\n{}", json!({"lag": 2})).as_bytes()).await.unwrap();
+    send_keyless_failover(&mut stream).await;
     let status_url = format!("http://{}/v1/status", primary.address);
     while send_request(primary.client.get(&status_url).bearer_auth(SECRET)).await.1[0] != 2 {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert_eq!(request_failover(&primary, "", 2).await, (200, json!([2, 3])));
+}
+
+/// The caller delays its acknowledgements, and closes with a reset once it has the response, as HAProxy does.
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn discard_further_commits_after_a_keyless_failover_whose_caller_resets_the_connection() {
+    let primary = TestPrimary::start(1, "").await;
+    for id in 0..5 {
+        assert_eq!(post_json(&primary, "transactions", create_insert(id)).await.0, 200);
+    }
+    let mut stream = TcpStream::connect(&primary.address).await.unwrap();
+    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
+    socket2::SockRef::from(&stream).set_tcp_quickack(false).unwrap();
+    send_keyless_failover(&mut stream).await;
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+    drop(stream);
+    assert_eq!(request_failover(&primary, "", 2).await, (200, json!([3, 1])));
 }
 
 /// Returns once the primary reads the body, which never ends.

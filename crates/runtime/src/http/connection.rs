@@ -4,9 +4,12 @@
 //! acknowledgement does, since a closed socket answers data with a reset instead. hyper reports no write, but with
 //! `Connection: close` it shuts the stream down after the response. The shutdown waits for the acknowledgement, because a TLS
 //! caller that closes with an unread `close_notify` would send a reset in its place.
+//!
+//! Some callers, such as HAProxy, read the response and then reset the connection, before their delayed acknowledgement. That
+//! counts too. A caller that left earlier differs: its FIN precedes the reset, or its reset makes the write fail.
 
 use std::io::{self, IoSlice};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
@@ -14,6 +17,7 @@ use std::time::Duration;
 
 use axum::extract::connect_info::Connected;
 use axum::serve::{IncomingStream, Listener};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
@@ -114,7 +118,7 @@ impl<Stream: AsyncWrite + AsRawFd + Unpin> WatchedStream<Stream> {
         let mut slot = self.connection.0.lock().unwrap();
         while let Some(watch) = slot.as_mut().filter(|watch| watch.has_written) {
             ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            if count_unacknowledged_bytes(self.stream.as_raw_fd())? == 0 {
+            if has_peer_received_all(self.stream.as_raw_fd())? {
                 _ = slot.take().map(|watch| watch.sender.send(()));
             } else if Instant::now() >= watch.deadline {
                 break;
@@ -128,14 +132,18 @@ impl<Stream: AsyncWrite + AsRawFd + Unpin> WatchedStream<Stream> {
     }
 }
 
-/// A reset leaves the count unchanged. Other systems than Linux report 0, so a write counts as acknowledged there.
-fn count_unacknowledged_bytes(socket: RawFd) -> io::Result<libc::c_int> {
-    let mut byte_count: libc::c_int = 0;
+/// Returns whether the peer has acknowledged all bytes, or has reset the connection without a FIN. Other systems than Linux report true.
+fn has_peer_received_all(socket: RawFd) -> io::Result<bool> {
+    let mut unacknowledged_bytes: libc::c_int = 0;
     // SAFETY: `TIOCOUTQ`, which is `SIOCOUTQ` for a socket, writes one `c_int` to its argument.
-    if cfg!(target_os = "linux") && unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut byte_count) } != 0 {
+    if cfg!(target_os = "linux") && unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut unacknowledged_bytes) } != 0 {
         return Err(io::Error::last_os_error());
     }
-    Ok(byte_count)
+    // SAFETY: The caller's stream owns the descriptor during this call.
+    let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+    // A reset leaves the count unchanged. After a FIN, its error is `EPIPE` instead.
+    let error = SockRef::from(&socket).take_error()?;
+    Ok(unacknowledged_bytes == 0 || error.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionReset))
 }
 
 #[cfg(test)]
@@ -190,7 +198,7 @@ mod tests {
     fn report_no_acknowledgement_if_the_caller_has_left_during_a_pause() {
         for linger in [None, Some(Duration::ZERO)] {
             let is_acknowledged = check_acknowledgement(Duration::from_millis(300), |stream| {
-                socket2::SockRef::from(&stream).set_linger(linger).unwrap();
+                SockRef::from(&stream).set_linger(linger).unwrap();
                 None
             });
             assert!(!is_acknowledged, "linger {linger:?}");
