@@ -14,6 +14,8 @@ second. Safety in Raft depends neither on the number nor on the delay.
 repeats the timeline. Its commits now follow a [gap in positions](A16-restored-disks.md), which contains those of the first restore.
 The test is `restored_disks::reuse_no_version_when_two_accepted_losses_start_one_timeline`.
 
+[N630](N630-timeline-ahead-of-the-clock.md) later limited the minimum to clocks that are behind.
+
 **Rejected.** Adding 1,000 to the clock: `livejoin restore` would then choose a timeline that is too low.
 
 **Test.** `accepted_losses::reuse_no_timeline_when_the_same_copies_are_restored_twice`.

@@ -22,7 +22,8 @@ first merge uses most of the reserve and frees no whole file. Then neither the n
 **Why it is safe.** Each change withholds a commit, fails a read that its sender repeats, or chooses another of the existing rewrites.
 None changes what a rewrite keeps, or when a commit is acknowledged.
 
-**What remains.** A stream that is larger than the free space cannot be merged, so its disk must be enlarged.
+**What remains.** A stream that is larger than the free space cannot be merged, so its disk must be enlarged. A merge that frees its input as it goes
+would need snapshots of a part of the keys, in files, loads and copies. That was not built.
 
 **Test.** `full_disks::continue_when_the_live_rows_on_full_disks_exceed_the_reserve`, and `low_disk_space` in `crates/simulation`, which adds other faults.
 

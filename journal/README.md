@@ -338,7 +338,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N262 | fixed | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
 | N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
-| N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
+| N265 | fixed | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | fixed | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
 | N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
@@ -402,12 +402,16 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
+| N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
+| N630 | fixed | [a second accepted loss repeated or lowered a recent timeline](N630-timeline-ahead-of-the-clock.md) |
+| N631 | fixed | [behind HAProxy, every keyless failover after the first was ignored](N631-caller-that-closes-with-a-reset.md) |
+| N632 | **partly fixed** | [a new commit gets `rewound` until a restored log forks](N632-new-commit-before-a-requested-fork.md) |
+| N633 | fixed | [a restore reported success although it had restored nothing](N633-restore-succeeds-without-records.md) |
 | N562 | **open** | [`DROP NOT NULL` resets some queries](N562-plan-depends-on-not-null.md) |
 | N563 | **open** | [several Firefox tabs resume late after an outage](N563-several-firefox-tabs.md) |
 | N564 | fixed | [a pattern operator before a concatenation was grouped differently](N564-pattern-operator-precedence.md) |
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
-| N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 
 ### Without a number

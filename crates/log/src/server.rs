@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::consensus::{
     CleanStop, Command, Confirmations, Consensus, DurableHead, Peers, RecordLog, Recovery, TICK_INTERVAL, Waiter,
-    answer_report_request, is_restart_number_final,
+    answer_report_request,
 };
 use crate::replica::Replica;
 use crate::service::{
@@ -40,8 +40,6 @@ pub struct LogServer {
     retention: Retention,
     /// The highest version of the `AdvanceLog` requests since the last poll.
     requested_version: Option<Version>,
-    /// When a reader first requested a fork.
-    first_fork_request_at: Option<Instant>,
     /// The commit index that the next round starts by applying. A server that is the first to see a commit lets its links take the
     /// notices before, since applying a record and encoding the readers' batches takes as long as a hop.
     deferred_committed_index: Option<u64>,
@@ -112,7 +110,6 @@ impl LogServer {
             repair: Repair::default(),
             retention: Retention::default(),
             requested_version: None,
-            first_fork_request_at: None,
             deferred_committed_index: None,
             next_tick_at: None,
             is_in_contact: false,
@@ -490,21 +487,10 @@ impl LogServer {
     fn relay_reader_requests(&mut self, environment: &mut dyn Environment) {
         let version = self.requested_version.take().filter(|version| self.replica.get_state().head.version <= *version);
         let advance_request = version.map(|version| WriterResponse::AdvanceRequested { version });
-        let fork_request =
-            self.take_due_lost_timeline(environment).map(|timeline| WriterResponse::ForkRequested { timeline });
+        let fork_request = self.feeds.lost_timeline.take().map(|timeline| WriterResponse::ForkRequested { timeline });
         for request in advance_request.iter().chain(&fork_request) {
             self.writers.notify_active_writer(environment, &self.replica, request);
         }
-    }
-
-    /// The writer forks to its restart number, so the request waits until a second restore cannot repeat that number.
-    fn take_due_lost_timeline(&mut self, environment: &dyn Environment) -> Option<u32> {
-        self.feeds.lost_timeline?;
-        let (now, writer_epoch) = (environment.get_time(), self.replica.get_state().writer_epoch);
-        let waited = now - *self.first_fork_request_at.get_or_insert(now);
-        self.feeds
-            .lost_timeline
-            .take_if(|_| is_restart_number_final(writer_epoch, environment.get_unix_time_us(), waited))
     }
 
     fn update_gauges(&self) {

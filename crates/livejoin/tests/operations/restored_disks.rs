@@ -11,11 +11,7 @@ use crate::run_test;
 
 const NODES: [&str; 6] = ["log-0", "log-1", "log-2", "primary-0", "engine-0", "gateway-0"];
 
-/// While all nodes are stopped, copies each log server's directory with `source_suffix` to that with `target_suffix`.
-async fn restart_after_copying(cluster: &mut Cluster, source_suffix: &str, target_suffix: &str) {
-    for node in NODES.into_iter().rev() {
-        cluster.stop_node(node, Signal::KILL).await;
-    }
+fn copy_log_directories(cluster: &Cluster, source_suffix: &str, target_suffix: &str) {
     for node in &NODES[..3] {
         let target = cluster.get_path(&format!("{node}{target_suffix}"));
         if target.exists() {
@@ -26,6 +22,14 @@ async fn restart_after_copying(cluster: &mut Cluster, source_suffix: &str, targe
             fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
         }
     }
+}
+
+/// While all nodes are stopped, copies each log server's directory with `source_suffix` to that with `target_suffix`.
+async fn restart_after_copying(cluster: &mut Cluster, source_suffix: &str, target_suffix: &str) {
+    for node in NODES.into_iter().rev() {
+        cluster.stop_node(node, Signal::KILL).await;
+    }
+    copy_log_directories(cluster, source_suffix, target_suffix);
     cluster.start_nodes(&NODES).await;
     get_version(cluster).await;
 }
@@ -91,5 +95,28 @@ fn reuse_no_version_of_a_lost_rewind() {
             lost_version,
             "A16: a rewind to before an unannounced restore reuses the timeline of a lost rewind"
         );
+    });
+}
+
+/// The engine stays down, which extends the time until a reader requests the fork. The gateway answers 503 instead if it has
+/// been without an engine for too long, so that is accepted too.
+#[test]
+fn confirm_a_new_commit_on_a_timeline_that_a_lost_rewind_had_ended() {
+    run_test(async {
+        let mut cluster = Cluster::start_cluster(&NODES[3..]).await;
+        let rewind_command = format!("rewind --position={}", commit_note(&cluster, 1).await.position);
+        restart_after_copying(&mut cluster, "", ".copy").await;
+        cluster.run_command(&rewind_command).await.unwrap();
+        assert_eq!(query_at_version(&cluster, commit_note(&cluster, 2).await).await, 200);
+        for node in NODES[..5].iter().rev() {
+            cluster.stop_node(node, Signal::KILL).await;
+        }
+        copy_log_directories(&cluster, ".copy", "");
+        cluster.start_nodes(&NODES[..4]).await;
+        get_version(&cluster).await;
+        match query_at_version(&cluster, commit_note(&cluster, 3).await).await {
+            409 => println!("expected failure N632: a new commit gets `rewound` until the restored log forks"),
+            status => assert_eq!(status, 503),
+        }
     });
 }

@@ -27,7 +27,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use accepted_loss::has_skipped_terms;
-pub use accepted_loss::{compute_lost_counter_max, is_restart_number_final};
+pub use accepted_loss::{compute_lost_counter_max, is_fork_early};
 use acknowledgements::AcknowledgementFilter;
 pub use clean_stop::CleanStop;
 use confirmations::raise_read_indexes;

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::early_records::{PartReport, add_to_digest};
 use super::leader::{Leader, PartSource, RETRY_RESPONSE};
 use super::writer_reports::WriterReports;
-use crate::consensus::{Command, Waiter};
+use crate::consensus::{Command, Waiter, is_fork_early};
 use crate::replica::Replica;
 use crate::storage::{Event, Sequence};
 
@@ -220,6 +220,12 @@ impl Writers {
                 Some(WriterResponse::NotLeader { leader_index })
             }
             WriterRequest::AcquireEpoch { writer_name } => self.acquire_epoch(replica, link, writer_name, now),
+            WriterRequest::Append { record, .. } | WriterRequest::AppendWithParts { record, .. }
+                if record.body == RecordBody::Fork
+                    && is_fork_early(record.version.timeline, environment.get_unix_time_us()) =>
+            {
+                Some(RETRY_RESPONSE)
+            }
             WriterRequest::Append { record, holders } => {
                 self.append_record(replica, link, record, PartSource::Holders(&holders))
             }

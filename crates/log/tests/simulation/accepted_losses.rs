@@ -47,6 +47,22 @@ fn reuse_no_timeline_when_the_same_copies_are_restored_twice() {
 }
 
 #[test]
+fn reuse_no_timeline_when_copies_of_a_recent_timeline_are_restored_twice() {
+    for server_count in [1, 3] {
+        let (mut cluster, mut copies) = commit_after_copying_voters(1, server_count);
+        let mut timelines = Vec::new();
+        for round in 0..4 {
+            timelines.push(restore_voters(&mut cluster, &copies)["version"][0].as_u64().unwrap());
+            if round == 0 {
+                (0..server_count).for_each(|index| cluster.crash_server(index));
+                copies = (0..server_count).map(|index| cluster.read_files(index, "")).collect();
+            }
+        }
+        assert!(timelines.is_sorted_by(|earlier, later| earlier < later), "{timelines:?}");
+    }
+}
+
+#[test]
 fn reuse_no_epoch_that_the_lost_records_granted() {
     let (mut cluster, copies) = commit_after_copying_voters(1, 3);
     let get_epoch = |cluster: &Cluster| cluster.hosts[0].metrics.writer_epoch.get();

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use livejoin_cluster::Node;
+use livejoin_cluster::{Environment, Node};
 use livejoin_primary::{Precondition, Request};
 use livejoin_progress::Version;
 use livejoin_protocol::Message;
@@ -202,5 +202,20 @@ fn discard_the_whole_lag_of_a_failover_that_is_retried_after_a_restart_of_the_lo
         (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
         cluster.run_for(Duration::from_secs(10));
         assert_eq!(cluster.execute_request(create_request()), Ok(Version::new(2, 2)), "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn start_no_timeline_ahead_of_the_clock_in_a_burst_of_rewinds() {
+    let mut cluster = Cluster::start(1);
+    cluster.accepts_data_loss = true;
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.run_for(Duration::from_secs(5));
+    for _ in 0..10 {
+        let head = cluster.commit_operations(&[]).unwrap();
+        assert!(head.timeline > 1);
+        let fork = cluster.rewind_log(head.timeline, head.position).unwrap();
+        let unix_time_s = cluster.network.get_endpoint(0).get_unix_time_us() / 1_000_000;
+        assert!(u64::from(fork.timeline) < unix_time_s, "{fork} started at {unix_time_s}");
     }
 }
