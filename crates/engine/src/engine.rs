@@ -224,7 +224,7 @@ impl Engine {
                     replica.past_results.handle_rows(&mut self.reader, snapshot, input, &rows);
                 }
                 (ReaderEvent::SnapshotChanges { snapshot, input, changes }, Some(replica)) => {
-                    replica.past_results.handle_changes(snapshot, input, changes);
+                    replica.past_results.handle_changes(&mut self.reader, snapshot, input, changes);
                 }
                 (ReaderEvent::SnapshotEnded { snapshot, input, outcome }, Some(replica)) => {
                     replica.past_results.handle_input_ended(snapshot, input, outcome);

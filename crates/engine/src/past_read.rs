@@ -56,6 +56,7 @@ pub(crate) struct PastRead {
     pub remaining_input_count: usize,
     /// The rows that the log has sent.
     pub loaded_bytes: usize,
+    change_bytes: usize,
     pub is_expired: bool,
     /// Whether a deploy has followed its start, so that it may lack the plans of later requests.
     pub is_outdated: bool,
@@ -80,6 +81,7 @@ impl PastRead {
             unanswered_read_count: 0,
             changes: BTreeMap::new(),
             loaded_bytes: 0,
+            change_bytes: 0,
             is_expired: false,
             is_outdated: false,
         }
@@ -91,7 +93,17 @@ impl PastRead {
     }
 
     pub fn add_changes(&mut self, input: InputId, changes: Bytes) {
+        self.change_bytes += changes.len();
         self.changes.entry(input).or_default().push(changes);
+    }
+
+    pub fn get_received_bytes(&self) -> usize {
+        self.loaded_bytes + self.change_bytes
+    }
+
+    /// Returns whether it waits for a stream that no server can serve.
+    pub fn is_blocked(&self, is_snapshot_active: bool) -> bool {
+        self.remaining_input_count > 0 && !is_snapshot_active
     }
 
     /// `has_base` says whether the input's changes follow its base, instead of rows from the log.

@@ -1,14 +1,18 @@
 //! Computes results at versions that are older than the history in memory.
 //!
 //! One `PastRead` serves all fetches that wait for the same inputs and timeline, however many versions they name.
-//! `READ_COUNT_MAX` bounds the memory that reads take. A read that waits for an unavailable stream does not count, so
-//! that a failed shard delays only its own resumes.
+//! At most `READ_COUNT_MAX` run at a time. A read that waits for an unavailable stream does not count, so that a failed
+//! shard delays only its own resumes.
+//!
+//! All reads share one limit of bytes. Above it, all but the oldest can be cancelled and repeated, and fewer then run at a
+//! time. Only a read whose rows alone exceed the limit is refused.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use livejoin_cluster::MemoryPressure;
 use livejoin_data::InputId;
 use livejoin_dataflow::{Dataflow, Delta, Evaluation, Limits, PlanId, ReadRequest, ReadResponse};
 use livejoin_progress::Version;
@@ -27,6 +31,8 @@ const READ_COUNT_MAX: usize = 8;
 /// Bounds the results that one poll computes.
 const EVALUATION_COUNT_MAX: usize = 16;
 const REPLACED_APPLICATION_COUNT_MAX: usize = 16;
+/// At the memory budget, reads keep one part in this many of their limit. Small rows take several times their encoded size.
+const EXHAUSTED_MEMORY_DIVISOR: usize = 4;
 
 /// The result of a view at a past position.
 pub(crate) enum PastResult {
@@ -42,14 +48,20 @@ pub(crate) enum PastResult {
 pub(crate) struct PastResults {
     log_id: LogId,
     limits: Limits,
-    loaded_bytes_max: usize,
+    resume_bytes_max: usize,
+    /// Without a store every resume needs all rows of its inputs, so `resume_bytes_max` applies only while memory is low.
+    has_store: bool,
+    pub memory_pressure: MemoryPressure,
+    /// Below `READ_COUNT_MAX` from the time that reads have exceeded their limit until no request is left.
+    read_count_max: usize,
     /// The requests that no read covers yet, and their keys in arrival order.
     waiting: BTreeMap<ReadKey, Vec<Request>>,
     queue: VecDeque<ReadKey>,
-    /// The halves of reads whose oldest version had expired, and reads whose base has failed. Each is read by itself, the last one first.
+    /// The halves of reads whose oldest version had expired, and reads whose base has failed or that had no room. Each is read
+    /// by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
     reads: BTreeMap<SnapshotId, PastRead>,
-    /// The requests of reads that have exceeded `loaded_bytes_max`.
+    /// The requests of reads that have exceeded the limit of bytes by themselves.
     refused_requests: Vec<Request>,
     /// Applications with only their older routings, by `ReadKey::copy_position` and `ReadKey::routing_position`.
     earlier_applications: BTreeMap<(Option<u64>, u64), Arc<Application>>,
@@ -58,12 +70,15 @@ pub(crate) struct PastResults {
 }
 
 impl PastResults {
-    pub fn new(log_id: LogId, limits: Limits, loaded_bytes_max: usize) -> Self {
+    pub fn new(log_id: LogId, limits: Limits, resume_bytes_max: usize, has_store: bool) -> Self {
         let (waiting, queue, retries, reads, refused_requests, earlier_applications) = Default::default();
         Self {
             log_id,
             limits,
-            loaded_bytes_max,
+            resume_bytes_max,
+            has_store,
+            memory_pressure: MemoryPressure::Normal,
+            read_count_max: READ_COUNT_MAX,
             waiting,
             queue,
             retries,
@@ -163,15 +178,16 @@ impl PastResults {
             !read.requests.is_empty()
         });
         if self.queue.is_empty() && self.retries.is_empty() {
+            if self.reads.is_empty() {
+                self.read_count_max = READ_COUNT_MAX;
+            }
             return 0;
         }
         let previous_count = self.reads.len();
         let active_snapshots = reader.list_active_snapshots();
-        let is_blocked = |(snapshot, read): &(&SnapshotId, &PastRead)| {
-            read.remaining_input_count > 0 && !active_snapshots.contains(snapshot)
-        };
-        let blocked_count = self.reads.iter().filter(is_blocked).count();
-        while self.reads.len() < READ_COUNT_MAX + blocked_count
+        let blocked_count =
+            self.reads.iter().filter(|(id, read)| read.is_blocked(active_snapshots.contains(id))).count();
+        while self.reads.len() < self.read_count_max + blocked_count
             && let Some((key, mut requests)) = self.take_next_requests()
         {
             requests.retain(|request| request.fetch.find_view(gateways).is_some());
@@ -210,18 +226,56 @@ impl PastResults {
     pub fn handle_rows(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, rows: &Bytes) {
         let Some(read) = self.reads.get_mut(&snapshot) else { return };
         read.add_rows(input, rows);
-        if read.loaded_bytes > self.loaded_bytes_max {
-            tracing::warn!(?input, self.loaded_bytes_max, "resetting resumes for which too many rows must be loaded");
+        let (loaded_bytes, bytes_max) = (read.loaded_bytes, self.get_bytes_max());
+        if loaded_bytes > bytes_max {
+            tracing::warn!(?input, bytes_max, "resetting resumes for which too many rows must be loaded");
             reader.cancel_snapshot(snapshot);
             let requests = self.reads.remove(&snapshot).expect("found above").requests;
             self.refused_requests.extend(requests);
         }
+        self.limit_total_bytes(reader);
     }
 
-    pub fn handle_changes(&mut self, snapshot: SnapshotId, input: InputId, changes: Bytes) {
+    pub fn handle_changes(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, changes: Bytes) {
         if let Some(read) = self.reads.get_mut(&snapshot) {
             read.add_changes(input, changes);
+            self.limit_total_bytes(reader);
         }
+    }
+
+    fn get_bytes_max(&self) -> usize {
+        match self.memory_pressure {
+            MemoryPressure::Normal if !self.has_store => usize::MAX,
+            MemoryPressure::Normal | MemoryPressure::High => self.resume_bytes_max,
+            MemoryPressure::Exhausted => self.resume_bytes_max / EXHAUSTED_MEMORY_DIVISOR,
+        }
+    }
+
+    /// Cancels the blocked reads and then the newest ones, until the rest fit. The oldest read that can finish stays.
+    fn limit_total_bytes(&mut self, reader: &mut LogReader) {
+        let mut total_bytes: usize = self.reads.values().map(PastRead::get_received_bytes).sum();
+        if total_bytes <= self.get_bytes_max() || self.reads.len() == 1 {
+            return;
+        }
+        let active_snapshots = reader.list_active_snapshots();
+        let mut snapshots = Vec::from_iter(self.reads.keys().copied());
+        snapshots.sort_by_key(|snapshot| self.reads[snapshot].is_blocked(active_snapshots.contains(snapshot)));
+        while total_bytes > self.get_bytes_max() && snapshots.len() > 1 {
+            let snapshot = snapshots.pop().expect("checked above");
+            total_bytes -= self.reads[&snapshot].get_received_bytes();
+            reader.cancel_snapshot(snapshot);
+            self.repeat_read(snapshot, false);
+        }
+        self.read_count_max = self.read_count_max.min(snapshots.len());
+    }
+
+    fn repeat_read(&mut self, snapshot: SnapshotId, has_base_failed: bool) {
+        let PastRead { key, mut requests, .. } = self.reads.remove(&snapshot).expect("the snapshot has a read");
+        for request in &mut requests {
+            request.evaluation = None;
+            request.has_base_failed |= has_base_failed;
+        }
+        self.retries.push((key, requests));
     }
 
     /// After the last input, the read also takes the requests within its positions that have arrived meanwhile.
@@ -255,9 +309,7 @@ impl PastResults {
             Ok(response) => read.complete_read(request, &response),
             Err(cause) => {
                 tracing::error!(input = ?request.input, %cause, "an old base is unusable: resuming from the log");
-                let PastRead { key, requests, .. } = self.reads.remove(&snapshot).expect("found above");
-                let reset_request = |request| Request { evaluation: None, has_base_failed: true, ..request };
-                self.retries.push((key, requests.into_iter().map(reset_request).collect()));
+                self.repeat_read(snapshot, true);
             }
         }
     }
@@ -344,7 +396,7 @@ mod tests {
     fn evaluate_a_query_that_was_deployed_during_a_read_of_its_inputs() {
         let config = ReaderConfig { log_servers: vec!["log".into()], seed: 0, pending_bytes_max: 1 << 20 };
         let (mut reader, mut gateways) = (LogReader::new(config, Default::default()), Gateways::new(1));
-        let mut results = PastResults::new(LogId([0; 16]), Limits::default(), usize::MAX);
+        let mut results = PastResults::new(LogId([0; 16]), Limits::default(), usize::MAX, false);
         let applications = ["id", "rank"].map(compile_application);
         for (request_id, application) in (0..).zip(&applications) {
             results.handle_deploy();

@@ -71,11 +71,9 @@ impl Replica {
     ) -> Self {
         let (mut views, log_tag) = (Views::default(), log_id.compute_tag());
         views.set_queries(&application, log_tag);
-        // Without a store, memory holds all rows anyway.
-        let resume_bytes_max = if bases.is_some() { config.storage.resume_bytes_max } else { usize::MAX };
         Self {
             dataflow: Dataflow::new(application.clone(), log_id.0, config.limits),
-            past_results: PastResults::new(log_id, config.limits, resume_bytes_max),
+            past_results: PastResults::new(log_id, config.limits, config.storage.resume_bytes_max, bases.is_some()),
             backlog: Backlog::new(config.limits.slice_rows_max, config.pending_bytes_max),
             inputs: InputManager::default(),
             replacements: Replacements::new(config.pending_bytes_max),

@@ -71,7 +71,8 @@ pub struct StorageConfig {
     pub unwritten_bytes_max: usize,
     /// Loads pause while more of their rows than this wait for the disk.
     pub queued_bytes_max: usize,
-    /// A resume for which no base on disk is usable loads its inputs into memory. Beyond these bytes it is reset.
+    /// A resume for which no base on disk is usable loads its inputs into memory. Beyond these bytes it is reset,
+    /// and fewer resumes run at a time if they exceed them together.
     pub resume_bytes_max: usize,
 }
 
