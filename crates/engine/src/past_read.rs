@@ -58,7 +58,7 @@ pub(crate) struct PastRead {
     pub loaded_bytes: usize,
     change_bytes: usize,
     pub is_expired: bool,
-    /// Whether a deploy has followed its start, so that it may lack the plans of later requests.
+    /// Whether a deploy has followed its start or one of its bases, so that it may lack the plans or columns of later requests.
     pub is_outdated: bool,
 }
 

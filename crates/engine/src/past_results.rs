@@ -196,18 +196,24 @@ impl PastResults {
             let version = Version::new(key.timeline, oldest.position);
             let through = Version::new(key.timeline, newest.position);
             let bases = bases.filter(|_| requests.iter().all(|request| !request.has_base_failed));
-            // A base has only the columns that the current plans read from its input.
-            let bases = bases.filter(|_| key.routing_position.is_none());
             let application = self.select_application(application, key.copy_position, key.routing_position);
             let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
+            let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
+            let plans = BTreeSet::from_iter(requests.iter().map(|request| request.plan));
+            let mut has_narrow_base = false;
             for &input in &key.inputs {
-                let base = bases.and_then(|bases| find_base(bases, reader, input, version, through));
+                let find_base = |columns: &[usize]| find_base(bases?, reader, input, columns, version, through);
+                let base = find_base(&dataflow.get_stored_layout(input).list_columns()).or_else(|| {
+                    let columns = plans.iter().flat_map(|plan| dataflow.list_plan_columns(*plan, input));
+                    find_base(&Vec::from_iter(columns)).inspect(|_| has_narrow_base = true)
+                });
                 sources.push((create_source(application.get_schema(), input), base.as_ref().map(|(_, rows)| *rows)));
                 base_handles.extend(base.map(|(handle, _)| (input, handle)));
             }
             let snapshot = reader.read_snapshot_from_held_rows(sources, version, Some(through.position));
-            let dataflow = Dataflow::new(application, self.log_id.0, self.limits);
-            self.reads.insert(snapshot, PastRead::new(key, requests, dataflow, version, base_handles));
+            let mut read = PastRead::new(key, requests, dataflow, version, base_handles);
+            read.is_outdated = has_narrow_base;
+            self.reads.insert(snapshot, read);
         }
         self.reads.len() - previous_count
     }
@@ -360,15 +366,16 @@ impl PastResults {
     }
 }
 
-/// Returns a base of `input` from which the changes up to `through` lead to every position from `oldest` on.
+/// Returns a base of `input` with `columns` from which the changes up to `through` lead to every position from `oldest` on.
 fn find_base(
     bases: &Bases,
     reader: &LogReader,
     input: InputId,
+    columns: &[usize],
     oldest: Version,
     through: Version,
 ) -> Option<(BaseHandle, HeldRows)> {
-    let (handle, timelines) = (bases.find_base(input, oldest)?, &reader.get_log_state()?.timelines);
+    let (handle, timelines) = (bases.find_base(input, oldest, columns)?, &reader.get_log_state()?.timelines);
     let base = handle.get_version();
     // A rewind lowers `last_change_position` of a base that still holds the discarded changes.
     let is_in_history = !timelines.is_discarded(base.version) && !timelines.is_discarded(through);

@@ -180,14 +180,19 @@ impl Catalog {
         layers.or_else(|| self.empty_inputs.contains_key(&input).then_some(&self.no_layers))
     }
 
-    /// Returns the newest base of an adopted input whose rows were current at or before `position`.
-    pub fn find_base(&self, input: InputId, position: u64) -> Option<Base> {
+    /// Returns the old bases of an adopted input with rows, and then its current one.
+    pub fn iter_bases(&self, input: InputId) -> Option<(&RowFormat, impl DoubleEndedIterator<Item = &Base>)> {
+        let entry = self.inputs.get(&input).filter(|entry| matches!(entry.schema, Schema::Adopted(_)))?;
+        Some((entry.get_format(), entry.old_bases.iter().map(|old| &old.base).chain([&entry.base])))
+    }
+
+    /// Returns the newest base of an adopted input with `columns` whose rows were current at or before `position`.
+    pub fn find_base(&self, input: InputId, position: u64, columns: &[usize]) -> Option<Base> {
         if let Some(entry) = self.empty_inputs.get(&input) {
             let is_usable = entry.layout.is_some() && entry.version.last_change_position <= position;
             return is_usable.then(|| Base { version: entry.version, layers: Layers::default() });
         }
-        let entry = self.inputs.get(&input).filter(|entry| matches!(entry.schema, Schema::Adopted(_)))?;
-        let bases = entry.old_bases.iter().map(|old| &old.base).chain([&entry.base]);
+        let (_, bases) = self.iter_bases(input).filter(|(format, _)| format.has_columns(columns))?;
         bases.rev().find(|base| base.version.last_change_position <= position).cloned()
     }
 

@@ -22,7 +22,11 @@ pub(crate) struct RowFormat {
 
 impl RowFormat {
     pub fn is_superset(&self, other: &Self) -> bool {
-        self.empty_key_id == other.empty_key_id && other.columns.iter().all(|column| self.columns.contains(column))
+        self.empty_key_id == other.empty_key_id && self.has_columns(&other.columns)
+    }
+
+    pub fn has_columns(&self, columns: &[usize]) -> bool {
+        columns.iter().all(|column| self.columns.contains(column))
     }
 }
 

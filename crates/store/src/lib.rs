@@ -31,6 +31,7 @@ mod merge_queue;
 mod merged_cursor;
 mod metrics;
 mod read;
+mod retired_bases;
 mod run;
 mod store;
 

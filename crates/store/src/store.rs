@@ -15,12 +15,13 @@ use crate::catalog::{Base, Catalog};
 use crate::file::SharedState;
 use crate::jobs::{Completion, Jobs};
 use crate::layer::Layers;
-use crate::layout::{Layout, LayoutCache};
+use crate::layout::{Layout, LayoutCache, RowFormat};
 use crate::load::Loads;
 use crate::manifest::{ManifestWriter, Recovery};
 use crate::merge::find_compaction_start;
 use crate::merge_queue::MergeQueue;
 use crate::read::{CompletedRead, Read, ReadQueue};
+use crate::retired_bases::RetiredBases;
 use crate::{BaseHandle, BaseVersion, StoreConfig, StoreError};
 
 pub enum StoreEvent {
@@ -66,6 +67,8 @@ pub struct ReplacementBase {
 /// A write that fails is retried until it succeeds. Meanwhile loads and merges wait, and existing bases stay readable.
 pub struct Store {
     catalog: Catalog,
+    retired_bases: RetiredBases,
+    polled_at: Option<Instant>,
     layouts: LayoutCache,
     loads: Loads,
     merges: MergeQueue,
@@ -95,6 +98,8 @@ impl Store {
         let (unused_file_sender, unused_file_receiver) = mpsc::channel();
         Self {
             catalog: Catalog::default(),
+            retired_bases: RetiredBases::default(),
+            polled_at: None,
             layouts: LayoutCache::default(),
             loads: Loads::default(),
             merges: MergeQueue::default(),
@@ -124,6 +129,7 @@ impl Store {
             return;
         };
         manifest.replace_identity(identity);
+        self.retired_bases = RetiredBases::default();
         for input in self.loads.iter_inputs().chain(self.catalog.iter_inputs()).collect::<Vec<_>>() {
             self.remove(input);
         }
@@ -143,7 +149,19 @@ impl Store {
             load.layout = layout;
             return load.version;
         }
+        let has_more_columns = |format: &RowFormat| format.is_superset(&layout.format) && *format != layout.format;
+        if self.catalog.iter_bases(input).is_some_and(|(format, _)| has_more_columns(format)) {
+            self.retire_bases(input);
+        }
         self.catalog.set_layout(input, layout)
+    }
+
+    /// Keeps the bases of `input` with their present columns for `StoreConfig::retention`, even if it is removed.
+    pub fn retire_bases(&mut self, input: InputId) {
+        if let Some(((format, bases), now)) = self.catalog.iter_bases(input).zip(self.polled_at) {
+            let expires_at = now + self.jobs.shared.config.retention;
+            self.retired_bases.add_bases(input, format.clone(), bases.cloned().collect(), expires_at);
+        }
     }
 
     /// Removes `input`, and starts to collect its rows.
@@ -225,10 +243,12 @@ impl Store {
         self.transferred_at.filter(|_| self.reads.indexing_inputs.contains(&input) && !self.has_last_index_build_failed)
     }
 
-    /// Returns the newest base whose `last_change_position` is at or below that of `version`. The caller checks that
-    /// this position of the base is also in the history of `version`.
-    pub fn find_base(&self, input: InputId, version: Version) -> Option<BaseHandle> {
-        self.catalog.find_base(input, version.position).map(|base| BaseHandle(Arc::new(base)))
+    /// Returns the newest base with `columns` whose `last_change_position` is at or below that of `version`. The caller
+    /// checks that this position of the base is also in the history of `version`.
+    pub fn find_base(&self, input: InputId, version: Version, columns: &[usize]) -> Option<BaseHandle> {
+        let base = self.catalog.find_base(input, version.position, columns);
+        let base = base.or_else(|| self.retired_bases.find_base(input, version.position, columns))?;
+        Some(BaseHandle(Arc::new(base)))
     }
 
     /// Always answered by [`StoreEvent::BaseRead`].
@@ -258,7 +278,7 @@ impl Store {
         let manifest_deadline = self.manifest.as_ref().and_then(ManifestWriter::get_next_deadline);
         let deadlines =
             [manifest_deadline, self.catalog.get_next_expiration(), self.writes_paused_until, self.adoption_deadline];
-        deadlines.into_iter().flatten().chain(self.reads_due_at).min()
+        deadlines.into_iter().flatten().chain(self.retired_bases.get_next_expiration()).chain(self.reads_due_at).min()
     }
 
     pub fn poll(&mut self, now: Instant) -> Vec<StoreEvent> {
@@ -271,7 +291,9 @@ impl Store {
             self.transferred_at = Some(now);
         }
         self.transferred_at.get_or_insert(now);
+        self.polled_at = Some(now);
         self.catalog.expire_old_bases(now);
+        self.retired_bases.expire_bases(now);
         if self.adoption_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.catalog.remove_unadopted_inputs();
         }
@@ -418,6 +440,7 @@ impl Store {
         if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
             // These bases only save time, and current ones need their space.
             self.catalog.expire_old_bases(now + config.retention);
+            self.retired_bases.expire_bases(now + config.retention);
             if self.adoption_deadline.take().is_some() {
                 self.catalog.remove_unadopted_inputs();
             }

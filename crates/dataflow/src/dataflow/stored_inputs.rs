@@ -4,12 +4,19 @@ use livejoin_data::InputId;
 use livejoin_progress::Version;
 
 use super::Dataflow;
-use crate::{ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
+use crate::{PlanId, ReadRequest, ReadResponse, StoredLayout, UnmergedChanges};
 
 impl Dataflow {
     /// Returns what a base of `input` must hold for the current application.
     pub fn get_stored_layout(&self, input: InputId) -> StoredLayout {
         StoredLayout { layout: self.inputs.get_layout(input), hasher: self.resources.hasher }
+    }
+
+    /// Returns the columns of `input` that `plan` reads, possibly with repetitions.
+    pub fn list_plan_columns(&self, plan: PlanId, input: InputId) -> impl Iterator<Item = usize> {
+        let definitions = self.programs.get(&plan.fingerprint).into_iter().flat_map(|program| &program.inputs);
+        let definitions = definitions.filter(move |definition| definition.kind.get_input(plan.partition) == input);
+        definitions.flat_map(|definition| definition.layout.iter_used_columns())
     }
 
     /// Returns the layout with which `input` was loaded. Its changes need only those columns.

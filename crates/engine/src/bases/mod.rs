@@ -261,9 +261,9 @@ impl Bases {
         })
     }
 
-    /// Returns the newest base, current or old, whose last change is at or below the position of `version`.
-    pub fn find_base(&self, input: InputId, version: Version) -> Option<BaseHandle> {
-        self.store.find_base(input, version)
+    /// Returns the newest base, current or old, with `columns` whose last change is at or below the position of `version`.
+    pub fn find_base(&self, input: InputId, version: Version, columns: &[usize]) -> Option<BaseHandle> {
+        self.store.find_base(input, version, columns)
     }
 
     pub fn read_base(&mut self, base: &BaseHandle, request: ReadRequest) {
