@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::Role;
+use livejoin_cluster::{Node, Role};
 use livejoin_primary::Request;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
-    Column, Fault, Injector, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
+    Column, Fault, Injector, Operation, Process, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
 };
 use livejoin_test_network::LinkLimits;
 
@@ -155,4 +155,19 @@ fn deliver_while_frequent_deploys_arrive_in_pairs() {
         stall <= DELIVERY_DELAY_MAX + SECOND / 2,
         "Q: frequent contexts with several deploys stall the tabs of a lagging engine: {stall:?}"
     );
+}
+
+#[test]
+fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
+    let mut simulation = start_simulation(1, 0.0, 1);
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        let mut source = Variant::default().create_source(1);
+        source.queries_sql += "\n-- name: added\nSELECT count(*) FROM receipts;";
+        Request::Deploy { source, allowed_drops: Vec::new() }
+    });
+    simulation.run_for(2 * SECOND);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    assert_eq!(simulation.cluster.get_status(node)["loading_input_count"], 1);
+    let Some((Process::Engine(engine), _)) = simulation.cluster.access_process(node) else { panic!("no engine runs") };
+    assert!(engine.is_ready());
 }
