@@ -385,6 +385,7 @@ fn find_base(
 
 #[cfg(test)]
 mod tests {
+    use livejoin_data::{Change, append_change, encode_key, encode_row};
     use livejoin_reader::ReaderConfig;
     use livejoin_sql::ApplicationSource;
 
@@ -399,10 +400,70 @@ mod tests {
         Arc::new(Application::compile(&source, None).unwrap())
     }
 
+    fn create_reader() -> LogReader {
+        let config = ReaderConfig { log_servers: vec!["log".into()], seed: 0, pending_bytes_max: 1 << 20 };
+        LogReader::new(config, Default::default())
+    }
+
+    const RESUME_BYTES_MAX: usize = 1000;
+
+    /// Runs four reads of `row_count` small rows. Returns how many have a result, and the peak of all their bytes.
+    fn run_reads(has_store: bool, memory_pressure: MemoryPressure, row_count: i64) -> (usize, usize) {
+        let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
+        let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, has_store);
+        results.memory_pressure = memory_pressure;
+        let application = compile_application("id");
+        let query = &application.list_queries()[0];
+        let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
+        let input = query.get_inputs(plan.partition)[0];
+        for timeline in 1..=4 {
+            let fetch = PendingFetch::create_resume(&mut gateways, timeline.into());
+            results.add_fetch(fetch, plan, &application, Version::new(timeline, 5));
+        }
+        let (mut fetches, mut peak_bytes) = (Vec::new(), 0);
+        while results.start_reads(&mut reader, &application, None, &mut gateways) > 0 {
+            let snapshots = Vec::from_iter(results.reads.keys().copied());
+            for (id, &snapshot) in (0..row_count).flat_map(|id| snapshots.iter().map(move |snapshot| (id, snapshot))) {
+                let (key, row) = (encode_key([id.into()]), encode_row([id.into(), i64::from(i32::MAX).into()]));
+                let mut rows = Vec::new();
+                append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
+                results.handle_rows(&mut reader, snapshot, input, &rows.into());
+                peak_bytes = peak_bytes.max(results.reads.values().map(|read| read.loaded_bytes).sum());
+            }
+            for snapshot in snapshots {
+                results.handle_input_ended(snapshot, input, SnapshotOutcome::Complete { last_change_position: 0 });
+            }
+            while results.has_runnable_read() {
+                fetches.append(&mut results.evaluate_results());
+            }
+        }
+        assert_eq!(fetches.len(), 4);
+        (fetches.iter().filter(|fetch| has_rows(fetch)).count(), peak_bytes)
+    }
+
+    fn has_rows(fetch: &PendingFetch) -> bool {
+        matches!(fetch.past_result.as_deref(), Some((_, PastResult::Rows(_))))
+    }
+
+    #[test]
+    fn repeat_the_reads_that_exceed_resume_bytes_max_together() {
+        let (result_count, peak_bytes) = run_reads(true, MemoryPressure::Normal, 40);
+        assert_eq!(result_count, 4);
+        assert!(peak_bytes <= RESUME_BYTES_MAX, "{peak_bytes}");
+    }
+
+    #[test]
+    fn limit_the_reads_of_an_engine_without_a_store_while_memory_is_low() {
+        assert_eq!(run_reads(false, MemoryPressure::Normal, 200).0, 4);
+        for (pressure, bytes_max) in [(MemoryPressure::High, 1000), (MemoryPressure::Exhausted, 250)] {
+            let (result_count, peak_bytes) = run_reads(false, pressure, 200);
+            assert!(result_count == 0 && peak_bytes <= bytes_max, "{pressure:?}: {result_count}, {peak_bytes}");
+        }
+    }
+
     #[test]
     fn evaluate_a_query_that_was_deployed_during_a_read_of_its_inputs() {
-        let config = ReaderConfig { log_servers: vec!["log".into()], seed: 0, pending_bytes_max: 1 << 20 };
-        let (mut reader, mut gateways) = (LogReader::new(config, Default::default()), Gateways::new(1));
+        let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
         let mut results = PastResults::new(LogId([0; 16]), Limits::default(), usize::MAX, false);
         let applications = ["id", "rank"].map(compile_application);
         for (request_id, application) in (0..).zip(&applications) {
@@ -425,7 +486,6 @@ mod tests {
             }
             results.start_reads(&mut reader, &applications[1], None, &mut gateways);
         }
-        let has_rows = |fetch: &PendingFetch| matches!(fetch.past_result.as_deref(), Some((_, PastResult::Rows(_))));
         assert_eq!(Vec::from_iter(fetches.iter().map(has_rows)), [true, true]);
     }
 }
