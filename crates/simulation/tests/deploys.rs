@@ -6,7 +6,8 @@ use livejoin_cluster::{Node, Role};
 use livejoin_primary::Request;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
-    Column, Fault, Injector, Operation, Process, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults,
+    Column, Fault, Injector, Operation, Process, Query, Simulation, SimulationConfig, Table, Upstream, Variant, View,
+    heal_faults,
 };
 use livejoin_test_network::LinkLimits;
 
@@ -170,4 +171,93 @@ fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
     assert_eq!(simulation.cluster.get_status(node)["loading_input_count"], 1);
     let Some((Process::Engine(engine), _)) = simulation.cluster.access_process(node) else { panic!("no engine runs") };
     assert!(engine.is_ready());
+}
+
+/// Subscribes one tab to a query that no deploy changes, on an engine whose bases hold `issue_count` issues of another team.
+fn start_with_stored_issues(upstream: Upstream, issue_count: i64) -> Simulation {
+    let config = SimulationConfig {
+        upstream,
+        engine_count: 1,
+        primary_count: 1,
+        in_memory_probability: 0.0,
+        partition_count: 1,
+        team_count: 1,
+        tab_count: 1,
+        resume_bytes_max: Some(1000),
+        ..Default::default()
+    };
+    let mut simulation = Simulation::new(config, 2);
+    simulation.wait_until_ready();
+    commit_operations(&mut simulation, (1..=issue_count).map(|id| create_issue(id, 7)).collect());
+    simulation.verify_convergence();
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    simulation.cluster.crash_process(node, false);
+    simulation.cluster.hosts[node].disk = Default::default();
+    heal_faults(&mut simulation);
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    simulation.verify_convergence();
+    simulation
+}
+
+fn commit_operations(simulation: &mut Simulation, operations: Vec<Operation>) {
+    match simulation.cluster.config.upstream {
+        Upstream::Primary => _ = simulation.writers.add_transaction(&mut simulation.history, operations),
+        Upstream::Postgres => _ = simulation.cluster.postgres.commit_operations(&operations),
+    }
+}
+
+/// A PostgreSQL source copies the issues for this deploy.
+fn deploy_further_column(simulation: &mut Simulation) {
+    let node = simulation.cluster.list_nodes(Role::Primary).start;
+    match simulation.cluster.access_process(node) {
+        Some((Process::Source(process), endpoint)) => {
+            process.source.request_deploy(&endpoint, Variant::ALL_CHANGES.create_upstream_source(1));
+        }
+        _ => simulation.writers.send_control_request(&mut simulation.cluster, || Variant::ALL_CHANGES.create_deploy(1)),
+    }
+}
+
+fn check_resume_across_further_column(upstream: Upstream) {
+    let mut simulation = start_with_stored_issues(upstream, 200);
+    simulation.tabs[0].offline_until = Duration::MAX;
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    commit_operations(&mut simulation, vec![create_issue(10_000, 0)]);
+    simulation.run_for(SECOND);
+    deploy_further_column(&mut simulation);
+    // This exceeds the lease of a replaced table.
+    simulation.run_for(60 * SECOND);
+    simulation.tabs[0].offline_until = Duration::ZERO;
+    simulation.verify_convergence();
+    assert!(simulation.cluster.engine_metrics.log_resumes.get() > 0);
+    assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
+}
+
+#[test]
+fn resume_above_resume_bytes_max_across_the_load_of_a_further_column() {
+    check_resume_across_further_column(Upstream::Primary);
+}
+
+#[test]
+fn resume_above_resume_bytes_max_across_the_copy_of_a_table() {
+    check_resume_across_further_column(Upstream::Postgres);
+}
+
+#[test]
+#[should_panic(expected = "N522: an unchanged query waits while the engine loads the copy of its table")]
+fn deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded() {
+    let mut simulation = start_with_stored_issues(Upstream::Postgres, 4000);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    simulation.cluster.network.limit_links(node, LINK_LIMITS);
+    deploy_further_column(&mut simulation);
+    for id in 10_000..10_030 {
+        let committed_at = simulation.get_time();
+        commit_operations(&mut simulation, vec![create_issue(id, 0)]);
+        simulation.run_for(SECOND / 2);
+        simulation.run_until_satisfied(|it| it.find_staleness(0));
+        let delay = simulation.get_time() - committed_at;
+        assert!(
+            delay <= DELIVERY_DELAY_MAX,
+            "N522: an unchanged query waits while the engine loads the copy of its table: {delay:?}"
+        );
+    }
 }

@@ -229,3 +229,19 @@ fn report_the_progress_of_an_index_build_until_it_fails() {
     assert!(driver.disk.get_queued_job_count() > 0);
     assert_eq!(driver.store.get_index_progress_time(input), None);
 }
+
+#[test]
+fn keep_a_retired_base_with_its_columns_for_the_retention() {
+    let mut driver = start_loaded_store();
+    let (input, version) = (driver.input, Version::new(1, 1));
+    let columns = create_layout(&[BY_LIST]).list_columns();
+    driver.store.set_layout(input, &create_layout(&["SELECT id FROM items WHERE team_id = :team"])).unwrap();
+    driver.store.remove(input);
+    driver.run_for(driver.config.retention - 3 * SECOND);
+    assert!(driver.store.find_base(input, version, &columns).is_some());
+    assert!(driver.store.find_base(input, version, &[columns.len()]).is_none());
+
+    driver.run_for(5 * SECOND);
+    assert!(driver.store.find_base(input, version, &columns).is_none());
+    assert_eq!(driver.list_run_files(), [""; 0]);
+}
