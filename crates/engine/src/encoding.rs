@@ -8,10 +8,16 @@ use livejoin_protocol::change::{ChangeWriter, ColumnNames, ResultChange};
 use livejoin_protocol::view::Handle;
 use livejoin_sql::Query;
 
+/// The JSON of a row's key, and the punctuation around one column.
+const ROW_KEY_BYTES: usize = 21;
+const COLUMN_PUNCTUATION_BYTES: usize = 4;
+
 pub(crate) struct ChangeEncoder {
     log_tag: u32,
     query_tag: u32,
     column_names: ColumnNames,
+    /// The JSON of a row without its values.
+    row_overhead_bytes: usize,
     /// Empty between calls. It is kept for its buffers.
     writer: ChangeWriter,
 }
@@ -23,7 +29,20 @@ pub(crate) struct PartialChange(ChangeWriter);
 impl ChangeEncoder {
     pub fn new(log_tag: u32, query: &Query) -> Self {
         let column_names = ColumnNames::new(query.columns.iter().map(|column| &*column.name));
-        Self { log_tag, query_tag: query.fingerprint as u32, column_names, writer: ChangeWriter::default() }
+        let name_bytes = query.columns.iter().map(|column| column.name.len() + COLUMN_PUNCTUATION_BYTES);
+        let row_overhead_bytes = ROW_KEY_BYTES + name_bytes.sum::<usize>();
+        Self {
+            log_tag,
+            query_tag: query.fingerprint as u32,
+            column_names,
+            row_overhead_bytes,
+            writer: ChangeWriter::default(),
+        }
+    }
+
+    /// Returns the approximate size of the JSON of a whole result.
+    pub fn estimate_bytes(&self, row_count: usize, value_bytes: usize) -> usize {
+        row_count * self.row_overhead_bytes + value_bytes
     }
 
     pub fn create_handle(&self, checksum: u64) -> Handle {

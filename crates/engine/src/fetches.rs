@@ -483,7 +483,7 @@ impl Fetches {
         };
         let row_count = replica.dataflow.get_empty_delta(view).row_count;
         let result_bytes = replica.dataflow.get_result_bytes(view);
-        let slice_count = (row_count as usize)
+        let mut slice_count = (row_count as usize)
             .div_ceil(self.limits.slice_rows_max)
             .max(result_bytes.div_ceil(self.limits.get_slice_bytes_max()));
         let resume = self.get_known_resume(&fetch, replica.log_tag).map(|(handle, resume_version)| {
@@ -494,18 +494,24 @@ impl Fetches {
         });
         // Computing an answer consumes `fetch.past_result`, so any answer that may have rows waits for its turns first.
         let is_unchanged = resume.as_ref().is_some_and(|resume| resume.is_unchanged(replica));
+        let mut needs_window = stage == Stage::Admission && !is_unchanged;
         if slice_count > 1 && !is_unchanged {
             if !gateways.has_room(*environment, fetch.subscriber.link, true) {
-                return Some(fetch);
-            }
-            if !may_be_large {
+                let encoder = &replica.views.get_query(plan.fingerprint).encoder;
+                if encoder.estimate_bytes(row_count as usize, result_bytes) > self.limits.get_slice_bytes_max() {
+                    return Some(fetch);
+                }
+                // Only its row count is large, so it takes turns with the small results instead of waiting for the large ones.
+                slice_count = 1;
+                needs_window = stage != Stage::SendWindow;
+            } else if !may_be_large {
                 self.large_fetches.push_back(fetch.tenant.clone(), (fetch, slice_count));
                 return None;
             }
         }
         let link = fetch.subscriber.link;
         let is_link_busy = gateways.is_window_full(link) || self.window_queues.contains_key(&link);
-        if stage == Stage::Admission && !is_unchanged && is_link_busy {
+        if needs_window && is_link_busy {
             let event_bytes = size_of::<ViewEvent>() + result_bytes;
             self.window_queues.entry(link).or_default().push_back(fetch.tenant.clone(), (fetch, event_bytes));
             return None;

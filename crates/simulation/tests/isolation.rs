@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use livejoin_cluster::{Environment, MemoryPressure, Role};
 use livejoin_gateway::ConnectionId;
-use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table, sign_token};
+use livejoin_primary::Request;
+use livejoin_simulation::{Column, Operation, Process, Simulation, SimulationConfig, Table, Variant, sign_token};
 use livejoin_test_network::LinkLimits;
 use serde_json::{Value, json};
 
@@ -101,6 +102,38 @@ fn answer_another_tenant_within_2_s_behind_a_backlog_of_results_on_a_slow_link()
     assert!(delay <= Duration::from_secs(2), "the first result took {delay:?}");
     let message = wait_for_message(&mut simulation, backlogged);
     assert_eq!(message["results"].as_array().map(Vec::len), Some(VIEW_COUNT as usize), "{message}");
+}
+
+#[test]
+fn answer_a_result_of_many_small_rows_while_large_results_are_unsent() {
+    let config = SimulationConfig {
+        gateway_count: 1,
+        engine_count: 1,
+        tab_count: 0,
+        slice_rows_max: Some(64),
+        ..SimulationConfig::default()
+    };
+    let mut simulation = Simulation::new(config, 1);
+    simulation.wait_until_ready();
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        let mut source = Variant::default().create_source(4);
+        source.queries_sql += "\n-- name: padded\nSELECT id, repeat('x', :length) FROM issues WHERE team_id = 1;";
+        Request::Deploy { source, allowed_drops: Vec::new() }
+    });
+    let create_issue = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 1), (Column::Priority, 1)]);
+    simulation.writers.add_transaction(&mut simulation.history, (-100..0).map(create_issue).collect());
+    simulation.verify_convergence();
+    let gateway = simulation.cluster.choose_node(Role::Gateway);
+    let limits = LinkLimits { bytes_per_second: 400_000, extra_delay: Duration::ZERO };
+    simulation.cluster.network.limit_links(gateway, limits);
+
+    let create_requests = |length| vec![json!({"id": 0, "query": "padded", "params": {"length": length}})];
+    open_subscriptions(&mut simulation, 2, create_requests(80_000));
+    simulation.run_for(Duration::from_secs(1));
+    let (start, other) = (simulation.get_time(), open_subscriptions(&mut simulation, 1, create_requests(1)));
+    assert_eq!(wait_for_message(&mut simulation, other)["type"], "subscribed");
+    let delay = simulation.get_time() - start;
+    assert!(delay <= Duration::from_secs(2), "the first result took {delay:?}");
 }
 
 fn set_memory_pressure(simulation: &mut Simulation, pressure: MemoryPressure) {
