@@ -69,8 +69,9 @@ pub(crate) struct PendingFetch {
     pub avoids_later_routings: bool,
     /// The reset at the resume point, while the handle is compared with the result after a later copy of a table.
     reset_before_copy: Option<ResetReason>,
-    /// Whether the handle differs from that result too, and is compared with the tables that the copy has replaced.
+    /// Whether the past result is computed from the tables that such a copy has replaced, and whether that has ended.
     pub reads_replaced_tables: bool,
+    has_read_replaced_tables: bool,
 }
 
 impl PendingFetch {
@@ -224,6 +225,7 @@ impl Fetches {
             avoids_later_routings: false,
             reset_before_copy: None,
             reads_replaced_tables: false,
+            has_read_replaced_tables: false,
         };
         self.queue.push_fetch(fetch);
     }
@@ -633,8 +635,8 @@ impl Resume {
 
     /// A reset has no difference.
     ///
-    /// The copy of a table has no history. But a difference is exact from any result with the handle's checksum, and that
-    /// is usually the result at which the copy became complete. Otherwise the replaced table is read from the log.
+    /// The copy of a table has no history, so the replaced table is read if the engine knows it. Otherwise a difference
+    /// is exact from any result with the handle's checksum, and that is often the one at which the copy became complete.
     fn compute_answer(
         &mut self,
         replica: &mut Replica,
@@ -646,6 +648,19 @@ impl Resume {
         if !spans_copy {
             return self.compare_past_result(replica, fetch);
         }
+        if !fetch.has_read_replaced_tables && self.needs_replaced_tables(replica) {
+            fetch.reads_replaced_tables = true;
+            fetch.avoids_later_routings = true;
+            let past_result = self.compute_past_result(replica, fetch)?;
+            fetch.avoids_later_routings = false;
+            fetch.has_read_replaced_tables = true;
+            if let PastResult::Rows(rows) = past_result
+                && rows.checksum == self.handle.checksum
+            {
+                return Ok(self.compute_difference(replica, &rows));
+            }
+        }
+        fetch.reads_replaced_tables = false;
         if fetch.reset_before_copy.is_none() {
             match self.compare_past_result(replica, fetch)? {
                 (FetchKind::Reset(reason), _) => fetch.reset_before_copy = Some(reason),
@@ -653,24 +668,20 @@ impl Resume {
             }
             fetch.avoids_later_routings = false;
         }
-        let reason = fetch.reset_before_copy.expect("set above");
-        if !fetch.reads_replaced_tables {
-            let resume_position = std::mem::replace(&mut self.position, copy_position);
-            if let answer @ (FetchKind::Resumed, _) = self.compare_past_result(replica, fetch)? {
-                return Ok(answer);
-            }
-            self.position = resume_position;
-            let first_copy = replica.past_results.find_copy_position(&replica.application, self.plan, self.position);
-            if reason != ResetReason::QueryChanged || first_copy.is_none() {
-                return Ok((FetchKind::Reset(reason), None));
-            }
-            fetch.reads_replaced_tables = true;
-            fetch.avoids_later_routings = true;
-        }
-        Ok(match self.compute_past_result(replica, fetch)? {
-            PastResult::Rows(rows) if rows.checksum == self.handle.checksum => self.compute_difference(replica, &rows),
-            _ => (FetchKind::Reset(reason), None),
+        self.position = copy_position;
+        Ok(match (self.compare_past_result(replica, fetch)?, fetch.reset_before_copy) {
+            ((FetchKind::Reset(_), _), Some(reason)) => (FetchKind::Reset(reason), None),
+            (answer, _) => answer,
         })
+    }
+
+    /// Returns whether the result has changed since a surviving version at which its query read a table that is now replaced.
+    fn needs_replaced_tables(&self, replica: &mut Replica) -> bool {
+        let current_handle = self.get_current_handle(replica);
+        self.position == self.resume_version.position
+            && self.handle.query_tag == current_handle.query_tag
+            && self.handle != current_handle
+            && replica.past_results.find_copy_position(&replica.application, self.plan, self.position).is_some()
     }
 
     fn compute_difference(&self, replica: &Replica, past_rows: &Delta) -> (FetchKind, Option<Delta>) {

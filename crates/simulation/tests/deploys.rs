@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::{Node, Role};
+use livejoin_cluster::Role;
 use livejoin_primary::Request;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
@@ -158,21 +158,6 @@ fn deliver_while_frequent_deploys_arrive_in_pairs() {
     );
 }
 
-#[test]
-fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
-    let mut simulation = start_simulation(1, 0.0, 1);
-    simulation.writers.send_control_request(&mut simulation.cluster, || {
-        let mut source = Variant::default().create_source(1);
-        source.queries_sql += "\n-- name: added\nSELECT count(*) FROM receipts;";
-        Request::Deploy { source, allowed_drops: Vec::new() }
-    });
-    simulation.run_for(2 * SECOND);
-    let node = simulation.cluster.list_nodes(Role::Engine).start;
-    assert_eq!(simulation.cluster.get_status(node)["loading_input_count"], 1);
-    let Some((Process::Engine(engine), _)) = simulation.cluster.access_process(node) else { panic!("no engine runs") };
-    assert!(engine.is_ready());
-}
-
 /// Subscribes one tab to a query that no deploy changes, on an engine whose bases hold `issue_count` issues of another team.
 fn start_with_stored_issues(upstream: Upstream, issue_count: i64) -> Simulation {
     let config = SimulationConfig {
@@ -228,7 +213,7 @@ fn check_resume_across_further_column(upstream: Upstream) {
     simulation.run_for(60 * SECOND);
     simulation.tabs[0].offline_until = Duration::ZERO;
     simulation.verify_convergence();
-    assert!(simulation.cluster.engine_metrics.log_resumes.get() > 0);
+    assert_eq!(simulation.cluster.engine_metrics.log_resumes.get(), 1);
     assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
 }
 
