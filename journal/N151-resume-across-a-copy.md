@@ -9,8 +9,8 @@ followed at once. An unchanged `count(*)` of a connected tab got a `query_change
 A difference is exact from any result with the handle's checksum.
 
 That left the tabs that had missed a change from before the switch. It included connected ones, whose view ends before it delivers its last change: 5 of 100 deploys
-under continuous inserts. A `TRUNCATE`, which was suspected, is not needed. So the engine keeps the application from before each switch, and as a third attempt
-evaluates the query on the replaced table, which the log retains. None of 120 such deploys then caused a reset.
+under continuous inserts. A `TRUNCATE`, which was suspected, is not needed. So the engine keeps the application from before each switch, and
+evaluates the query on the replaced table, which the log retains. Since [N522](N522-copy-resets-connected-tabs.md), that is the first attempt. None of 120 such deploys then caused a reset.
 
 **Tests.** `resume_an_unchanged_query_across_a_deploy_that_copies_its_table` and `resume_an_unchanged_query_that_missed_a_change_before_the_copy_of_its_table`
 in `crates/livejoin/tests/postgres`.

@@ -388,6 +388,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N502 | fixed | [outdated name resolution stopped all commits for good](N502-link-to-another-server.md) |
 | N503 | fixed | [one comment kept a stored application from opening](N503-full-width-name-line.md) |
 | N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
+| N522 | **partly fixed** | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
+| N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
+| N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
+| N550 | fixed | [a result of many small rows waited for other tenants' large ones](N550-row-count-delays-small-results.md) |
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |

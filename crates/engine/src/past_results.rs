@@ -52,7 +52,7 @@ pub(crate) struct PastResults {
     /// Without a store every resume needs all rows of its inputs, so `resume_bytes_max` applies only while memory is low.
     has_store: bool,
     pub memory_pressure: MemoryPressure,
-    /// Below `READ_COUNT_MAX` from the time that reads have exceeded their limit until no request is left.
+    /// Falls when reads exceed their limit together, and rises with each small read and when no request is left.
     read_count_max: usize,
     /// The requests that no read covers yet, and their keys in arrival order.
     waiting: BTreeMap<ReadKey, Vec<Request>>,
@@ -346,6 +346,8 @@ impl PastResults {
             fetches.push(read.requests.pop().expect("checked above").attach_result(result));
         }
         if read.requests.is_empty() {
+            let is_small = read.get_received_bytes() <= self.resume_bytes_max / READ_COUNT_MAX;
+            self.read_count_max = READ_COUNT_MAX.min(self.read_count_max + usize::from(is_small));
             self.reads.remove(&snapshot);
         }
         fetches

@@ -202,7 +202,7 @@ fn deploy_further_column(simulation: &mut Simulation) {
     }
 }
 
-fn check_resume_across_further_column(upstream: Upstream) {
+fn check_resume_across_further_column(upstream: Upstream, has_restart: bool) {
     let mut simulation = start_with_stored_issues(upstream, 200);
     simulation.tabs[0].offline_until = Duration::MAX;
     simulation.tabs[0].disconnect(&mut simulation.cluster);
@@ -211,20 +211,31 @@ fn check_resume_across_further_column(upstream: Upstream) {
     deploy_further_column(&mut simulation);
     // This exceeds the lease of a replaced table.
     simulation.run_for(60 * SECOND);
+    if has_restart {
+        simulation.cluster.crash_process(simulation.cluster.list_nodes(Role::Engine).start, false);
+        heal_faults(&mut simulation);
+    }
     simulation.tabs[0].offline_until = Duration::ZERO;
     simulation.verify_convergence();
     assert_eq!(simulation.cluster.engine_metrics.log_resumes.get(), 1);
-    assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
+    let reset_counts = &simulation.tabs[0].statistics.reset_counts;
+    assert!(reset_counts.is_empty(), "N524: a resume across a further column is reset: {reset_counts:?}");
 }
 
 #[test]
 fn resume_above_resume_bytes_max_across_the_load_of_a_further_column() {
-    check_resume_across_further_column(Upstream::Primary);
+    check_resume_across_further_column(Upstream::Primary, false);
+}
+
+#[test]
+#[should_panic(expected = "N524: a resume across a further column is reset")]
+fn resume_above_resume_bytes_max_across_a_further_column_and_a_restart() {
+    check_resume_across_further_column(Upstream::Primary, true);
 }
 
 #[test]
 fn resume_above_resume_bytes_max_across_the_copy_of_a_table() {
-    check_resume_across_further_column(Upstream::Postgres);
+    check_resume_across_further_column(Upstream::Postgres, false);
 }
 
 #[test]
