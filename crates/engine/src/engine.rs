@@ -294,8 +294,7 @@ impl Engine {
         };
         let partition_count = replica.application.get_schema().partition_count;
         let partitions = self.loaded_partitions.update_partitions(placement, &self.config.name, partition_count);
-        let has_served = replica.views.has_had_views();
-        replica.inputs.set_owned_partitions(&mut self.reader, &replica.application, partitions, has_served, now);
+        replica.set_owned_partitions(&mut self.reader, partitions, now);
     }
 
     /// Removes a bounded number of closed subscribers, and returns when to call again.
@@ -461,8 +460,7 @@ impl Node for Engine {
     }
 
     fn is_ready(&self) -> bool {
-        let is_loaded =
-            self.replica.as_ref().is_some_and(|replica| replica.can_load() && replica.get_loading_count() == 0);
+        let is_loaded = self.replica.as_ref().is_some_and(Replica::has_loaded_partitions);
         let has_collations = self.get_application().is_some_and(|it| it.find_collation_mismatch().is_none());
         self.placement.is_some() && has_collations && is_loaded && self.reader.get_current_feed().is_some()
     }

@@ -60,6 +60,10 @@ impl InputManager {
         self.loading.len()
     }
 
+    pub fn has_partitions(&self, partitions: &[PartitionId]) -> bool {
+        self.ownership.has_partitions(partitions)
+    }
+
     /// Returns the streams of `partition` that are loaded or will be.
     pub fn list_streams(&self, partition: PartitionId) -> impl Iterator<Item = InputId> {
         let streams = self.ownership.list_streams(partition);

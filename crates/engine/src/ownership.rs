@@ -42,6 +42,10 @@ impl Ownership {
         }
     }
 
+    pub fn has_partitions(&self, partitions: &[PartitionId]) -> bool {
+        self.partitions == BTreeSet::from_iter(partitions.iter().copied())
+    }
+
     /// Returns the streams of `partition` that a query reads, whether or not the partition is owned.
     pub fn list_streams(&self, partition: PartitionId) -> impl Iterator<Item = InputId> {
         self.confined_tables.iter().map(move |&table| InputId::Stream(StreamId { table, partition }))

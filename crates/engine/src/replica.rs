@@ -57,6 +57,8 @@ pub(crate) struct Replica {
     /// The committed version at past times, oldest first.
     history_samples: VecDeque<(Instant, Version)>,
     takeover_end: Option<Instant>,
+    /// Whether it has served views with all owned inputs loaded, and has since gained only the inputs that deploys added.
+    is_serving_partitions: bool,
     pub metrics: EngineMetrics,
 }
 
@@ -82,6 +84,7 @@ impl Replica {
             previous_deploy_version: deploy_version,
             history_samples: VecDeque::new(),
             takeover_end: None,
+            is_serving_partitions: false,
             application,
             bases,
             log_tag,
@@ -113,6 +116,18 @@ impl Replica {
     /// Returns the owned inputs that cannot serve views yet.
     pub fn get_loading_count(&self) -> usize {
         self.inputs.get_loading_count() + self.bases.as_ref().map_or(0, Bases::get_sorting_count)
+    }
+
+    /// The inputs that a deploy adds do not count, since every replica lacks them and a fetch loads them on demand.
+    pub fn has_loaded_partitions(&self) -> bool {
+        self.can_load() && (self.is_serving_partitions || self.get_loading_count() == 0)
+    }
+
+    pub fn set_owned_partitions(&mut self, reader: &mut LogReader, partitions: &[PartitionId], now: Instant) {
+        let has_served = self.views.has_had_views();
+        self.is_serving_partitions =
+            has_served && self.has_loaded_partitions() && self.inputs.has_partitions(partitions);
+        self.inputs.set_owned_partitions(reader, &self.application, partitions, has_served, now);
     }
 
     pub fn lease_partition(&mut self, reader: &mut LogReader, partition: PartitionId, now: Instant) {
@@ -324,6 +339,7 @@ impl Replica {
         self.cancel_replacement(reader, input);
         let ended_views = self.discard_input(input);
         self.end_views(gateways, ended_views, &cause);
+        self.is_serving_partitions = false;
         self.inputs.handle_input_invalidated(input);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use livejoin_cluster::Role;
+use livejoin_cluster::{Node, Role};
 use livejoin_primary::Request;
 use livejoin_protocol::client::StaleCause;
 use livejoin_simulation::{
@@ -256,4 +256,19 @@ fn deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded() {
             "N522: an unchanged query waits while the engine loads the copy of its table: {delay:?}"
         );
     }
+}
+
+#[test]
+fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
+    let mut simulation = start_simulation(1, 0.0, 1);
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        let mut source = Variant::default().create_source(1);
+        source.queries_sql += "\n-- name: added\nSELECT count(*) FROM receipts;";
+        Request::Deploy { source, allowed_drops: Vec::new() }
+    });
+    simulation.run_for(2 * SECOND);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    assert_eq!(simulation.cluster.get_status(node)["loading_input_count"], 1);
+    let Some((Process::Engine(engine), _)) = simulation.cluster.access_process(node) else { panic!("no engine runs") };
+    assert!(engine.is_ready());
 }
