@@ -392,6 +392,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
 | N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
 | N550 | fixed | [a result of many small rows waited for other tenants' large ones](N550-row-count-delays-small-results.md) |
+| N640 | fixed | [a resume across a copy aborted both engines](N640-unchanged-resume-after-a-reset.md) |
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |

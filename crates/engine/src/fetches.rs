@@ -521,6 +521,7 @@ impl Fetches {
         let (kind, difference) = match (fetch.request.resume, resume) {
             (None, _) => (FetchKind::Initial, None),
             (Some(_), None) => (FetchKind::Reset(ResetReason::UnknownHistory), None),
+            (Some(_), Some(_)) if is_unchanged => (FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(view))),
             (Some(_), Some(mut resume)) => match resume.compute_answer(replica, &mut fetch) {
                 Ok(answer) => answer,
                 Err(MissingResult::Evaluating) => {
@@ -627,7 +628,7 @@ impl Resume {
         replica.views.get_query(self.plan.fingerprint).encoder.create_handle(checksum)
     }
 
-    /// Returns true only if `compute_answer` returns an empty difference, for which it needs no past result.
+    /// Returns whether the client has the current result, from a version that has survived. That needs no past result.
     fn is_unchanged(&self, replica: &mut Replica) -> bool {
         self.resume_version == Version::new(self.version.timeline, self.position)
             && self.handle == self.get_current_handle(replica)

@@ -272,3 +272,39 @@ fn keep_an_engine_ready_after_a_deploy_adds_an_input() {
     let Some((Process::Engine(engine), _)) = simulation.cluster.access_process(node) else { panic!("no engine runs") };
     assert!(engine.is_ready());
 }
+
+#[test]
+fn resume_a_large_result_that_returns_to_its_handle_during_the_read_of_a_copy() {
+    let mut simulation = start_with_stored_issues(Upstream::Postgres, 1);
+    let create_issue_with_priority = |id: i64| {
+        Operation::create_insert(Table::Issues, -10_000 - id, &[(Column::TeamId, 0), (Column::Priority, id % 10)])
+    };
+    commit_operations(&mut simulation, (0..1000).map(create_issue_with_priority).collect());
+    simulation.verify_convergence();
+    simulation.tabs[0].offline_until = Duration::MAX;
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    commit_operations(&mut simulation, vec![create_issue(20_000, 0)]);
+    deploy_further_column(&mut simulation);
+    simulation.run_for(20 * SECOND);
+    commit_operations(&mut simulation, vec![create_issue(20_001, 0)]);
+    simulation.run_for(SECOND);
+    let node = simulation.cluster.list_nodes(Role::Engine).start;
+    simulation.cluster.crash_process(node, false);
+    simulation.cluster.hosts[node].disk = Default::default();
+    simulation.cluster.config.resume_bytes_max = Some(1 << 20);
+    simulation.cluster.config.slice_rows_max = Some(4);
+    heal_faults(&mut simulation);
+    simulation.wait_until_ready();
+    // An evaluation takes hundreds of polls, and so outlasts a commit.
+    simulation.cluster.config.busy_duration_max = SECOND / 100;
+
+    // The first read, at the resume's position, has decided on a reset. The second is at the position of the copy.
+    let metrics = simulation.cluster.engine_metrics.clone();
+    let previous_count = metrics.log_resumes.get();
+    simulation.tabs[0].offline_until = Duration::ZERO;
+    simulation
+        .run_until_satisfied(|_| (metrics.log_resumes.get() < previous_count + 2).then(|| "no second read".into()));
+    commit_operations(&mut simulation, [-20_000, -20_001].map(|id| Operation::create_delete(Table::Issues, id)).into());
+    simulation.verify_convergence();
+    assert_eq!(simulation.tabs[0].statistics.reset_counts, Default::default());
+}
