@@ -186,8 +186,8 @@ fn start_with_stored_issues(upstream: Upstream, issue_count: i64) -> Simulation 
 
 fn commit_operations(simulation: &mut Simulation, operations: Vec<Operation>) {
     match simulation.cluster.config.upstream {
-        Upstream::Primary => _ = simulation.writers.add_transaction(&mut simulation.history, operations),
-        Upstream::Postgres => _ = simulation.cluster.postgres.commit_operations(&operations),
+        Upstream::Primary => simulation.writers.add_transaction(&mut simulation.history, operations),
+        Upstream::Postgres => simulation.cluster.postgres.commit_operations(&operations),
     }
 }
 
