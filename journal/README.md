@@ -378,6 +378,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |
+| N404 | fixed | [wrong rows after a rewind, a restore of the log's disks and another rewind](N404-base-of-a-discarded-version.md) |
 | N450 | fixed | [a first result waited for a version that a rewind had discarded](N450-rewound-one-shot-version.md) |
 | N451 | fixed | [a subscription failed for a version below an earlier one-shot answer](N451-failure-below-a-one-shot-answer.md) |
 | N470 | fixed | [a writer that restarted with the files in use undid the next deploy](N470-restart-with-files-in-use.md) |

@@ -176,8 +176,12 @@ impl LogReader {
     }
 
     /// Returns what a later process needs to offer rows as of `version`, the end of a record that the feed has passed.
+    ///
+    /// A discarded version has none. Its rows may carry the lowered positions of the rewind, which are wrong in a log
+    /// that is restored to before that rewind.
     pub fn create_proof(&self, version: Version) -> Option<VersionProof> {
-        self.held_inputs.create_proof(version)
+        let is_discarded = self.get_log_state().is_some_and(|state| state.timelines.is_discarded(version));
+        self.held_inputs.create_proof(version).filter(|_| !is_discarded)
     }
 
     /// Makes the servers hold back the rows of all loads and snapshots. Those in transit still arrive.

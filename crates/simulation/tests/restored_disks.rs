@@ -176,3 +176,29 @@ fn reset_a_large_unchanged_result_whose_lost_version_has_expired() {
     simulation.run_until_satisfied(|it| it.find_staleness(0));
     assert_eq!(Vec::from_iter(simulation.tabs[0].statistics.reset_counts.keys()), ["Expired"]);
 }
+
+/// The engine merges both inserts into its base after the first rewind, and before it merges their inverse.
+#[test]
+fn rewind_exactly_after_a_restore_has_undone_a_deeper_rewind() {
+    let config = SimulationConfig { tab_count: 1, engine_count: 1, in_memory_probability: 0.0, ..Default::default() };
+    let (mut simulation, mut injector) = (Simulation::new(config, 1), Injector::default());
+    simulation.wait_until_ready();
+    simulation.tabs[0].subscribe([View { query: Query::IssueCounts, team_id: 0, user_id: 0 }]);
+    let positions = [-1, -2, -3].map(|id| {
+        insert_issue(&mut simulation, id);
+        simulation.history.get_head().point.version.position
+    });
+    injector.take_backup(&mut simulation);
+    let rewind_to = |simulation: &mut Simulation, position| {
+        simulation.writers.send_control_request(&mut simulation.cluster, || Request::Rewind { timeline: 1, position });
+    };
+    simulation.run_for(Duration::from_secs(40));
+    rewind_to(&mut simulation, positions[0]);
+    simulation.run_for(Duration::from_secs(70));
+    restore_disks(&mut simulation, &mut injector);
+    simulation.run_for(Duration::from_secs(5));
+    rewind_to(&mut simulation, positions[1]);
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(simulation.history.get_head().point.version.timeline, 2);
+    simulation.verify_convergence();
+}
