@@ -406,6 +406,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
 | N547 | fixed | [a connection that waited for a new subscription was not `stale`](N547-unreported-wait-for-a-subscription.md) |
 | N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
+| N526 | fixed | [a value that a deploy had made unreadable stayed so after the rollback](N526-omitted-value-after-a-rollback.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
 | N582 | fixed | [a refused record was repeated only after 500 ms](N582-commit-cancels-retransmission.md) |

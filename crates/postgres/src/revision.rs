@@ -227,6 +227,9 @@ impl TableRevision {
             new.has_omitted_value = old.has_omitted_value;
             new.check_readable(*index, mapping)?;
         }
+        if next.columns.len() < self.columns.len() && next.has_omitted_values() {
+            return Err("it has fewer columns, so a value that was omitted from a large row may fit".to_owned());
+        }
         Ok(next)
     }
 
@@ -248,6 +251,10 @@ impl TableRevision {
         self.columns.values().filter_map(|column| {
             Some((split_column_revision(&column.revision).1.to_owned(), column.expression.clone()?))
         })
+    }
+
+    pub fn has_omitted_values(&self) -> bool {
+        self.columns.values().any(|column| column.has_omitted_value)
     }
 
     pub fn has_unreadable_values(&self) -> bool {

@@ -10,7 +10,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{
-    Cluster, SMALL_CLUSTER, block_on, create_application, create_http_client, create_token, send_signal,
+    Cluster, SMALL_CLUSTER, block_on, create_application, create_command, create_http_client, create_token,
+    send_signal, write_query,
 };
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, try_connect};
 use crate::recorder::{
@@ -299,6 +300,25 @@ fn truncate_only_the_spaces_of_a_generated_varchar() {
     assert_eq!(client.batch_execute("UPDATE items SET name = 'abcd'").is_ok(), is_virtual);
     let result = run_query(&cluster, &mut client, "tested");
     assert_eq!(result.as_ref().is_err_and(|error| error.contains("value too long")), is_virtual, "{result:?}");
+}
+
+#[test]
+fn read_an_omitted_value_once_a_deploy_drops_the_other_columns_of_its_row() {
+    let names = Vec::from_iter((0..8).map(|index| format!("body_{index}")));
+    let database = Database::start(&format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, title text, {} text);
+         INSERT INTO items VALUES (1, 1, repeat('x', 15000000){})",
+        names.join(" text, "),
+        ", repeat('x', 14500000)".repeat(8)
+    ));
+    let query_sql = "SELECT length(title) AS size FROM items WHERE team_id = 1";
+    let other_sql = format!("SELECT length({}) AS size FROM items WHERE team_id = 1", names.join(") + length("));
+    let cluster = start_cluster_with_query(&database, &format!("{query_sql};\n-- name: other\n{other_sql}"));
+    let mut client = database.server.connect();
+    assert!(run_query(&cluster, &mut client, "tested").unwrap_err().contains("its row exceeds the limit"));
+    write_query(&cluster.get_path(""), &format!("SELECT id FROM items;\n-- name: tested\n{query_sql}"));
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+    assert_eq!(run_query(&cluster, &mut client, "tested"), Ok(query_rows(&mut client, query_sql)));
 }
 
 #[test]
