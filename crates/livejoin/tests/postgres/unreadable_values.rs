@@ -311,14 +311,24 @@ fn read_an_omitted_value_once_a_deploy_drops_the_other_columns_of_its_row() {
         names.join(" text, "),
         ", repeat('x', 14500000)".repeat(8)
     ));
-    let query_sql = "SELECT length(title) AS size FROM items WHERE team_id = 1";
-    let other_sql = format!("SELECT length({}) AS size FROM items WHERE team_id = 1", names.join(") + length("));
-    let cluster = start_cluster_with_query(&database, &format!("{query_sql};\n-- name: other\n{other_sql}"));
+    let query_sql = "SELECT length(title) AS size FROM items WHERE id = :jwt_sub";
+    let other_sql = format!("SELECT length({}) AS size FROM items WHERE id = :jwt_sub", names.join(") + length("));
+    let cluster = start_cluster_with_query(&database, query_sql);
     let mut client = database.server.connect();
+    let deploy_queries = |queries_sql: &str| {
+        write_query(&cluster.get_path(""), &format!("SELECT 1;\n-- name: tested\n{queries_sql}"));
+        assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+    };
+    // Without a partition column, the query reads a routing, which holds a copy of the value.
+    fs::write(cluster.get_path("livejoin.toml"), "").unwrap();
+    deploy_queries(query_sql);
+    deploy_queries(&format!("{query_sql};\n-- name: other\n{other_sql}"));
     assert!(run_query(&cluster, &mut client, "tested").unwrap_err().contains("its row exceeds the limit"));
-    write_query(&cluster.get_path(""), &format!("SELECT id FROM items;\n-- name: tested\n{query_sql}"));
-    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
-    assert_eq!(run_query(&cluster, &mut client, "tested"), Ok(query_rows(&mut client, query_sql)));
+    deploy_queries(query_sql);
+    assert_eq!(
+        run_query(&cluster, &mut client, "tested"),
+        Ok(query_rows(&mut client, "SELECT length(title) FROM items"))
+    );
 }
 
 #[test]
