@@ -134,7 +134,10 @@ impl Analysis {
             _ => match (function.get_name(), arguments) {
                 ("string_to_array", _) => effects[0],
                 ("@>", [container, _]) | ("<@", [_, container]) if self.is_array(container) => Effect::INCREASE,
-                ("@>", [_, content]) | ("<@", [content, _]) if self.is_array(content) => Effect::DECREASE,
+                ("@>", [_, content]) | ("<@", [content, _]) if self.is_array(content) => {
+                    // A part of the array, such as one element, has no effect.
+                    self.analyze_scalar(content).reverse_direction()
+                }
                 ("&&", _) if arguments.iter().any(|argument| self.is_array(argument)) => Effect::INCREASE,
                 _ => Effect::NONE,
             },

@@ -16,27 +16,38 @@ pub(crate) fn is_optional(plan: &Plan, parameter: Variable) -> bool {
     let is_read = |column: &Variable| has_scalar(&plan.root, &|scalar| scalar.list_variables().contains(column));
     let output_only_columns = plan.output.iter().copied().filter(|column| !is_read(column)).collect();
     has_scalar(&plan.root, &|scalar| has_call(scalar, &is_null_test))
-        || has_condition_satisfied_by_null(&plan.root, parameter, &output_only_columns)
+        || has_condition_satisfied_by_null(&plan.root, parameter, &output_only_columns, false)
 }
 
-fn has_condition_satisfied_by_null(node: &Node, parameter: Variable, output_only_columns: &VariableSet) -> bool {
+/// `may_be_gated` is set below the right input of a left join.
+fn has_condition_satisfied_by_null(
+    node: &Node,
+    parameter: Variable,
+    output_only_columns: &VariableSet,
+    may_be_gated: bool,
+) -> bool {
     if is_empty_for_null(node, parameter) {
         return false;
     }
     let conditions = match &node.operator {
         // The gate of a subquery only decides whether it is evaluated.
-        Operator::Filter { input, .. } if input.operator == Operator::SingleRow => Vec::new(),
+        Operator::Filter { input, .. } if may_be_gated && input.operator == Operator::SingleRow => Vec::new(),
         Operator::Reduce { input, .. } if is_empty_for_null(input, parameter) => Vec::new(),
         Operator::Map { columns, .. } => {
             columns.iter().filter(|(column, _)| !output_only_columns.contains(column)).map(|(_, value)| value).collect()
         }
         _ => list_scalars(node),
     };
+    let is_left_join = matches!(node.operator, Operator::Join { kind: JoinKind::Left, .. });
     conditions.into_iter().any(|condition| is_decided_by_null(condition, parameter, true))
-        || node
-            .list_inputs()
-            .into_iter()
-            .any(|input| has_condition_satisfied_by_null(input, parameter, output_only_columns))
+        || node.list_inputs().into_iter().enumerate().any(|(index, input)| {
+            has_condition_satisfied_by_null(
+                input,
+                parameter,
+                output_only_columns,
+                may_be_gated || is_left_join && index > 0,
+            )
+        })
 }
 
 /// Returns true only if `node` has no row if `parameter` is NULL.

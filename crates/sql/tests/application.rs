@@ -295,6 +295,7 @@ fn refuse_guards_that_one_element_of_an_array_satisfies() {
         "SELECT 1 $own GROUP BY title HAVING count(body) = 0",
         "SELECT 1 $own HAVING min(id) > 0",
         "SELECT 1 $own HAVING array_agg(id) <@ :ids",
+        "SELECT 1 WHERE ARRAY[(:ids::bigint[])[1]] <@ :jwt_ids::bigint[]",
         "SELECT 1 WHERE :ids::bigint[] @> :jwt_ids::bigint[]",
         "SELECT 1 WHERE :ids::bigint[] && :jwt_ids::bigint[]",
         "SELECT 1 WHERE NOT :ids::bigint[] <@ :jwt_banned_ids::bigint[]",

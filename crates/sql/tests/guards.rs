@@ -429,3 +429,12 @@ fn take_a_full_width_name_line_without_its_own_statement_for_prose() {
         assert_eq!(application.list_queries().len(), 4, "{comment}");
     }
 }
+
+#[test]
+fn refuse_a_guard_without_a_table_that_null_satisfies() {
+    for condition in ["coalesce(:id::int = :jwt_id::int, true)", "(:id::int = :jwt_id::int) IS NOT FALSE"] {
+        let query = "SELECT id FROM issues WHERE :id::int IS NULL OR project_id = :id";
+        let error = find_guard_error(&format!("SELECT 1 WHERE {condition}"), query);
+        assert!(error.as_ref().is_some_and(|error| error.contains("is NULL")), "{condition}: {error:?}");
+    }
+}
