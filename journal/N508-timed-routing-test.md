@@ -7,6 +7,7 @@
 **Cause.** That step has 10 s, to show that an idle PostgreSQL needs no further WAL. Transactions with much WAL are awaited before it. This one has
 two rows, but moves 250,000 in the routings, which took 2.3 s at a load of 80.
 
-**Fix.** The tests await such moves like large transactions. Their small transactions keep the limit.
+**Fix.** The tests await such moves like large transactions. Their small transactions keep the limit. An independent review found one loss of strictness: a large
+move that completed only with PostgreSQL's idle WAL would pass. No untimed check for that was found, short of pausing PostgreSQL's background writer.
 
 **Test.** The tests in `routing.rs`.
