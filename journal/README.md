@@ -375,6 +375,13 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N500 | fixed | [an upgrade keeps the wrong values of a widened generated column](N500-upgrade-keeps-generated-values.md) |
 | N506 | fixed | [a restore during the upgrade confirms a lost commit](N506-restore-during-upgrade.md) |
 | N600 | fixed | [a stale generated value that contains `NaN` is not kept](N600-stale-value-with-nan.md) |
+| N660 | fixed | [a slot that is created after a restore confirms lost commits](N660-recreated-slot.md) |
+| N661 | fixed | [the WAL proof reads another host of the URL](N661-proof-of-another-host.md) |
+| N662 | fixed | [a `COMMIT PREPARED` disproves the history](N662-prepared-commit.md) |
+| N663 | fixed | [a run without a sampled commit gets the WAL of another](N663-unsampled-run.md) |
+| N664 | fixed | [a switchover and a switch back rewind surviving commits](N664-switch-back.md) |
+| N665 | fixed | [the WAL proof waits for a lost backend](N665-proof-without-timeout.md) |
+| N666 | fixed | [physical WAL is converted as text](N666-converted-wal.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |

@@ -101,6 +101,16 @@ fn report_a_lost_commit_as_rewound_if_the_new_primary_refuses_physical_replicati
     assert_eq!(query_commit_lost_before_failover(|_| {}, corrupt_physical_replication_command), None);
 }
 
+#[test]
+fn reload_if_physical_replication_gets_no_response() {
+    let block_command = |bytes: &mut [u8]| {
+        while bytes.windows(8).any(|word| word == b"PHYSICAL") {
+            std::thread::park();
+        }
+    };
+    assert_eq!(query_commit_lost_before_failover(|_| {}, block_command), None);
+}
+
 fn corrupt_physical_replication_command(bytes: &mut [u8]) {
     if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
         bytes[index] = b'X';
@@ -184,7 +194,8 @@ fn create_disk_copy_with_current_slot(cluster: &Cluster, database: &Database) ->
 
 /// Restores an older disk, commits there, and restores a newer disk of the original server. The log's head is then
 /// `padding_bytes` above that commit, and the newer disk's WAL ends about 4 MiB above it.
-fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mut [u8])) {
+/// Returns `query_rows_after_commit` for a commit that both disks have.
+fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mut [u8])) -> Option<Value> {
     let mut database = Database::start(SCHEMA);
     let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
     let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
@@ -205,12 +216,12 @@ fn check_commit_between_two_restores(padding_bytes: usize, rewrite_bytes: fn(&mu
     assert_eq!(expected_rows, Some(json!([[1], [2], [5], [6]])));
     assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
     assert_eq!(sync_to_version(&cluster, lost_version)["type"], "rewound");
-    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), expected_rows);
+    query_rows_after_commit(&cluster, &kept_parameters)
 }
 
 #[test]
 fn report_a_commit_between_two_restores_as_rewound() {
-    check_commit_between_two_restores(8 << 20, |_| {});
+    assert_eq!(check_commit_between_two_restores(8 << 20, |_| {}), Some(json!([[1], [2], [5], [6]])));
 }
 
 #[test]
@@ -260,6 +271,23 @@ pub fn query_commit_kept_without_slot(statements: &[&str]) -> Option<Value> {
 #[test]
 fn confirm_a_restored_commit_without_a_slot() {
     assert_eq!(query_commit_kept_without_slot(&[]), Some(json!([[1], [2], [4]])));
+}
+
+#[test]
+fn report_a_lost_commit_below_a_slot_that_was_created_after_the_restore_as_rewound() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    let copy = create_disk_copy(&database);
+    let lost_parameters = insert_row(&database, 1, 0);
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 2, 4 << 20)).is_some());
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, copy);
+        insert_row(&database, 3, 1 << 20);
+        database.execute("SELECT pg_drop_replication_slot('livejoin')");
+        database.execute("SELECT pg_create_logical_replication_slot('livejoin', 'pgoutput')");
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 0)), Some(json!([[3], [4]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
 }
 
 #[test]

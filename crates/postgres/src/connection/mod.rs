@@ -215,8 +215,14 @@ impl Connection {
         self.start_copy(&command).await
     }
 
+    /// Starts the stream of the WAL's bytes, which are not text.
+    pub async fn start_physical_replication(&mut self, lsn: u64, timeline: u32) -> Result<()> {
+        self.converter = None;
+        self.start_copy(&format!("START_REPLICATION PHYSICAL {} TIMELINE {timeline}", format_lsn(lsn))).await
+    }
+
     /// Sends `command`, a `START_REPLICATION`. `receive_copy_data` then returns its messages.
-    pub async fn start_copy(&mut self, command: &str) -> Result<()> {
+    async fn start_copy(&mut self, command: &str) -> Result<()> {
         self.wire.send_messages(|output| frontend::query(command, output)).await?;
         while !matches!(self.wire.receive_message().await?, Message::CopyOutResponse(_)) {}
         Ok(())

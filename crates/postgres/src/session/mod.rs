@@ -171,9 +171,8 @@ async fn open_replication(
         return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
     }
     drop(replication);
-    let proven_lsn = wal_proof::read_proven_lsn(url, timeline, &commits, end_lsn).await?;
-    let mut replication = wal_proof::wait_for_wal_sender(url, application_name).await?;
-    target.check_equal(&Target::read(&mut replication).await?)?;
+    let proven_lsn = wal_proof::read_proven_lsn(url, target, timeline, &commits, end_lsn).await?;
+    let replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
     let is_same_run = switch_lsn.is_none() && proven_lsn == flush_lsn;
     Ok((replication, WalProof { switch_lsn, proven_lsn, is_same_run }))
 }

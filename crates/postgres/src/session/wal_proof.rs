@@ -6,15 +6,19 @@
 
 use std::time::{Duration, Instant};
 
-use pg_walstream::format_lsn;
+use tokio::time::timeout;
 
 use super::TOO_MANY_CONNECTIONS;
+use super::target::Target;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
 use crate::error::Result;
 
 const SENDER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const SENDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The requested WAL is flushed, so a server that is silent for this long is lost.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Bounds the delay of the reload.
 const SCANNED_BYTES_MAX: u64 = 1 << 30;
@@ -74,10 +78,16 @@ impl CommitSearch {
 /// first of `commits` that it has. Returns 0 if it has none of them, has removed that WAL, or refuses to send it.
 ///
 /// Uses one WAL sender at a time, and fails if it gets none.
-pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &[Commit], end_lsn: u64) -> Result<u64> {
+pub(super) async fn read_proven_lsn(
+    url: &PostgresUrl,
+    target: &Target,
+    timeline: u32,
+    commits: &[Commit],
+    end_lsn: u64,
+) -> Result<u64> {
     let mut search = CommitSearch::new(end_lsn);
     for &commit in commits {
-        let connection = wait_for_wal_sender(url, "livejoin-history").await?;
+        let connection = wait_for_wal_sender(url, target, "livejoin-history").await?;
         let mut scan = WalScan::new(commit);
         let result = scan.read_wal(connection, timeline, end_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
         if let Err(error) = &result {
@@ -90,16 +100,27 @@ pub(super) async fn read_proven_lsn(url: &PostgresUrl, timeline: u32, commits: &
     Ok(0)
 }
 
-/// Opens a replication connection. The only WAL sender may still belong to one that was just closed.
-pub(super) async fn wait_for_wal_sender(url: &PostgresUrl, application_name: &str) -> Result<Connection> {
+/// Opens a replication connection to `target`. Its only WAL sender may still belong to one that was just closed, and the
+/// connection then fails or reaches the URL's next host.
+pub(super) async fn wait_for_wal_sender(
+    url: &PostgresUrl,
+    target: &Target,
+    application_name: &str,
+) -> Result<Connection> {
     let deadline = Instant::now() + SENDER_EXIT_TIMEOUT;
     loop {
-        match Connection::open_for_replication(url, application_name).await {
-            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) && Instant::now() < deadline => {
-                tokio::time::sleep(SENDER_POLL_INTERVAL).await;
-            }
-            result => return result,
+        let error = match Connection::open_for_replication(url, application_name).await {
+            Ok(mut connection) => match target.check_equal(&Target::read(&mut connection).await?) {
+                Ok(()) => return Ok(connection),
+                Err(error) => error,
+            },
+            Err(error) if error.to_string().contains(TOO_MANY_CONNECTIONS) => error,
+            Err(error) => return Err(error),
+        };
+        if Instant::now() >= deadline {
+            return Err(error);
         }
+        tokio::time::sleep(SENDER_POLL_INTERVAL).await;
     }
 }
 
@@ -123,11 +144,11 @@ impl WalScan {
 
     async fn read_wal(&mut self, mut connection: Connection, timeline: u32, end_lsn: u64) -> Result<()> {
         let page_bytes = connection.query_json("SHOW wal_block_size").await?;
-        connection
-            .start_copy(&format!("START_REPLICATION PHYSICAL {} TIMELINE {timeline}", format_lsn(self.lsn)))
-            .await?;
+        let start = connection.start_physical_replication(self.lsn, timeline);
+        timeout(RESPONSE_TIMEOUT, start).await.map_err(std::io::Error::from)??;
         while self.lsn < end_lsn {
-            let message = connection.receive_copy_data().await?;
+            let message =
+                timeout(RESPONSE_TIMEOUT, connection.receive_copy_data()).await.map_err(std::io::Error::from)??;
             let wal = message.get(DATA_HEADER_BYTES..).filter(|_| message[0] != KEEPALIVE_TAG).unwrap_or_default();
             if !wal.as_chunks().0.iter().all(|word| self.scan_word(word, page_bytes)) {
                 return Ok(());
@@ -177,8 +198,9 @@ impl WalScan {
         let (prefix, Commit { end_lsn, transaction_id, time_us, .. }) = (&self.record_prefix, self.commit);
         let has_field = |offset, bytes: &[u8]| prefix.get(offset..).is_some_and(|rest: &[u8]| rest.starts_with(bytes));
         let is_proven = if self.proven_lsn == 0 {
+            // The header of a `COMMIT PREPARED` has no transaction id.
             self.lsn == end_lsn
-                && has_field(RECORD_XID_OFFSET, &transaction_id.to_le_bytes())
+                && [transaction_id, 0].iter().any(|id| has_field(RECORD_XID_OFFSET, &id.to_le_bytes()))
                 && (0..prefix.len()).any(|offset| has_field(offset, &time_us.to_le_bytes()))
         } else {
             !RUN_BOUNDARY_TYPES.iter().any(|record_type| has_field(RECORD_TYPE_OFFSET, record_type))
@@ -192,7 +214,52 @@ impl WalScan {
 
 #[cfg(test)]
 mod tests {
+    use livejoin_runtime::block_on_local;
+    use livejoin_test_postgres::TestPostgres;
+
     use super::*;
+    use crate::error::SourceError;
+
+    #[test]
+    fn read_no_wal_from_another_server_than_that_of_the_session() {
+        let servers = [TestPostgres::start(), TestPostgres::start()];
+        let run_check = async {
+            let target =
+                Target::read(&mut Connection::open_for_queries(&servers[0].get_url().parse()?, "test").await?).await?;
+            let commit = Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 };
+            let result = read_proven_lsn(&servers[1].get_url().parse()?, &target, 1, &[commit], 200).await;
+            assert!(matches!(result, Err(SourceError::TargetChanged(_))), "{result:?}");
+            Ok(())
+        };
+        block_on_local(run_check).unwrap();
+    }
+
+    #[test]
+    fn convert_no_wal_of_a_database_with_a_single_byte_encoding() {
+        let server = TestPostgres::start();
+        server.connect().batch_execute("CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0").unwrap();
+        let run_check = async {
+            let url = format!("{}/latin", server.get_url().rsplit_once('/').unwrap().0).parse()?;
+            let mut connection = Connection::open_for_replication(&url, "test").await?;
+            connection.execute("SET synchronous_commit = on; SELECT pg_switch_wal()").await?;
+            // `R` is a tag of `pgoutput`.
+            let sql = "SELECT pg_logical_emit_message(true, 'test', repeat('R', 200)) - '0/0'";
+            let end_lsn: u64 = connection.query_json(sql).await?;
+            connection.start_physical_replication(end_lsn - 104, 1).await?;
+            assert!(connection.receive_copy_data().await?[DATA_HEADER_BYTES..].starts_with(&[b'R'; 64]));
+            Ok(())
+        };
+        block_on_local(run_check).unwrap();
+    }
+
+    #[test]
+    fn recognize_a_prepared_commit_by_its_time() {
+        for (time_us, expected_lsn) in [(99, 120), (98, 0)] {
+            let mut scan = WalScan::new(Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 });
+            [40, 0, 0x0130, 0, time_us].map(u64::to_le_bytes).iter().for_each(|word| _ = scan.scan_word(word, 8192));
+            assert_eq!(scan.proven_lsn, expected_lsn);
+        }
+    }
 
     #[test]
     fn end_the_proof_at_a_restart_or_a_promotion() {

@@ -93,12 +93,18 @@ impl PendingReload {
 }
 
 impl History {
-    /// Keeps `commit` if it is the first of its run or of its `SAMPLE_INTERVAL_BYTES`. Returns whether it did.
+    /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss. Returns whether it did.
     pub fn sample_commit(&mut self, commit: Commit) -> bool {
         let get_group = |commit: &Commit| {
             (commit.start_lsn / SAMPLE_INTERVAL_BYTES, Some(commit.get_unix_time_us()) >= self.server_start_us)
         };
-        if self.sampled_commits.back().is_some_and(|last| get_group(last) == get_group(&commit)) {
+        // A promoted standby has started before the last commits of the former primary.
+        let lost_lsn = self.losses.last().map_or(0, |loss| loss.surviving_lsn);
+        if self
+            .sampled_commits
+            .back()
+            .is_some_and(|last| last.end_lsn > lost_lsn && get_group(last) == get_group(&commit))
+        {
             return false;
         }
         if self.sampled_commits.len() == SAMPLED_COMMIT_COUNT_MAX {
@@ -148,10 +154,8 @@ impl History {
         }
         let is_other_run = self.server_start_us != server_start_us;
         let trusted_lsn = match estimated_lsn {
-            // A restore may have preceded the failover.
-            _ if proof.switch_lsn.is_some() => 0,
-            // Without a replay of the anchor, only the WAL tells a restart from a restored disk.
-            u64::MAX if is_other_run => 0,
+            // A restore may have preceded a failover, and an operator may have created or advanced the slot since.
+            _ if is_other_run || proof.switch_lsn.is_some() => 0,
             u64::MAX => return estimated_lsn,
             // A slot above an earlier loss may have been restored together with the WAL that was lost.
             slot_lsn => self.losses.iter().map(|loss| loss.surviving_lsn).fold(slot_lsn, u64::min),
@@ -187,9 +191,22 @@ impl History {
     /// Returns the LSN up to which WAL that was read up to `proven_lsn` is the log's. Unless it has a commit from after a
     /// loss, it may be the WAL that was lost.
     fn limit_proven_lsn(&self, proven_lsn: u64) -> u64 {
-        let commit_lsn = self.sampled_commits.iter().map(|commit| commit.end_lsn).rfind(|&lsn| lsn <= proven_lsn);
+        let commit = self.sampled_commits.iter().rfind(|commit| commit.end_lsn <= proven_lsn);
+        let proven_lsn = commit.map_or(proven_lsn, |commit| proven_lsn.min(self.find_followed_lsn(commit)));
+        let commit_lsn = commit.map(|commit| commit.end_lsn);
         let later_losses = self.losses.iter().rev().take_while(|loss| commit_lsn <= Some(loss.surviving_lsn));
         later_losses.map(|loss| loss.surviving_lsn).fold(proven_lsn, u64::min)
+    }
+
+    /// Returns the LSN up to which the log has followed the run that wrote `commit`. The stream may have continued with
+    /// commits of a run to which no session was connected.
+    fn find_followed_lsn(&self, commit: &Commit) -> u64 {
+        let time_us = commit.get_unix_time_us();
+        if self.server_start_us <= Some(time_us) {
+            return u64::MAX;
+        }
+        let run = self.earlier_runs.iter().rfind(|run| run.server_start_us <= time_us);
+        run.map_or(0, |run| run.surviving_lsn).max(commit.end_lsn)
     }
 
     /// `server_start_us` must not be the current run.
@@ -272,6 +289,34 @@ mod tests {
             snapshot_position: 0,
             lsn_offset: 0,
         }
+    }
+
+    fn create_commit(end_lsn: u64, time_us: i64) -> Commit {
+        Commit { start_lsn: end_lsn - 40, end_lsn, transaction_id: 7, time_us }
+    }
+
+    #[test]
+    fn end_a_proof_where_the_log_has_left_its_run() {
+        let mut history = History::default();
+        let commits = [create_commit(100, 10), create_commit(200, 20), create_commit(900, 30)];
+        history.set_run(Some(commits[0].get_unix_time_us()), 0);
+        history.sample_commit(commits[0]);
+        // The second commit is from a run between the two that the log has followed.
+        history.set_run(Some(commits[2].get_unix_time_us()), 150);
+        commits[1..].iter().for_each(|&commit| _ = history.sample_commit(commit));
+        assert_eq!([500, 950].map(|lsn| history.limit_proven_lsn(lsn)), [150, 950]);
+    }
+
+    #[test]
+    fn prove_the_commits_of_a_standby_that_started_before_the_last_sample() {
+        let mut history = History::default();
+        history.set_run(Some(1), 0);
+        history.sample_commit(create_commit(100, 10));
+        history.reload = Some(create_pending_reload());
+        history.compare_run(Some(2), 500, WalProof { switch_lsn: Some(500), proven_lsn: 500, is_same_run: false });
+        history.finish_reload(Some(2), 600, 0);
+        history.sample_commit(create_commit(700, 20));
+        assert_eq!(history.limit_proven_lsn(800), 800);
     }
 
     #[test]
