@@ -428,6 +428,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 | N641 | fixed | [`check` accepted guards on a part of a list, or without a table](N641-subset-guards-that-leak.md) |
+| N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
 
 ### Without a number
 

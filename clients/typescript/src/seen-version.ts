@@ -31,7 +31,8 @@ export class SeenVersion {
   }
 
   recordOneShotVersion(seen: LogVersion): void {
-    if (this.#isBelowHighest(seen)) return;
+    // A gateway does not answer a `sync` to the version that its connection already has.
+    if (this.highest?.log_tag === seen.log_tag && compareVersions(seen.version, this.highest.version) <= 0) return;
     this.highest = seen;
     this.#isAheadOfConnection = true;
   }

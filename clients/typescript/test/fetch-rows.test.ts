@@ -161,6 +161,16 @@ describe("the version of a fetchRows answer", () => {
     expect(client.getResult("first", {}).status).toBe("error");
   });
 
+  test("delays no error if the connection already has it", async () => {
+    const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient();
+    socket.emitUpdate([1, 30]);
+    await fetchAtVersion([1, 30]);
+    recordResults("third");
+    await socket.takeMessages();
+    socket.emitMessage({ type: "error", id: 3, code: "query_failed", message: "division by zero" });
+    expect(client.getResult("third", {}).status).toBe("error");
+  });
+
   test("delays no error of another log", async () => {
     const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient(8);
     await fetchAtVersion([1, 30], 8);
