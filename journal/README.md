@@ -338,7 +338,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N262 | fixed | [a rolling restart keeps an abandoned release](N262-older-edit-of-standby.md) |
 | N263 | fixed | [a keyless failover discards twice although no response was written](N263-pause-before-failover-response.md) |
 | N264 | fixed | [after a restart, a new failover is taken for an answered retry](N264-answered-retry-after-restart.md) |
-| N265 | fixed | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
+| N265 | **partly fixed** | [one busy stream stops commits on disks that are 41% full](N265-reserve-counts-retained-changes.md) |
 | N266 | fixed | [a resume before the first commit got a lower version](N266-resume-before-the-gap.md) |
 | N280 | fixed | [primaries served an empty database after an interrupted restore from a pipe](N280-interrupted-pipe-restore.md) |
 | N281 | fixed | [a periodic table swap postponed the failure of another query](N281-periodic-swap-postpones-refusal.md) |
@@ -429,6 +429,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 | N641 | fixed | [`check` accepted guards on a part of a list, or without a table](N641-subset-guards-that-leak.md) |
 | N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
+| N670 | **open** | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
 
 ### Without a number
 

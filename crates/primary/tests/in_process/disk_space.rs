@@ -49,36 +49,51 @@ fn keep_committing_while_the_retained_changes_of_one_stream_take_half_of_the_dis
     }
 }
 
+/// Loads rows that take 38% of the disks, and overwrites one of them. Returns an error if commits stop for good.
+fn overwrite_loaded_stream(is_interleaved: bool, compression_ratio: usize) -> Result<(), String> {
+    const ROW_COUNT: u64 = 100;
+    const TITLE_BYTES: usize = 100_000;
+    let mut cluster = Cluster::start(2);
+    cluster.flush_bytes = Some(500_000);
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
+    let title = Alphanumeric.sample_string(&mut cluster.random, TITLE_BYTES);
+    let first_title = title[..TITLE_BYTES / compression_ratio].repeat(compression_ratio);
+    let create_row = |id| {
+        vec![create_insert(id, 1), create_update(id, json!({"title": if id == 0 { &first_title } else { &title }}))]
+    };
+    let mut transactions: Vec<_> = (0..ROW_COUNT).map(create_row).collect();
+    for priority in 1..=2 * ROW_COUNT as usize * compression_ratio {
+        let index = if is_interleaved { (2 * priority - 1).min(transactions.len()) } else { transactions.len() };
+        transactions.insert(index, vec![create_update(0, json!({"priority": priority}))]);
+    }
+    let mut wait_count = 0;
+    for operations in transactions {
+        if cluster.commit_operations(&operations).is_err() {
+            wait_count += 1;
+            // Exceeds the retention.
+            cluster.run_for(Duration::from_secs(400));
+            cluster.commit_operations(&[]).map_err(|error| format!("wait {wait_count}: {error}"))?;
+        }
+        cluster.run_for(Duration::from_millis(20));
+    }
+    assert!(wait_count > 0, "the disks never filled");
+    Ok(())
+}
+
 #[test]
 fn continue_after_overwrites_of_a_stream_that_was_loaded_within_the_retention() {
-    // The rows take 38% of the disks.
-    const ROW_COUNT: u64 = 100;
     for is_interleaved in [false, true] {
-        let mut cluster = Cluster::start(2);
-        cluster.flush_bytes = Some(500_000);
-        (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
-        cluster.run_for(Duration::from_secs(3));
-        cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
-        let title = Alphanumeric.sample_string(&mut cluster.random, 100_000);
-        let mut transactions: Vec<_> =
-            (0..ROW_COUNT).map(|id| vec![create_insert(id, 1), create_update(id, json!({"title": title}))]).collect();
-        for priority in 1..=2 * ROW_COUNT as usize {
-            let index = if is_interleaved { (2 * priority - 1).min(transactions.len()) } else { transactions.len() };
-            transactions.insert(index, vec![create_update(0, json!({"priority": priority}))]);
-        }
-        let mut wait_count = 0;
-        for operations in transactions {
-            if cluster.commit_operations(&operations).is_err() {
-                wait_count += 1;
-                // Exceeds the retention.
-                cluster.run_for(Duration::from_secs(400));
-                let outcome = cluster.commit_operations(&[]);
-                assert!(outcome.is_ok(), "is_interleaved={is_interleaved}, wait {wait_count}: {outcome:?}");
-            }
-            cluster.run_for(Duration::from_millis(20));
-        }
-        assert!(wait_count > 0, "the disks never filled");
+        assert_eq!(overwrite_loaded_stream(is_interleaved, 1), Ok(()), "is_interleaved={is_interleaved}");
     }
+}
+
+#[test]
+#[should_panic(expected = "N670: commits do not continue after overwrites that compress better than the rows")]
+fn continue_after_compressible_overwrites_of_incompressible_rows() {
+    let outcome = overwrite_loaded_stream(false, 4);
+    assert_eq!(outcome, Ok(()), "N670: commits do not continue after overwrites that compress better than the rows");
 }
 
 #[test]
