@@ -496,6 +496,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 
 Seen once or suspected, and not examined since:
 
+- Seed 719248 of `26ad0b6`, one of 20,000 with the simulated primary, resets a resume as `expired` within the retention, during a rewind.
+- Frequent deploys with rewinds stalled tabs for up to 18 s on a busy machine, without a control run.
+- Replaced bases filled a disk of 3.7 times the table on a second deploy, and offline tabs got `expired`.
+- With `connect_timeout=0` and a silent host, a source's file descriptors grew from 28 to 101 in 40 s.
+- After `restore --timeline 5` with a running gateway, a surviving commit got `rewound`, as in [N632](N632-new-commit-before-a-requested-fork.md).
 - On `76a3214`, a snapshot that a proxy altered reached the client, and an engine answered nothing for 20 s after a pause of 2 s.
 - A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
 - [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.
