@@ -15,7 +15,7 @@ const MEASUREMENT_DURATION_MIN: Duration = Duration::from_secs(1);
 /// A transfer is slow if its remainder needs this long at the measured rate.
 const REMAINING_DURATION_MIN: Duration = Duration::from_secs(2);
 
-/// For this long after a slow transfer, a link is not the target of such a move.
+/// A transfer that starts within this period after a slow one never moves to the link of that one, however long it takes.
 const SLOW_LINK_PERIOD: Duration = Duration::from_secs(60);
 
 impl Upstream {
@@ -30,21 +30,30 @@ impl Upstream {
                     && duration.as_secs_f64() * remaining_ratio >= REMAINING_DURATION_MIN.as_secs_f64()
                 {
                     link.slow_transfer_at = Some(now);
-                    slow_views.push((link.views[&id], link_key));
+                    slow_views.push((link.views[&id], link_key, progress.started_at));
                 }
             }
         }
         slow_views.sort_unstable();
-        slow_views.into_iter().for_each(|(key, source)| self.move_slow_transfer(environment, key, source, now));
+        for (key, source, started_at) in slow_views {
+            self.move_slow_transfer(environment, key, source, started_at);
+        }
     }
 
-    fn move_slow_transfer(&mut self, environment: &mut dyn Environment, key: ViewKey, source: LinkKey, now: Instant) {
+    fn move_slow_transfer(
+        &mut self,
+        environment: &mut dyn Environment,
+        key: ViewKey,
+        source: LinkKey,
+        started_at: Instant,
+    ) {
+        let now = environment.get_time();
         let alternative = self.router.find_alternative(&self.views[key].spec, &self.links[source].address);
         let Some(address) = alternative.cloned() else { return };
         let target = self.get_or_open_link(environment, &address);
         let link = &self.links[target];
         if link.frontier.is_none()
-            || link.slow_transfer_at.is_some_and(|time| now < time + SLOW_LINK_PERIOD)
+            || link.slow_transfer_at.is_some_and(|time| started_at < time + SLOW_LINK_PERIOD)
             || self.should_defer_move(&self.views[key], source, target, now)
         {
             return;

@@ -141,3 +141,14 @@ fn move_a_view_once_if_its_large_event_would_take_long() {
     assert_ne!(cluster.find_serving_engine(0), cluster.find_engine(0));
     cluster.assert_current(client);
 }
+
+#[test]
+fn keep_a_repeated_transfer_on_its_link_for_over_a_minute() {
+    let mut cluster = Cluster::start();
+    cluster.add_client(&[("items", 0)]);
+    for duration_ms in [1300, 65_000] {
+        cluster.network.links.values_mut().for_each(|link| link.start_transfers(100_000));
+        cluster.run_for_ms(duration_ms);
+        assert_eq!(cluster.metrics.moved_views.get(), 1);
+    }
+}
