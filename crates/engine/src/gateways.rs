@@ -266,7 +266,12 @@ impl Gateways {
         }
         // Closing a view would discard the sent part of its answer, whose next fetch would start from nothing again.
         let prefers_refetch = is_large && !link.withheld.is_sending_answer(subscriber.view);
-        let withheld_bytes_max = if prefers_refetch { LARGE_DELTA_WITHHELD_BYTES_MAX } else { WITHHELD_BYTES_MAX };
+        let withheld_bytes_max = if prefers_refetch {
+            // A connection that is ahead of an answer needs the deltas behind it, so only the growth of their backlog counts.
+            WITHHELD_BYTES_MAX.min(LARGE_DELTA_WITHHELD_BYTES_MAX + link.withheld.get_answer_backlog_bytes())
+        } else {
+            WITHHELD_BYTES_MAX
+        };
         let is_congested = link.withheld.has_backlog(withheld_bytes_max);
         let cause = match event {
             ViewEvent::Fetched { version, .. } if event_bytes > EVENT_BYTES_MAX => EndCause::Failed {
@@ -511,6 +516,51 @@ mod tests {
         add_delta(&mut gateways, ViewId(1), 400 << 10);
         (0..3).for_each(|_| add_delta(&mut gateways, ViewId(0), 10 << 20));
         assert_eq!(gateways.closed_subscribers.len(), 0);
+    }
+
+    /// Sends an answer behind which 24 MiB of deltas wait. Then adds a delta of 1 MiB per `chunk_count` sent chunks of
+    /// 256 KiB, and returns whether the view was released before it was closed.
+    fn is_answer_backlog_sent(chunk_count: usize) -> bool {
+        let mut gateways = add_deltas([20]);
+        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        add_answer(&mut gateways, 1, 1 << 20);
+        (0..24).for_each(|_| add_delta(&mut gateways, ViewId(0), 1 << 20));
+        while gateways.closed_subscribers.is_empty() {
+            let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
+            assert!(withheld.get_size_bytes() < 44 << 20, "the backlog grows without a limit");
+            if (0..chunk_count).any(|_| withheld.pop_event(256 << 10).unwrap().1.is_some()) {
+                assert_eq!((withheld.get_size_bytes(), withheld.get_answer_backlog_bytes()), (0, 0));
+                return true;
+            }
+            add_delta(&mut gateways, ViewId(0), 1 << 20);
+        }
+        false
+    }
+
+    #[test]
+    fn close_a_view_after_its_answer_only_if_its_backlog_grows() {
+        assert_eq!([8, 2].map(is_answer_backlog_sent), [true, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N651: deltas that exceed the link discard the answer before them")]
+    fn keep_an_answer_whose_deltas_exceed_the_link() {
+        assert!(is_answer_backlog_sent(2), "N651: deltas that exceed the link discard the answer before them");
+    }
+
+    #[test]
+    #[should_panic(expected = "N655: the deltas behind a sent answer delay other large results")]
+    fn take_a_large_result_after_an_answer_with_a_burst_of_deltas() {
+        let mut gateways = add_deltas([20]);
+        gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.push(1);
+        add_answer(&mut gateways, 1, 1 << 20);
+        (0..40).for_each(|_| add_delta(&mut gateways, ViewId(0), 2 << 20));
+        let withheld = &mut gateways.get_or_insert_link(LINK).withheld;
+        while withheld.is_sending_answer(ViewId(0)) {
+            withheld.pop_event(256 << 10);
+        }
+        let has_room = gateways.has_room(&Recorder::default(), LINK, true);
+        assert!(has_room, "N655: the deltas behind a sent answer delay other large results");
     }
 
     #[test]

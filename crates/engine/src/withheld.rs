@@ -16,6 +16,9 @@ struct ViewQueue {
     events: VecDeque<ViewEvent>,
     /// The part of the first event's body that has been sent.
     sent_chunk_bytes: u32,
+    size_bytes: usize,
+    /// The lowest `size_bytes` since an answer was sent, or 0 without one: what remains of the backlog that the answer caused.
+    answer_backlog_bytes: usize,
 }
 
 impl ViewQueue {
@@ -48,6 +51,11 @@ impl WithheldEvents {
         self.queues.get(&view).and_then(ViewQueue::get_answer).is_some()
     }
 
+    /// Returns what remains of the bytes that accumulated behind answers that have been sent.
+    pub fn get_answer_backlog_bytes(&self) -> usize {
+        self.queues.values().map(|queue| queue.answer_backlog_bytes).sum()
+    }
+
     /// Returns whether at least `limit_bytes` are withheld besides the answers that are being sent.
     pub fn has_backlog(&self, limit_bytes: usize) -> bool {
         let answers = self.queues.values().filter_map(ViewQueue::get_answer);
@@ -59,9 +67,10 @@ impl WithheldEvents {
     pub fn push_event(&mut self, event: ViewEvent) -> Option<ViewEvent> {
         let view = event.get_view();
         self.size_bytes += event.get_size_bytes();
-        let events = &mut self.queues.entry(view).or_default().events;
-        events.push_back(event);
-        (events.len() == 1).then(|| {
+        let queue = self.queues.entry(view).or_default();
+        queue.size_bytes += event.get_size_bytes();
+        queue.events.push_back(event);
+        (queue.events.len() == 1).then(|| {
             self.turns.push_back(view);
             ViewEvent::Withheld { view }
         })
@@ -70,7 +79,7 @@ impl WithheldEvents {
     /// Drops the events of a view that has ended.
     pub fn remove_view(&mut self, view: ViewId) {
         if let Some(queue) = self.queues.remove(&view) {
-            self.size_bytes -= queue.events.iter().map(ViewEvent::get_size_bytes).sum::<usize>();
+            self.size_bytes -= queue.size_bytes;
             self.turns.retain(|&id| id != view);
         }
     }
@@ -82,8 +91,10 @@ impl WithheldEvents {
             |event: &_| matches!(event, ViewEvent::Fetched { request_id, .. } if *request_id == cancelled_id);
         let Some(index) = queue.events.iter().position(is_answer) else { return };
         let replacement = ViewEvent::Chunk { view, offset: 0, body_bytes: 0, bytes: Bytes::new() };
-        self.size_bytes += replacement.get_size_bytes();
-        self.size_bytes -= std::mem::replace(&mut queue.events[index], replacement).get_size_bytes();
+        self.size_bytes -= queue.size_bytes;
+        queue.size_bytes += replacement.get_size_bytes();
+        queue.size_bytes -= std::mem::replace(&mut queue.events[index], replacement).get_size_bytes();
+        self.size_bytes += queue.size_bytes;
     }
 
     /// Returns the next event or chunk, and `ViewEvent::Released` if that was the last one of its view.
@@ -91,20 +102,26 @@ impl WithheldEvents {
         let view = *self.turns.front()?;
         let queue = self.queues.get_mut(&view).expect("a view with a turn has a queue");
         let first_event = queue.events.front_mut().expect("no queue is empty");
-        self.size_bytes -= first_event.get_size_bytes();
+        self.size_bytes -= queue.size_bytes;
+        queue.size_bytes -= first_event.get_size_bytes();
         let event = match first_event.get_body_mut().filter(|body| body.get_size_bytes() > chunk_bytes_max) {
             Some(body) => {
                 let offset = queue.sent_chunk_bytes;
                 let body_bytes = offset + body.get_size_bytes() as u32;
                 let bytes = body.split_chunk(chunk_bytes_max);
                 queue.sent_chunk_bytes += bytes.len() as u32;
-                self.size_bytes += first_event.get_size_bytes();
+                queue.size_bytes += first_event.get_size_bytes();
                 ViewEvent::Chunk { view, offset, body_bytes, bytes }
             }
             None => {
                 queue.sent_chunk_bytes = 0;
                 queue.events.pop_front()?
             }
+        };
+        self.size_bytes += queue.size_bytes;
+        queue.answer_backlog_bytes = match event {
+            ViewEvent::Fetched { .. } => queue.size_bytes,
+            _ => queue.answer_backlog_bytes.min(queue.size_bytes),
         };
         if queue.events.is_empty() {
             self.queues.remove(&view);
