@@ -32,6 +32,8 @@ pub(crate) struct Request {
     pub evaluation: Option<Evaluation>,
     /// Whether a read of an old base has failed for it.
     pub has_base_failed: bool,
+    /// How often its read was bisected because the log sent too many rows in place of a base.
+    pub fallback_count: usize,
 }
 
 impl Request {
@@ -56,7 +58,9 @@ pub(crate) struct PastRead {
     pub remaining_input_count: usize,
     /// The rows that the log has sent.
     pub loaded_bytes: usize,
-    change_bytes: usize,
+    pub change_bytes: usize,
+    /// The rows that have been read from `bases`. `dataflow` keeps them all.
+    base_bytes: usize,
     pub is_expired: bool,
     /// Whether a deploy has followed its start or one of its bases, so that it may lack the plans or columns of later requests.
     pub is_outdated: bool,
@@ -82,6 +86,7 @@ impl PastRead {
             changes: BTreeMap::new(),
             loaded_bytes: 0,
             change_bytes: 0,
+            base_bytes: 0,
             is_expired: false,
             is_outdated: false,
         }
@@ -98,7 +103,7 @@ impl PastRead {
     }
 
     pub fn get_received_bytes(&self) -> usize {
-        self.loaded_bytes + self.change_bytes
+        self.loaded_bytes + self.change_bytes + self.base_bytes
     }
 
     /// Returns whether it waits for a stream that no server can serve.
@@ -130,12 +135,22 @@ impl PastRead {
         requests.into_iter().map(|request| (self.bases[&request.input].clone(), request)).collect()
     }
 
+    /// Returns whether the read has a request for a later position than that of its rows.
+    pub fn can_bisect(&self) -> bool {
+        self.version.position < self.requests[0].position
+    }
+
+    pub fn has_any_base(&self, input: InputId) -> bool {
+        self.bases.contains_key(&input)
+    }
+
     pub fn has_base(&self, input: InputId, base: &BaseHandle) -> bool {
         self.bases.get(&input) == Some(base)
     }
 
     pub fn complete_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
         self.unanswered_read_count -= 1;
+        self.base_bytes += response.rows.len();
         self.dataflow.complete_read(request, response);
     }
 

@@ -5,7 +5,7 @@
 //! shard delays only its own resumes.
 //!
 //! All reads share one limit of bytes. Above it, all but the oldest can be cancelled and repeated, and fewer then run at a
-//! time. Only a read whose rows alone exceed the limit is refused.
+//! time. A read whose changes alone exceed the limit is bisected. Only one whose rows from the log alone exceed it is refused.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,6 +31,8 @@ const READ_COUNT_MAX: usize = 8;
 /// Bounds the results that one poll computes.
 const EVALUATION_COUNT_MAX: usize = 16;
 const REPLACED_APPLICATION_COUNT_MAX: usize = 16;
+/// Limits a read whose bases are all too old to 15 attempts, each of which loads rows up to the limit of bytes.
+const FALLBACK_COUNT_MAX: usize = 3;
 /// At the memory budget, reads keep one part in this many of their limit. Small rows take several times their encoded size.
 const EXHAUSTED_MEMORY_DIVISOR: usize = 4;
 
@@ -57,8 +59,8 @@ pub(crate) struct PastResults {
     /// The requests that no read covers yet, and their keys in arrival order.
     waiting: BTreeMap<ReadKey, Vec<Request>>,
     queue: VecDeque<ReadKey>,
-    /// The halves of reads whose oldest version had expired, and reads whose base has failed or that had no room. Each is read
-    /// by itself, the last one first.
+    /// The halves of reads whose oldest version had expired or that had too many changes, and reads whose base has failed or
+    /// that had no room. Each is read by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
     reads: BTreeMap<SnapshotId, PastRead>,
     /// The requests of reads that have exceeded the limit of bytes by themselves.
@@ -150,16 +152,22 @@ impl PastResults {
             routing_position,
             copy_position,
         };
-        if !self.waiting.contains_key(&key) {
-            self.queue.push_back(key.clone());
-        }
-        self.waiting.entry(key).or_default().push(Request {
+        self.enqueue_key(key).push(Request {
             position: as_of.position,
             plan,
             fetch,
             evaluation: None,
             has_base_failed: false,
+            fallback_count: 0,
         });
+    }
+
+    /// Returns the waiting requests of `key`, which goes to the end of the queue unless it is queued.
+    fn enqueue_key(&mut self, key: ReadKey) -> &mut Vec<Request> {
+        if !self.waiting.contains_key(&key) {
+            self.queue.push_back(key.clone());
+        }
+        self.waiting.entry(key).or_default()
     }
 
     /// Drops cancelled fetches and the reads that only they need, and returns the number of reads started.
@@ -203,10 +211,15 @@ impl PastResults {
             let mut has_narrow_base = false;
             for &input in &key.inputs {
                 let find_base = |columns: &[usize]| find_base(bases?, reader, input, columns, version, through);
-                let base = find_base(&dataflow.get_stored_layout(input).list_columns()).or_else(|| {
-                    let columns = plans.iter().flat_map(|plan| dataflow.list_plan_columns(*plan, input));
-                    find_base(&Vec::from_iter(columns)).inspect(|_| has_narrow_base = true)
+                let wide_base = find_base(&dataflow.get_stored_layout(input).list_columns());
+                let plan_columns =
+                    Vec::from_iter(plans.iter().flat_map(|plan| dataflow.list_plan_columns(*plan, input)));
+                // After a rollback, only a retired base may have all columns.
+                let narrow_base = find_base(&plan_columns).filter(|(_, rows)| {
+                    wide_base.as_ref().is_none_or(|(_, wide_rows)| wide_rows.version < rows.version)
                 });
+                has_narrow_base |= narrow_base.is_some();
+                let base = narrow_base.or(wide_base);
                 sources.push((create_source(application.get_schema(), input), base.as_ref().map(|(_, rows)| *rows)));
                 base_handles.extend(base.map(|(handle, _)| (input, handle)));
             }
@@ -230,23 +243,47 @@ impl PastResults {
     }
 
     pub fn handle_rows(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, rows: &Bytes) {
+        let bytes_max = self.get_bytes_max();
         let Some(read) = self.reads.get_mut(&snapshot) else { return };
         read.add_rows(input, rows);
-        let (loaded_bytes, bytes_max) = (read.loaded_bytes, self.get_bytes_max());
-        if loaded_bytes > bytes_max {
-            tracing::warn!(?input, bytes_max, "resetting resumes for which too many rows must be loaded");
+        if read.loaded_bytes > bytes_max {
             reader.cancel_snapshot(snapshot);
-            let requests = self.reads.remove(&snapshot).expect("found above").requests;
-            self.refused_requests.extend(requests);
+            // Rows replace a base that too many changes follow. Each half needs fewer, and the newer may have a later base.
+            if read.has_any_base(input) && read.can_bisect() && read.requests[0].fallback_count < FALLBACK_COUNT_MAX {
+                read.requests.iter_mut().for_each(|request| request.fallback_count += 1);
+                self.bisect_read(snapshot);
+            } else {
+                tracing::warn!(?input, bytes_max, "resetting resumes for which too many rows must be loaded");
+                let requests = self.reads.remove(&snapshot).expect("found above").requests;
+                self.refused_requests.extend(requests);
+            }
         }
         self.limit_total_bytes(reader);
     }
 
     pub fn handle_changes(&mut self, reader: &mut LogReader, snapshot: SnapshotId, input: InputId, changes: Bytes) {
-        if let Some(read) = self.reads.get_mut(&snapshot) {
-            read.add_changes(input, changes);
-            self.limit_total_bytes(reader);
+        let bytes_max = self.get_bytes_max().min(self.resume_bytes_max);
+        let Some(read) = self.reads.get_mut(&snapshot) else { return };
+        read.add_changes(input, changes);
+        // A read of one position gets only the changes after its bases, which the reader limits.
+        if read.change_bytes > bytes_max && read.can_bisect() {
+            reader.cancel_snapshot(snapshot);
+            self.bisect_read(snapshot);
         }
+        self.limit_total_bytes(reader);
+    }
+
+    /// Replaces an unfinished read by one for each half of its range of positions. The older half starts first.
+    fn bisect_read(&mut self, snapshot: SnapshotId) {
+        let PastRead { key, mut requests, version, .. } =
+            self.reads.remove(&snapshot).expect("the snapshot has a read");
+        let middle_position = version.position.midpoint(requests[0].position);
+        let older_half = requests.split_off(requests.partition_point(|request| request.position > middle_position));
+        self.add_retries(&key, [requests, older_half]);
+    }
+
+    fn add_retries(&mut self, key: &ReadKey, halves: [Vec<Request>; 2]) {
+        self.retries.extend(halves.into_iter().filter(|half| !half.is_empty()).map(|half| (key.clone(), half)));
     }
 
     fn get_bytes_max(&self) -> usize {
@@ -270,7 +307,13 @@ impl PastResults {
             let snapshot = snapshots.pop().expect("checked above");
             total_bytes -= self.reads[&snapshot].get_received_bytes();
             reader.cancel_snapshot(snapshot);
-            self.repeat_read(snapshot, false);
+            if self.reads[&snapshot].is_blocked(active_snapshots.contains(&snapshot)) {
+                // Retries precede the queue, so two blocked reads that cancel each other would starve it.
+                let PastRead { key, requests, .. } = self.reads.remove(&snapshot).expect("found above");
+                self.enqueue_key(key).extend(requests);
+            } else {
+                self.repeat_read(snapshot, false);
+            }
         }
         self.read_count_max = self.read_count_max.min(snapshots.len());
     }
@@ -305,6 +348,7 @@ impl PastResults {
     /// A read whose base fails starts again with rows from the log.
     pub fn handle_base_read(
         &mut self,
+        reader: &mut LogReader,
         base: &BaseHandle,
         request: &ReadRequest,
         result: Result<ReadResponse, StoreError>,
@@ -312,7 +356,10 @@ impl PastResults {
         let mut reads = self.reads.iter_mut();
         let Some((&snapshot, read)) = reads.find(|(_, read)| read.has_base(request.input, base)) else { return };
         match result {
-            Ok(response) => read.complete_read(request, &response),
+            Ok(response) => {
+                read.complete_read(request, &response);
+                self.limit_total_bytes(reader);
+            }
             Err(cause) => {
                 tracing::error!(input = ?request.input, %cause, "an old base is unusable: resuming from the log");
                 self.repeat_read(snapshot, true);
@@ -363,7 +410,7 @@ impl PastResults {
     ) -> Vec<PendingFetch> {
         let expired = requests.split_off(requests.partition_point(|request| request.position > expired_position));
         let older_half = requests.split_off(requests.len() / 2);
-        self.retries.extend([older_half, requests].into_iter().filter(|it| !it.is_empty()).map(|it| (key.clone(), it)));
+        self.add_retries(&key, [older_half, requests]);
         expired.into_iter().map(|request| request.attach_result(PastResult::Expired)).collect()
     }
 }
@@ -388,8 +435,10 @@ fn find_base(
 #[cfg(test)]
 mod tests {
     use livejoin_data::{Change, append_change, encode_key, encode_row};
+    use livejoin_disk::MemoryDisk;
     use livejoin_reader::ReaderConfig;
     use livejoin_sql::ApplicationSource;
+    use livejoin_store::{BaseVersion, Store, StoreConfig};
 
     use super::*;
 
@@ -461,6 +510,195 @@ mod tests {
             let (result_count, peak_bytes) = run_reads(false, pressure, 200);
             assert!(result_count == 0 && peak_bytes <= bytes_max, "{pressure:?}: {result_count}, {peak_bytes}");
         }
+    }
+
+    #[test]
+    fn bisect_a_read_whose_changes_exceed_resume_bytes_max() {
+        let application = compile_application("id");
+        let query = &application.list_queries()[0];
+        let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
+        let input = query.get_inputs(plan.partition)[0];
+        let (key, row) = (encode_key([1_i64.into()]), encode_row([1_i64.into(), 1_i64.into()]));
+        for has_store in [true, false] {
+            let (mut reader, mut gateways) = (create_reader(), Gateways::new(1));
+            let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, has_store);
+            let positions = [5, 5, 6, 400, 401, 1000];
+            for (request_id, position) in (0..).zip(positions) {
+                let fetch = PendingFetch::create_resume(&mut gateways, request_id);
+                results.add_fetch(fetch, plan, &application, Version::new(1, position));
+            }
+            let (mut fetches, mut read_count) = (Vec::new(), 0);
+            while results.start_reads(&mut reader, &application, None, &mut gateways) > 0 {
+                read_count += 1;
+                let (&snapshot, read) = results.reads.first_key_value().unwrap();
+                for position in read.version.position + 1..=read.requests[0].position {
+                    let mut changes = Vec::new();
+                    append_change(&mut changes, Change { position, key: &key, row: Some(&row) });
+                    results.handle_changes(&mut reader, snapshot, input, changes.into());
+                    let received_bytes: usize = results.reads.values().map(PastRead::get_received_bytes).sum();
+                    assert!(received_bytes <= RESUME_BYTES_MAX, "the reads hold {received_bytes} bytes");
+                }
+                results.handle_input_ended(snapshot, input, SnapshotOutcome::Complete { last_change_position: 0 });
+                while results.has_runnable_read() {
+                    fetches.append(&mut results.evaluate_results());
+                }
+            }
+            assert!(fetches.iter().all(has_rows));
+            assert_eq!(Vec::from_iter(fetches.iter().map(|fetch| fetch.past_result.as_ref().unwrap().0)), positions);
+            assert_eq!(read_count, 5);
+        }
+    }
+
+    /// Resumes of one query on an engine with a store.
+    struct StoredResumes {
+        application: Arc<Application>,
+        input: InputId,
+        store: Store,
+        reader: LogReader,
+        gateways: Gateways,
+        results: PastResults,
+        fetches: Vec<PendingFetch>,
+    }
+
+    impl StoredResumes {
+        fn new(versions: impl IntoIterator<Item = Version>) -> Self {
+            let application = compile_application("id");
+            let query = &application.list_queries()[0];
+            let plan = PlanId { fingerprint: query.fingerprint, partition: query.get_partition(&[]) };
+            let input = query.get_inputs(plan.partition)[0];
+            let disk = MemoryDisk::default();
+            let mut store = Store::new(Box::new(disk.clone()), StoreConfig::default());
+            store.open([0; 16]);
+            while disk.get_queued_job_count() > 0 {
+                disk.run_job(0);
+                store.poll(std::time::Instant::now());
+            }
+            let dataflow = Dataflow::new(application.clone(), [0; 16], Limits::default());
+            store.start_load(input, &dataflow.get_stored_layout(input));
+            store.finish_load(input, BaseVersion { version: Version::new(1, 0), last_change_position: 0, proof: None });
+            let mut gateways = Gateways::new(1);
+            let mut results = PastResults::new(LogId([0; 16]), Limits::default(), RESUME_BYTES_MAX, true);
+            for (request_id, version) in (0..).zip(versions) {
+                results.add_fetch(PendingFetch::create_resume(&mut gateways, request_id), plan, &application, version);
+            }
+            Self { application, input, store, reader: create_reader(), gateways, results, fetches: Vec::new() }
+        }
+
+        /// Starts reads, and gives a base to those from `base_position` on. Returns their snapshots.
+        fn start_reads(&mut self, base_position: u64) -> Vec<SnapshotId> {
+            self.results.start_reads(&mut self.reader, &self.application, None, &mut self.gateways);
+            for read in self.results.reads.values_mut().filter(|read| read.version.position >= base_position) {
+                let bases = [(self.input, self.store.find_base(self.input, read.version, &[]).unwrap())].into();
+                let dataflow = Dataflow::new(self.application.clone(), [0; 16], Limits::default());
+                *read =
+                    PastRead::new(read.key.clone(), std::mem::take(&mut read.requests), dataflow, read.version, bases);
+            }
+            self.results.reads.keys().copied().collect()
+        }
+
+        /// Answers each read of a base with `rows`, until no read can continue. Returns the most reads that held rows at once.
+        fn evaluate_results(&mut self, rows: &[u8]) -> usize {
+            let mut peak_count = 0;
+            while self.results.has_runnable_read() {
+                let mut requests = Vec::new();
+                // Every read sends its request before the first response arrives.
+                while self.results.has_runnable_read() {
+                    self.fetches.append(&mut self.results.evaluate_results());
+                    requests.extend(self.results.take_read_requests());
+                }
+                for (base, request) in requests {
+                    let response = ReadResponse { rows: rows.to_vec(), next_position: None };
+                    self.results.handle_base_read(&mut self.reader, &base, &request, Ok(response));
+                    peak_count = peak_count.max(self.results.reads.values().filter(|read| read.is_runnable()).count());
+                }
+            }
+            peak_count
+        }
+    }
+
+    /// Returns rows of just over `size_bytes`.
+    fn encode_rows(size_bytes: usize) -> Vec<u8> {
+        let (mut rows, mut id) = (Vec::new(), 0_i64);
+        while rows.len() <= size_bytes {
+            id += 1;
+            let (key, row) = (encode_key([id.into()]), encode_row([id.into(), id.into()]));
+            append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
+        }
+        rows
+    }
+
+    #[test]
+    fn repeat_the_reads_whose_rows_from_bases_exceed_resume_bytes_max_together() {
+        let mut resumes = StoredResumes::new((1..=4).map(|timeline| Version::new(timeline, 5)));
+        while let snapshots @ [_, ..] = &resumes.start_reads(0)[..] {
+            for &snapshot in snapshots {
+                resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
+            }
+            assert_eq!(resumes.evaluate_results(&encode_rows(RESUME_BYTES_MAX)), 1);
+        }
+        assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), [true; 4]);
+    }
+
+    /// Resumes at the positions 1 to 64. The log sends too many rows to a read below `base_position`, or of more than
+    /// `position_count_max` positions. Returns the numbers of results and of reads.
+    fn run_grouped_resumes(base_position: u64, position_count_max: usize) -> (usize, usize) {
+        let mut resumes = StoredResumes::new((1..=64).map(|position| Version::new(1, position)));
+        let mut read_count = 0;
+        while let [snapshot] = resumes.start_reads(base_position)[..] {
+            read_count += 1;
+            let read = &resumes.results.reads[&snapshot];
+            if read.has_any_base(resumes.input) && read.requests.len() <= position_count_max {
+                resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
+            } else {
+                let rows = encode_rows(RESUME_BYTES_MAX).into();
+                resumes.results.handle_rows(&mut resumes.reader, snapshot, resumes.input, &rows);
+            }
+            resumes.evaluate_results(&[]);
+        }
+        assert_eq!(resumes.fetches.len(), 64);
+        (resumes.fetches.iter().filter(|fetch| has_rows(fetch)).count(), read_count)
+    }
+
+    #[test]
+    #[should_panic(expected = "N682: one read keeps all its rows from bases")]
+    fn limit_the_rows_that_one_read_keeps_from_bases() {
+        let mut resumes = StoredResumes::new([Version::new(1, 5)]);
+        let snapshot = resumes.start_reads(0)[0];
+        let StoredResumes { results, reader, input, .. } = &mut resumes;
+        results.handle_input_ended(snapshot, *input, SnapshotOutcome::CaughtUp);
+        results.evaluate_results();
+        let (base, request) = results.take_read_requests().remove(0);
+        let response = ReadResponse { rows: encode_rows(4 * RESUME_BYTES_MAX), next_position: None };
+        results.handle_base_read(reader, &base, &request, Ok(response));
+        let received_bytes: usize = results.reads.values().map(PastRead::get_received_bytes).sum();
+        assert!(received_bytes <= RESUME_BYTES_MAX, "N682: one read keeps all its rows from bases");
+    }
+
+    #[test]
+    fn start_a_waiting_read_before_one_that_was_cancelled_while_blocked() {
+        let mut resumes = StoredResumes::new((1..=3).map(|timeline| Version::new(timeline, 5)));
+        resumes.results.read_count_max = 2;
+        // This reader has no active snapshot, so every read is blocked.
+        let mut blocked_reader = create_reader();
+        for snapshot in resumes.start_reads(u64::MAX) {
+            let rows = encode_rows(RESUME_BYTES_MAX * 2 / 3).into();
+            resumes.results.handle_rows(&mut blocked_reader, snapshot, resumes.input, &rows);
+        }
+        let next_reads = std::iter::from_fn(|| resumes.results.take_next_requests());
+        assert_eq!(Vec::from_iter(next_reads.map(|(key, requests)| (key.timeline, requests.len()))), [(3, 1), (2, 1)]);
+    }
+
+    #[test]
+    fn bisect_a_read_whose_base_is_too_old_for_its_newest_position() {
+        assert_eq!(run_grouped_resumes(0, 16), (64, 7));
+        assert_eq!(run_grouped_resumes(0, 0), (0, 15));
+        assert_eq!(run_grouped_resumes(100, 64), (0, 1));
+    }
+
+    #[test]
+    #[should_panic(expected = "N681: a resume without a base resets those that share its read")]
+    fn resume_beside_a_token_without_a_base() {
+        assert_eq!(run_grouped_resumes(2, 64).0, 63, "N681: a resume without a base resets those that share its read");
     }
 
     #[test]

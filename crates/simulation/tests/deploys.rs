@@ -238,6 +238,66 @@ fn resume_above_resume_bytes_max_across_the_copy_of_a_table() {
     check_resume_across_further_column(Upstream::Postgres, false);
 }
 
+/// Restarts the engine with a limit of 2,000 bytes on the changes after a base.
+fn limit_changes_after_base(simulation: &mut Simulation) {
+    simulation.cluster.config.pending_bytes_max = 2000;
+    simulation.cluster.crash_process(simulation.cluster.list_nodes(Role::Engine).start, false);
+    heal_faults(simulation);
+    simulation.verify_convergence();
+}
+
+fn insert_many_issues(simulation: &mut Simulation) {
+    for id in 1000..1200 {
+        commit_operations(simulation, vec![create_issue(id, 7)]);
+        simulation.run_for(SECOND / 100);
+    }
+    simulation.verify_convergence();
+}
+
+/// Returns whether a tab is reset that misses one change and `deploy_further_column`.
+fn is_reset_across_further_column(simulation: &mut Simulation) -> bool {
+    simulation.tabs[0].offline_until = Duration::MAX;
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    simulation.tabs[0].statistics.reset_counts.clear();
+    commit_operations(simulation, vec![create_issue(10_000, 0)]);
+    simulation.run_for(SECOND);
+    deploy_further_column(simulation);
+    simulation.run_for(8 * SECOND);
+    simulation.tabs[0].offline_until = Duration::ZERO;
+    simulation.verify_convergence();
+    !simulation.tabs[0].statistics.reset_counts.is_empty()
+}
+
+#[test]
+#[should_panic(expected = "N683: a resume across the copy of a busy table is reset")]
+fn resume_across_the_copy_of_a_table_with_many_unmerged_changes() {
+    let mut simulation = start_with_stored_issues(Upstream::Postgres, 200);
+    limit_changes_after_base(&mut simulation);
+    insert_many_issues(&mut simulation);
+    assert!(
+        !is_reset_across_further_column(&mut simulation),
+        "N683: a resume across the copy of a busy table is reset"
+    );
+}
+
+#[test]
+fn resume_from_the_newest_base_after_a_rollback_restores_a_column() {
+    let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
+    limit_changes_after_base(&mut simulation);
+    deploy_further_column(&mut simulation);
+    simulation.run_for(10 * SECOND);
+    simulation.writers.send_control_request(&mut simulation.cluster, || {
+        let mut source = Variant::ALL_CHANGES.create_source(1);
+        source.queries_sql = source.queries_sql.replace(", i.estimate", "");
+        Request::Deploy { source, allowed_drops: Vec::new() }
+    });
+    simulation.run_for(10 * SECOND);
+    insert_many_issues(&mut simulation);
+    // The engine merges the issues into a base without the column.
+    simulation.run_for(150 * SECOND);
+    assert!(!is_reset_across_further_column(&mut simulation));
+}
+
 #[test]
 #[should_panic(expected = "N522: an unchanged query waits while the engine loads the copy of its table")]
 fn deliver_to_unchanged_queries_while_the_copy_of_their_table_is_loaded() {

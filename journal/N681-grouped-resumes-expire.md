@@ -1,0 +1,19 @@
+# N681: tokens that resume alone expired when they resumed together
+
+**Found by** an independent model that tested the memory limits.
+
+**Symptom.** Ten tabs went offline 12 s apart from an input of 200 MB, which was written at 0.5 MB/s. When they reconnected together, nine or ten got an `expired` reset.
+
+**Cause.** Their common read took the base of the oldest token and the changes up to the newest. Above 32 MiB of those, the reader loads all rows instead,
+and the limit on rows then refused every request.
+
+**Fix.** A read that exceeds the limit with rows that replace a base is bisected, like that of [N680](N680-changes-between-resumes.md). The newer half can use a later base.
+
+**Rejected.** Bisecting every refused read down to single positions: an engine without bases would load 128 MiB twice per token before it resets them.
+
+**Test.** `bisect_a_read_whose_base_is_too_old_for_its_newest_position` in `crates/engine`.
+
+**Cost.** If every base is too old, the resets follow up to 15 loads instead of one.
+
+**Still open.** A read is bisected three times at most, and not at all if its oldest token has no base. Its tokens then expire together.
+Expected failure: `resume_beside_a_token_without_a_base` in `crates/engine`.
