@@ -398,9 +398,16 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N504 | fixed | [`status` reported an outage after a deploy that added a routing](N504-false-outage-after-a-deploy.md) |
 | N522 | **partly fixed** | [the copy of a large table reset and stalled unchanged queries](N522-copy-resets-connected-tabs.md) |
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
+| N680 | fixed | [the changes between two resume tokens aborted both engines](N680-changes-between-resumes.md) |
+| N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
+| N682 | **partly fixed** | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
+| N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
+| N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
+| N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
 | N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |
 | N550 | fixed | [a result of many small rows waited for other tenants' large ones](N550-row-count-delays-small-results.md) |
 | N640 | fixed | [a resume across a copy aborted both engines](N640-unchanged-resume-after-a-reset.md) |
+| N642 | **open** | [a replica does not build a deployed index before a failover](N642-replica-lacks-a-deployed-index.md) |
 | N505 | fixed | [`status --check` passed while a deployed query failed](N505-status-misses-refused-queries.md) |
 | N507 | fixed | [a PEM file with a byte order mark got a misleading error](N507-pem-with-a-byte-order-mark.md) |
 | N508 | fixed | [a test limited the time of a large transaction](N508-timed-routing-test.md) |
@@ -413,6 +420,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
 | N547 | fixed | [a connection that waited for a new subscription was not `stale`](N547-unreported-wait-for-a-subscription.md) |
 | N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
+| N651 | **partly fixed** | [the deltas behind a very large first result discarded it](N651-backlog-behind-a-first-result.md) |
+| N652 | fixed | [a transfer of over a minute alternated between the replicas](N652-slow-transfer-restarts-every-minute.md) |
+| N655 | **open** | [a burst of deltas during a first result is sent whole](N655-burst-behind-an-answer.md) |
 | N526 | fixed | [a value that a deploy had made unreadable stayed so after the rollback](N526-omitted-value-after-a-rollback.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |

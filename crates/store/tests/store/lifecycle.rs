@@ -245,3 +245,18 @@ fn keep_a_retired_base_with_its_columns_for_the_retention() {
     assert!(driver.store.find_base(input, version, &columns).is_none());
     assert_eq!(driver.list_run_files(), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "N642: a deployed index is not built before its first read")]
+fn build_a_deployed_index_without_a_read() {
+    let mut driver = start_loaded_store();
+    let layout = create_layout(&[BY_LIST, BY_RANK]);
+    assert!(driver.store.set_layout(driver.input, &layout).is_some());
+    driver.run_for(60 * SECOND);
+    let background_build_count = driver.config.metrics.index_builds.get();
+    for index in &layout.list_indexes() {
+        driver.read_rows(driver.create_request(index, 5, 1));
+    }
+    let read_build_count = driver.config.metrics.index_builds.get() - background_build_count;
+    assert_eq!(read_build_count, 0, "N642: a deployed index is not built before its first read");
+}
