@@ -17,7 +17,8 @@ delivers the result reports that, and the log servers relay it to all writers. A
 report first stores a deadline, until which the same lag is a retry. A lost report thus discards less, never more.
 
 **What remains.** A response that the socket of the caller or of a proxy [has acknowledged](N472-close-counted-as-delivery.md), and that is lost afterwards.
-The cluster then sees what it sees of two intended failovers, so no fix without a key is possible.
+The cluster then sees what it sees of two intended failovers, so no fix without a key is possible. The same holds for
+[a reset between the response's first byte and the rest](N671-reset-from-the-network.md).
 
 **Rejected.** Requiring a key would break every program that follows the first manual. Taking each repeated lag for a retry would ignore
 intended failovers. A record for the delivered result would take the position after the fork. A row of the system table would be discarded by the fork, or follow it without atomicity. A field in the fork record

@@ -13,4 +13,4 @@ A caller that has left during a pause has sent either a FIN, or a reset that mak
 
 **Test.** `discard_further_commits_after_a_keyless_failover_whose_caller_resets_the_connection` in `crates/primary`.
 
-**Cost.** A reset that crosses the response in the network, or whose FIN was lost, counts as a delivery. That is part of [L6](L6-retried-failover.md).
+**Cost.** A reset that crosses the response in the network, or whose FIN was lost, counted as a delivery: [N671](N671-reset-from-the-network.md).

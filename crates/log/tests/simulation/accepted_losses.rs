@@ -1,6 +1,7 @@
 //! Voters that start from old copies with `accepts_data_loss` reuse no timeline, epoch or term of the lost records.
 
 use livejoin_log::{FileSystem, MemoryDisk};
+use livejoin_protocol::writer::get_restart_number;
 
 use crate::cluster::{Cluster, Files};
 use crate::faults::get_seeds;
@@ -60,6 +61,28 @@ fn reuse_no_timeline_when_copies_of_a_recent_timeline_are_restored_twice() {
         }
         assert!(timelines.is_sorted_by(|earlier, later| earlier < later), "{timelines:?}");
     }
+}
+
+/// A fork that a reader requests takes the restart number of the writer's epoch as its timeline.
+#[test]
+#[should_panic(expected = "N672: an accepted loss forks below the timeline of a requested fork")]
+fn fork_above_the_restart_number_after_quick_restarts() {
+    let mut cluster = start_loaded_cluster(1, 3);
+    for _ in 0..20 {
+        (0..3).for_each(|index| cluster.crash_server(index));
+        (0..3).for_each(|index| cluster.start_server(index).unwrap());
+        cluster.wait_until_ready();
+    }
+    cluster.verify_convergence();
+    let restart_number = get_restart_number(cluster.hosts[0].metrics.writer_epoch.get() as u64);
+    cluster.paused_nodes.extend(3..cluster.get_replacement_node());
+    (0..3).for_each(|index| cluster.crash_server(index));
+    let copies = [0, 1, 2].map(|index| cluster.read_files(index, ""));
+    let timeline = restore_voters(&mut cluster, &copies)["version"][0].as_u64().unwrap();
+    assert!(
+        timeline > restart_number,
+        "N672: an accepted loss forks below the timeline of a requested fork: {timeline}, {restart_number}"
+    );
 }
 
 #[test]

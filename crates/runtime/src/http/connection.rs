@@ -5,8 +5,10 @@
 //! `Connection: close` it shuts the stream down after the response. The shutdown waits for the acknowledgement, because a TLS
 //! caller that closes with an unread `close_notify` would send a reset in its place.
 //!
-//! Some callers, such as HAProxy, read the response and then reset the connection, before their delayed acknowledgement. That
-//! counts too. A caller that left earlier differs: its FIN precedes the reset, or its reset makes the write fail.
+//! Some callers, such as HAProxy, read the response and then reset the connection, before their delayed acknowledgement. But a
+//! firewall also sends resets, as does a closed socket whose FIN was lost. So the first byte is sent alone, and a reset counts only
+//! if that byte was acknowledged. A caller that leaves between the two writes differs: its FIN precedes the reset, or its reset
+//! makes the second write fail.
 
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -32,8 +34,23 @@ pub struct HttpConnection(Arc<Mutex<Option<AcknowledgementWatch>>>);
 struct AcknowledgementWatch {
     sender: oneshot::Sender<()>,
     deadline: Instant,
-    has_written: bool,
+    stage: ResponseStage,
     poll_timer: Pin<Box<Sleep>>,
+}
+
+#[derive(Clone, Copy)]
+enum ResponseStage {
+    Unwritten,
+    FirstByteWritten,
+    WritingRemainder { is_first_byte_acknowledged: bool },
+}
+
+enum PeerReaction {
+    Acknowledgement,
+    /// A reset that no FIN preceded.
+    Reset,
+    /// A timeout, or another socket error.
+    Failure,
 }
 
 impl HttpConnection {
@@ -42,7 +59,8 @@ impl HttpConnection {
     pub fn watch_acknowledgement(self, timeout: Duration) -> impl Future<Output = bool> {
         let (sender, receiver) = oneshot::channel();
         let (deadline, poll_timer) = (Instant::now() + timeout, Box::pin(sleep(Duration::ZERO)));
-        *self.0.lock().unwrap() = Some(AcknowledgementWatch { sender, deadline, has_written: false, poll_timer });
+        let stage = ResponseStage::Unwritten;
+        *self.0.lock().unwrap() = Some(AcknowledgementWatch { sender, deadline, stage, poll_timer });
         async { receiver.await.is_ok() }
     }
 }
@@ -91,11 +109,26 @@ impl<Stream: AsyncWrite + AsRawFd + Unpin> AsyncWrite for WatchedStream<Stream> 
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        if let Some(watch) = &mut *self.connection.0.lock().unwrap() {
-            watch.has_written = true;
+        let Self { stream, connection } = &mut *self;
+        if let Some(watch) = &mut *connection.0.lock().unwrap() {
+            match watch.stage {
+                ResponseStage::Unwritten => {
+                    let first_byte = slices.iter().find_map(|slice| slice.get(..1)).unwrap_or_default();
+                    let byte_count = ready!(Pin::new(stream).poll_write(context, first_byte))?;
+                    if byte_count > 0 {
+                        watch.stage = ResponseStage::FirstByteWritten;
+                    }
+                    return Poll::Ready(Ok(byte_count));
+                }
+                ResponseStage::FirstByteWritten => {
+                    let reaction = ready!(watch.poll_reaction(stream, context))?;
+                    let is_first_byte_acknowledged = matches!(reaction, PeerReaction::Acknowledgement);
+                    watch.stage = ResponseStage::WritingRemainder { is_first_byte_acknowledged };
+                }
+                ResponseStage::WritingRemainder { .. } => {}
+            }
         }
-        Poll::Ready(Ok(byte_count))
+        Pin::new(stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -116,24 +149,43 @@ impl<Stream: AsyncWrite + AsRawFd + Unpin> WatchedStream<Stream> {
     /// Ends the connection's watch, if it has one.
     fn poll_acknowledgement(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let mut slot = self.connection.0.lock().unwrap();
-        while let Some(watch) = slot.as_mut().filter(|watch| watch.has_written) {
-            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            if has_peer_received_all(self.stream.as_raw_fd())? {
-                _ = slot.take().map(|watch| watch.sender.send(()));
-            } else if Instant::now() >= watch.deadline {
-                break;
-            } else {
-                ready!(watch.poll_timer.as_mut().poll(context));
-                watch.poll_timer.as_mut().reset(Instant::now() + ACKNOWLEDGEMENT_POLL_INTERVAL);
-            }
+        if let Some(watch) = &mut *slot
+            && let ResponseStage::WritingRemainder { is_first_byte_acknowledged } = watch.stage
+        {
+            let is_delivered = match ready!(watch.poll_reaction(&mut self.stream, context))? {
+                PeerReaction::Acknowledgement => true,
+                PeerReaction::Reset => is_first_byte_acknowledged,
+                PeerReaction::Failure => false,
+            };
+            _ = slot.take().filter(|_| is_delivered).map(|watch| watch.sender.send(()));
         }
         *slot = None;
         Poll::Ready(Ok(()))
     }
 }
 
-/// Returns whether the peer has acknowledged all bytes, or has reset the connection without a FIN. Other systems than Linux report true.
-fn has_peer_received_all(socket: RawFd) -> io::Result<bool> {
+impl AcknowledgementWatch {
+    /// Flushes `stream`, and waits until `deadline` for the peer's reaction to the written bytes.
+    fn poll_reaction(
+        &mut self,
+        stream: &mut (impl AsyncWrite + AsRawFd + Unpin),
+        context: &mut Context,
+    ) -> Poll<io::Result<PeerReaction>> {
+        ready!(Pin::new(&mut *stream).poll_flush(context))?;
+        loop {
+            if let Some(reaction) = read_peer_reaction(stream.as_raw_fd())? {
+                return Poll::Ready(Ok(reaction));
+            } else if Instant::now() >= self.deadline {
+                return Poll::Ready(Ok(PeerReaction::Failure));
+            }
+            ready!(self.poll_timer.as_mut().poll(context));
+            self.poll_timer.as_mut().reset(Instant::now() + ACKNOWLEDGEMENT_POLL_INTERVAL);
+        }
+    }
+}
+
+/// Returns `None` while bytes are unacknowledged and `socket` has no error. Other systems than Linux report an acknowledgement.
+fn read_peer_reaction(socket: RawFd) -> io::Result<Option<PeerReaction>> {
     let mut unacknowledged_bytes: libc::c_int = 0;
     // SAFETY: `TIOCOUTQ`, which is `SIOCOUTQ` for a socket, writes one `c_int` to its argument.
     if cfg!(target_os = "linux") && unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut unacknowledged_bytes) } != 0 {
@@ -142,8 +194,12 @@ fn has_peer_received_all(socket: RawFd) -> io::Result<bool> {
     // SAFETY: The caller's stream owns the descriptor during this call.
     let socket = unsafe { BorrowedFd::borrow_raw(socket) };
     // A reset leaves the count unchanged. After a FIN, its error is `EPIPE` instead.
-    let error = SockRef::from(&socket).take_error()?;
-    Ok(unacknowledged_bytes == 0 || error.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionReset))
+    Ok(match SockRef::from(&socket).take_error()? {
+        _ if unacknowledged_bytes == 0 => Some(PeerReaction::Acknowledgement),
+        Some(error) if error.kind() == io::ErrorKind::ConnectionReset => Some(PeerReaction::Reset),
+        Some(_) => Some(PeerReaction::Failure),
+        None => None,
+    })
 }
 
 #[cfg(test)]

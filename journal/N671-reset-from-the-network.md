@@ -1,0 +1,21 @@
+# N671: a reset from the network counted as the delivery of a failover
+
+**Found by** an independent model that tested the fix of [N631](N631-caller-that-closes-with-a-reset.md), which caused it.
+
+**Symptom.** The caller of a keyless failover with a lag of 3 got no byte, and retried. Six commits were discarded. Either a firewall had answered
+the response with a reset, or the caller had closed its socket during a partition that lost its FIN.
+
+**Cause.** Any reset without a FIN confirmed the delivery.
+
+**Fix.** The primary sends the response's first byte alone, and waits for its acknowledgement. Only after that does a reset confirm the delivery.
+
+**Rejected.** Withholding the last byte instead. A caller that reads only the status line would reset the connection before any acknowledgement,
+and its next failover would be ignored, as in N631.
+
+**What remains.** A fault of this kind that starts in the round trip between that acknowledgement and the arrival of the rest. The primary then sees
+the same packets as from HAProxy. That is part of [L6](L6-retried-failover.md).
+
+**Test.** `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response` in `crates/primary`.
+
+**Cost.** A failover's response takes one more round trip and the caller's delay of an acknowledgement, about 40 ms on Linux. Both round trips must fit
+into the 1 s for a delivery. Otherwise the next keyless failover with the same lag counts as a retry.
