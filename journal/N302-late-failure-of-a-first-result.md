@@ -18,7 +18,7 @@ connection's own version: the waits of two groups then added up to 3 s.
 **Tests.** `ignore_the_failure_of_a_first_result_that_the_connection_has_passed`, `ignore_a_failure_below_the_other_first_results_of_its_subscribe`,
 `report_no_slow_failure_after_an_update_at_which_the_query_succeeds` and `report_several_queries_that_always_fail_slowly_on_a_busy_connection`.
 
-**Cost.** On a busy connection, a failing query is evaluated two or three times, and delays the other subscriptions by one evaluation.
+**Cost.** On a busy connection, a failing query is evaluated two or three times, and delays the other subscriptions by one evaluation ([N654](N654-retry-delays-its-connection.md)).
 
 **Still open.** With suspension, a third failure that takes over 1.5 s can follow a later update. While its inputs change, a failure is known only for the
 version at which the evaluation began. So it can be in order only if the other subscriptions wait, which suspension rules out, or if it is never reported.

@@ -439,6 +439,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
 | N641 | fixed | [`check` accepted guards on a part of a list, or without a table](N641-subset-guards-that-leak.md) |
 | N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
+| N653 | fixed | [a gateway never became ready at a round trip of 400 ms](N653-distant-gateway-never-starts.md) |
+| N654 | **open** | [the retry of a slow failure delays its whole connection](N654-retry-delays-its-connection.md) |
 | N670 | **open** | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
 | N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | **open** | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |

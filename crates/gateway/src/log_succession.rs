@@ -58,7 +58,9 @@ impl LogSuccession {
             return Ok(());
         }
         self.is_check_requested |= self.last_check.is_none_or(|(_, time)| time + RECHECK_DELAY <= now);
-        let Some((log, _)) = self.last_check.filter(|(_, time)| now < *time + CHECK_VALIDITY_PERIOD) else {
+        // Before the first log, each check starts when the previous one ends, and can take longer than the period.
+        let is_valid = |time| current.is_none() || now < time + CHECK_VALIDITY_PERIOD;
+        let Some((log, _)) = self.last_check.filter(|&(_, time)| is_valid(time)) else {
             return Err("the servers in --log-servers have yet to report their log");
         };
         // A restore may have moved the log to other addresses than those that the gateway was started with.
@@ -118,6 +120,15 @@ mod tests {
         let logs =
             [ConfiguredLog::Confirmed { tag: 1 }, ConfiguredLog::Confirmed { tag: 2 }, ConfiguredLog::Unconfirmed];
         assert_eq!(logs.map(|log| is_log_accepted(log, None, create_context(1, 1))), [true, false, false]);
+    }
+
+    #[test]
+    fn expire_a_check_only_after_the_first_log() {
+        let (mut succession, now) = (LogSuccession { is_check_enabled: true, ..Default::default() }, Instant::now());
+        succession.record_check(ConfiguredLog::Confirmed { tag: 1 }, now);
+        let (next, expired_at) = (create_context(1, 1), now + CHECK_VALIDITY_PERIOD);
+        assert_eq!(succession.verify_log(None, &next, expired_at), Ok(()));
+        assert!(succession.verify_log(Some(&create_context(2, 1)), &next, expired_at).is_err());
     }
 
     #[test]

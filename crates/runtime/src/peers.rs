@@ -51,15 +51,16 @@ impl Peers {
     /// Returns one entry per other node with `role`: its report, or `None` if it has sent none within `timeout`.
     pub async fn request_reports(&self, role: Role, timeout: Duration) -> Vec<Option<NodeReport>> {
         let nodes = self.nodes.values().map(|(node, _)| node).filter(|node| node.role == role);
-        join_all(nodes.map(async |node| self.fetch_report(&node.address.to_string(), timeout).await)).await
+        let fetch_report = async |node: &Identity| {
+            tokio::time::timeout(timeout, self.fetch_report(&node.address.to_string(), timeout)).await.ok().flatten()
+        };
+        join_all(nodes.map(fetch_report)).await
     }
 
-    /// Returns the report of the node at `address`, which need not be a member, or `None` after an error or `timeout`.
-    pub async fn fetch_report(&self, address: &str, timeout: Duration) -> Option<NodeReport> {
-        let report = async {
-            let mut connection = self.authenticator.connect_to(address, Purpose::Reports).await.ok()?;
-            request_report(&mut connection).await.ok()
-        };
-        tokio::time::timeout(timeout, report).await.ok().flatten()
+    /// Returns the report of the node at `address`, which need not be a member, or `None` after an error or a timeout.
+    /// The timeout is `base_timeout` plus a few round trips to that node.
+    pub async fn fetch_report(&self, address: &str, base_timeout: Duration) -> Option<NodeReport> {
+        let exchange = async |mut connection| request_report(&mut connection).await;
+        self.authenticator.run_exchange(address, Purpose::Reports, base_timeout, exchange).await.ok()
     }
 }

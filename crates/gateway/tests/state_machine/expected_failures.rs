@@ -61,6 +61,22 @@ fn report_a_slowly_repeated_failure_before_a_later_update() {
 }
 
 #[test]
+#[should_panic(expected = "N654: without suspension, the retry of a slow failure delays its whole connection")]
+fn update_a_view_during_the_retry_of_a_slow_failure_without_suspension() {
+    let mut cluster = Cluster::start();
+    let client = cluster.add_client(&[("items", 1)]);
+    crate::failures::configure_fetches(&mut cluster, 0, 4000, Some("result_too_large"));
+    cluster.subscribe_views(client, &[("items", 0)]);
+    crate::staleness::commit_for_ms(&mut cluster, 1, 5000);
+    let version = cluster.commit_change(1);
+    cluster.run_for_ms(2000);
+    assert!(
+        cluster.clients[client].version >= Some(version),
+        "N654: without suspension, the retry of a slow failure delays its whole connection"
+    );
+}
+
+#[test]
 #[should_panic(expected = "K5: the resumes of all tabs exceed what the link carries in 10 s")]
 fn fit_the_resumes_of_unchanged_results_into_the_recovery_limit() {
     const CLIENT_COUNT: usize = 50;

@@ -151,7 +151,7 @@ fn report_a_repeated_failure_before_a_later_update() {
 }
 
 /// Makes the fetches of `list_id` take `duration_ms`, and fail with `code` if there is one.
-fn configure_fetches(cluster: &mut Cluster, list_id: i64, duration_ms: u64, code: Option<&'static str>) {
+pub fn configure_fetches(cluster: &mut Cluster, list_id: i64, duration_ms: u64, code: Option<&'static str>) {
     for engine in &mut cluster.engines {
         engine.fetch_durations.insert(list_id, Duration::from_millis(duration_ms));
         engine.failure_codes.remove(&list_id);

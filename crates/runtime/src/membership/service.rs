@@ -179,8 +179,7 @@ impl MembershipService {
 
     /// Returns whether the two lists differed.
     async fn sync_with_seed(&self, seed: &str) -> anyhow::Result<bool> {
-        let exchange_lists = async {
-            let mut connection = self.authenticator.connect_to(seed, Purpose::MembershipSync).await?;
+        let exchange_lists = async |mut connection: Connection| {
             let request = self.update_gossip(|gossip| (gossip.get_identity().clone(), gossip.compute_digest()));
             send_value(&mut connection, &request).await?;
             let answer: Option<Vec<Entry>> = receive_value(&mut connection).await?;
@@ -192,7 +191,7 @@ impl MembershipService {
             send_value(&mut connection, &missing).await?;
             Ok(true)
         };
-        tokio::time::timeout(SYNC_TIMEOUT, exchange_lists).await.context("timed out")?
+        self.authenticator.run_exchange(seed, Purpose::MembershipSync, SYNC_TIMEOUT, exchange_lists).await
     }
 
     /// The seed's side of `sync_with_seed`.

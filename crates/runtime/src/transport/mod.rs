@@ -1,5 +1,6 @@
 //! Authenticated TCP links that carry framed messages.
 
+mod exchange;
 mod handshake;
 mod link;
 mod reserved_port;
