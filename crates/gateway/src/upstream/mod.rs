@@ -148,8 +148,9 @@ impl Upstream {
     pub fn get_lowest_frontier(&self) -> Option<Version> {
         let links = self.links.values().filter(|link| !link.views.is_empty());
         let frontiers = links.flat_map(|link| {
-            let withheld_frontiers = link.withheld_views.values().flatten();
-            link.exceptions.values().chain(withheld_frontiers).copied().chain(link.get_complete_version())
+            let withheld_views = link.withheld_views.keys().map(|id| &self.views[link.views[id]]);
+            let withheld_frontiers = withheld_views.filter_map(|view| self.get_view_frontier(view));
+            link.exceptions.values().copied().chain(withheld_frontiers).chain(link.get_complete_version())
         });
         frontiers.chain(self.get_highest_frontier()).min()
     }

@@ -6,7 +6,7 @@ use livejoin_cluster::{Environment, Node};
 use livejoin_gateway::Termination;
 use livejoin_protocol::attestation::UpstreamState;
 use livejoin_protocol::client::{ClientMessage, StaleCause};
-use livejoin_protocol::view::EndCause;
+use livejoin_protocol::view::{EndCause, ViewEvent};
 use serde_json::json;
 
 use crate::harness::{Cluster, Table, Upstream};
@@ -184,4 +184,25 @@ fn stay_stale_until_a_refetched_view_is_answered() {
     cluster.run_for_ms(600);
     cluster.assert_current(client);
     assert_eq!(cluster.clients[client].staleness_changes, [Some(StaleCause::Query), None]);
+}
+
+#[test]
+fn report_a_view_that_is_withheld_from_its_first_result_on() {
+    let mut cluster = Cluster::start();
+    let bystander = cluster.add_client(&[("items", 1)]);
+    // The engine sends the first result, and the later deltas remain in its queue.
+    cluster.batch_editor = Some(Box::new(|batch| {
+        batch.events.retain(|event| !matches!(event, ViewEvent::Delta { .. }));
+        if let Some(view) = batch.events.first().map(ViewEvent::get_view) {
+            batch.events.insert(0, ViewEvent::Withheld { view });
+        }
+        false
+    }));
+    let reader = cluster.add_client(&[("items", 0)]);
+    cluster.assert_current(reader);
+    commit_for_ms(&mut cluster, 0, 1500);
+    assert_eq!(cluster.clients[reader].staleness_changes, []);
+    commit_for_ms(&mut cluster, 0, 800);
+    assert_eq!(cluster.clients[reader].staleness_changes, [Some(StaleCause::Query)]);
+    assert_eq!(cluster.clients[bystander].staleness_changes, []);
 }
