@@ -43,11 +43,12 @@ impl Connection {
         if self.blocked_since.is_some() || !self.pending_groups.is_empty() {
             services.upstream.subjects.check_held_bytes(self.id, &services.config)?;
         }
+        // Also while blocked: a guard whose denial is discarded has to notice later ones.
+        self.refetch_rewound_cursors(services);
         if self.blocked_since.is_some() {
             return Ok(());
         }
         self.announce_gaps(services);
-        self.refetch_rewound_cursors(services);
         loop {
             self.cancel_waits(&mut services.upstream);
             self.bind_one_shot_query(services)?;

@@ -124,13 +124,14 @@ impl Subscription {
             return;
         }
         self.binding_version = upstream.context_version;
-        if let Some(guard) = self.guard {
-            upstream.close_cursor(guard);
-        }
+        let old_guard = self.guard;
         let (minimum_version, is_active) = (subscriber.version, self.is_active);
         let start = CursorStart { resume: None, forced_reset: None, minimum_version, is_active };
         self.guard =
             spec.map(|spec| upstream.open_cursor(subscriber.connection, spec, tenant, CursorRole::Guard, start));
+        if let Some(old_guard) = old_guard {
+            upstream.close_replaced_guard(old_guard, self.guard);
+        }
     }
 
     pub fn list_cursors(&self) -> impl Iterator<Item = CursorId> + Clone + use<> {

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::{Frontier, Version};
-use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{Batch, BatchPart, EndCause, ResetReason, ViewEvent};
 
 use super::compaction::Compactions;
-use super::cursor::{Cursor, CursorRole, CursorState, Failure};
+use super::cursor::{CursorState, Failure};
 use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
@@ -140,8 +139,7 @@ impl Upstream {
             return self.repair_violated_frontier(key, version, promised_version);
         }
         self.set_head(key, version, delta.change.handle.checksum);
-        // A cursor may drop this delta unread. `refetch_rewound_cursor` judges the delta of a fork.
-        let is_denial = delta.change.row_count == 0 && !self.timelines.get_forks().contains(&version);
+        let is_denial = self.is_denial(version, &delta.change);
         if reader_count > 0 {
             self.subjects.charge_change(reader, &mut delta.change.body);
             let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
@@ -235,7 +233,10 @@ impl Upstream {
     pub(super) fn reopen_view(&mut self, key: ViewKey, forced_reset: Option<ResetReason>) {
         let mut detached_cursors = Vec::new();
         for id in self.views[key].cursors.clone() {
-            if matches!(self.cursors[id].state, CursorState::Attached { .. } | CursorState::Fetching { .. }) {
+            // A suspended guard needs an open view to notice a denial.
+            if matches!(self.cursors[id].state, CursorState::Attached { .. } | CursorState::Fetching { .. })
+                || self.cursors[id].is_active_guard()
+            {
                 self.detach_cursor(id);
                 detached_cursors.push(id);
                 self.woken_connections.push(self.cursors[id].connection);
@@ -251,21 +252,19 @@ impl Upstream {
 
     /// Ends at `version` the active subscriptions that the view guards.
     fn deny_access(&mut self, key: ViewKey, version: Version) {
-        let failure = Arc::new(Failure { version, error: ClientError::new(error_code::FORBIDDEN, "returns no row") });
+        let failure = Failure::create_denial(version);
         for id in self.views[key].cursors.clone() {
-            let Cursor { role, start, state, connection, has_consumed_changes, .. } = &self.cursors[id];
-            let is_below = match state {
+            let cursor = &self.cursors[id];
+            let is_below = match &cursor.state {
                 // A blocked connection has not fetched again since the rewind.
                 CursorState::Failed(failure) => self.is_discarded(failure.version),
                 CursorState::Diverged => false,
-                _ if *has_consumed_changes => start.minimum_version < version,
+                _ if cursor.is_bound_at_minimum_version => cursor.start.minimum_version < version,
                 CursorState::Attached { version: answer_version, .. } => *answer_version < version,
                 CursorState::Fetching { .. } | CursorState::Suspended { .. } => false,
             };
-            if *role == CursorRole::Guard && start.is_active && is_below {
-                self.woken_connections.push(*connection);
-                self.detach_cursor(id);
-                self.cursors[id].state = CursorState::Failed(failure.clone());
+            if cursor.is_active_guard() && is_below {
+                self.fail_cursor(id, failure.clone());
             }
         }
     }
@@ -273,10 +272,7 @@ impl Upstream {
     fn fail_view(&mut self, key: ViewKey, failure: Failure) {
         let failure = Arc::new(failure);
         for id in self.views[key].cursors.clone() {
-            self.detach_cursor(id);
-            let cursor = &mut self.cursors[id];
-            cursor.state = CursorState::Failed(failure.clone());
-            self.woken_connections.push(cursor.connection);
+            self.fail_cursor(id, failure.clone());
         }
         self.close_view(key);
         for id in self.views[key].cursors.clone() {

@@ -10,7 +10,7 @@ use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::view::{FetchKind, ResultChange};
 
 use super::cursor::{Answer, CursorState};
-use super::{CursorId, CursorRole, Upstream, VERSION_MAX};
+use super::{CursorId, Upstream, VERSION_MAX};
 use crate::merge::{MergeCache, merge_changes};
 
 /// The merges for the cursors of one view, up to its newest delta.
@@ -37,7 +37,7 @@ impl Upstream {
         };
         // The denial of an active subscription and the reset at a fork are decided from single changes.
         let has_denial = || self.read_changes(id, VERSION_MAX).1.any(|change| change.row_count == 0);
-        if (cursor.role == CursorRole::Guard && cursor.start.is_active && has_denial())
+        if (cursor.is_active_guard() && has_denial())
             || version.timeline != self.timelines.get_current_timeline()
             || self.subjects.check_held_bytes(cursor.connection, &self.config).is_err()
         {

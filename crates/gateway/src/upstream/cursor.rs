@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use livejoin_progress::{TimelineHistory, Version};
+use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
 use super::{CursorId, LinkKey, Upstream, ViewKey};
@@ -53,8 +54,9 @@ pub(super) struct Cursor {
     pub view: ViewKey,
     pub index_in_view: u32,
     pub role: CursorRole,
-    /// Whether its connection has been at a version of this cursor. `CursorStart::is_active` may be inherited instead.
-    pub has_consumed_changes: bool,
+    /// Whether this view has been read for the subscription at `CursorStart::minimum_version`. If not,
+    /// `CursorStart::is_active` is inherited from another view, and this one may not apply at that version.
+    pub is_bound_at_minimum_version: bool,
     pub start: CursorStart,
     pub state: CursorState,
     /// The view's link, while the cursor is *idle*: attached, with nothing to consume, and covered by the link's batches.
@@ -108,7 +110,19 @@ pub(crate) enum CursorStatus {
     Diverged,
 }
 
+impl Failure {
+    /// Returns the failure of a guard that has no row at `version`.
+    pub(super) fn create_denial(version: Version) -> Arc<Self> {
+        Arc::new(Self { version, error: ClientError::new(error_code::FORBIDDEN, "returns no row") })
+    }
+}
+
 impl Cursor {
+    /// Returns whether a version without a row ends the subscription, also while its connection does not advance.
+    pub fn is_active_guard(&self) -> bool {
+        self.role == CursorRole::Guard && self.start.is_active
+    }
+
     pub fn get_kind(&self, answer: &Answer) -> FetchKind {
         self.start.forced_reset.map_or(answer.kind, FetchKind::Reset)
     }
@@ -143,7 +157,7 @@ impl Upstream {
             view,
             index_in_view,
             role,
-            has_consumed_changes: false,
+            is_bound_at_minimum_version: false,
             start,
             state,
             idle_link: None,
@@ -165,6 +179,37 @@ impl Upstream {
             self.remove_view(cursor.view);
         }
         cursor.start
+    }
+
+    /// Closes `old_guard`, and lets its unsent denial end the subscription of `new_guard`.
+    pub fn close_replaced_guard(&mut self, old_guard: CursorId, new_guard: Option<CursorId>) {
+        if let (CursorState::Failed(failure), Some(new_guard)) = (&self.cursors[old_guard].state, new_guard)
+            && failure.error.code == error_code::FORBIDDEN
+        {
+            let failure = failure.clone();
+            self.fail_cursor(new_guard, failure);
+        }
+        self.close_cursor(old_guard);
+    }
+
+    pub(super) fn attach_cursor(&mut self, id: CursorId, version: Version, answer: Arc<Answer>) {
+        let is_denial = self.cursors[id].is_active_guard() && self.is_denial(version, &answer.change);
+        self.cursors[id].state = match is_denial {
+            true => CursorState::Failed(Failure::create_denial(version)),
+            false => CursorState::Attached { version, answer: Some(answer) },
+        };
+    }
+
+    /// Returns whether `change` ends the subscriptions that its view guards, which must be recorded at once: a cursor may drop
+    /// it unread. `refetch_rewound_cursor` judges the change of a fork.
+    pub(super) fn is_denial(&self, version: Version, change: &ResultChange) -> bool {
+        change.row_count == 0 && !self.timelines.get_forks().contains(&version)
+    }
+
+    pub(super) fn fail_cursor(&mut self, id: CursorId, failure: Arc<Failure>) {
+        self.detach_cursor(id);
+        self.cursors[id].state = CursorState::Failed(failure);
+        self.woken_connections.push(self.cursors[id].connection);
     }
 
     pub fn get_view_spec(&self, id: CursorId) -> &ViewSpec {
@@ -281,13 +326,19 @@ impl Upstream {
         }
         let handle = handle.or(cursor.start.resume.map(|(handle, _)| handle));
         let resume = handle.filter(|_| cursor.role == CursorRole::Result).map(|handle| (handle, through));
-        cursor.has_consumed_changes = true;
+        cursor.is_bound_at_minimum_version = true;
         cursor.start = CursorStart { resume, forced_reset: None, minimum_version: through, is_active: true };
     }
 
     /// Drops the answer and the deltas that are held for the cursor, until `resume_cursor` is called.
     pub fn suspend_cursor(&mut self, id: CursorId) {
-        if matches!(self.cursors[id].state, CursorState::Attached { .. } | CursorState::Fetching { .. }) {
+        let is_suspensible = match self.cursors[id].state {
+            CursorState::Attached { .. } => true,
+            // Only an answered fetch makes the engine send the view's denials.
+            CursorState::Fetching { .. } => !self.cursors[id].is_active_guard(),
+            _ => false,
+        };
+        if is_suspensible {
             self.metrics.suspensions.inc();
             self.detach_cursor(id);
         }
@@ -311,6 +362,9 @@ impl Upstream {
                     // The client's result is still right at the view's frontier. All current cursors of the view
                     // then have the same resume point, and share one fetch.
                     *version = upper;
+                }
+                if cursor.is_active_guard() && !std::mem::replace(&mut cursor.is_bound_at_minimum_version, true) {
+                    cursor.start.minimum_version = lower;
                 }
                 let view = &mut self.views[cursor.view];
                 self.buffered_bytes -= view.release_deltas(view.find_deltas(lower, VERSION_MAX));

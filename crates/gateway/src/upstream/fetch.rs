@@ -96,7 +96,7 @@ impl Upstream {
         let Some(version) = self.get_view_frontier(view).filter(|version| *version >= minimum_version) else {
             return false;
         };
-        self.cursors[id].state = CursorState::Attached { version, answer: Some(answer) };
+        self.attach_cursor(id, version, answer);
         self.woken_connections.push(self.cursors[id].connection);
         true
     }
@@ -202,7 +202,7 @@ impl Upstream {
             } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {
                 cursor.state = CursorState::Diverged;
             } else {
-                cursor.state = CursorState::Attached { version, answer: Some(answer.clone()) };
+                self.attach_cursor(id, version, answer.clone());
             }
         }
     }

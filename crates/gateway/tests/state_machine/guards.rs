@@ -1,5 +1,7 @@
 //! Guards. The clients of the harness fail on any guarded result at a version at which the guard has no row.
 
+use std::time::Duration;
+
 use livejoin_protocol::attestation::UpstreamState;
 use livejoin_protocol::client::{ClientMessage, StaleCause};
 use livejoin_protocol::view::EndCause;
@@ -207,6 +209,60 @@ fn end_a_subscription_whose_access_returns_within_one_record() {
     cluster.run_for_ms(5);
     assert_forbidden(&cluster, client, 1);
     cluster.assert_current(client);
+}
+
+/// Events that close the view of the guard `is_member`.
+const GUARD_INTERRUPTIONS: [fn(&mut Cluster); 3] = [
+    |cluster| cluster.end_views("is_member", 0, EndCause::Invalidated),
+    |cluster| _ = cluster.log.deploy_queries(&QUERIES.replace("'member' AS role", "'user' AS role")),
+    |cluster| {
+        for is_down in [true, false] {
+            cluster.engines.iter_mut().for_each(|engine| engine.is_down = is_down);
+            cluster.run_for_ms(100);
+        }
+    },
+];
+
+#[test]
+fn end_a_blocked_subscription_whose_access_returns_before_or_after_its_guard_is_reopened() {
+    /// Exceeds the interval at which the cursors of a blocked connection are suspended.
+    const FETCH_DURATION: Duration = Duration::from_millis(1200);
+    let mut missed_cases = Vec::new();
+    for (interruption_index, interrupt_guard) in GUARD_INTERRUPTIONS.into_iter().enumerate() {
+        for (steps, is_denied) in [
+            ("interrupt wait revoke wait", true),
+            ("interrupt revoke wait", true),
+            ("revoke wait grant interrupt", true),
+            ("revoke wait interrupt wait rewind wait revoke wait", true),
+            ("revoke wait interrupt wait rewind", false),
+            ("interrupt", false),
+        ] {
+            let mut cluster = start_with_member();
+            let client = cluster.add_client(&[("private_items", 0)]);
+            cluster.engines.iter_mut().for_each(|engine| _ = engine.fetch_durations.insert(0, FETCH_DURATION));
+            cluster.set_blocked(client, true);
+            let kept_version = cluster.commit_change(0);
+            for step in format!("wait {steps} grant wait").split(' ') {
+                match step {
+                    "interrupt" => interrupt_guard(&mut cluster),
+                    "revoke" => _ = cluster.commit_rows(Table::Members, 0, &[]),
+                    "rewind" => _ = cluster.log.rewind_to(kept_version.position),
+                    "grant" => _ = cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]),
+                    _ => cluster.run_for_ms(2500),
+                }
+            }
+            cluster.set_blocked(client, false);
+            cluster.commit_change(0);
+            cluster.run_for_ms(3000);
+            if !is_denied {
+                cluster.assert_current(client);
+                assert_eq!(cluster.clients[client].errors, []);
+            } else if cluster.clients[client].errors != [(Some(1), "forbidden".to_owned())] {
+                missed_cases.push((interruption_index, steps));
+            }
+        }
+    }
+    assert_eq!(missed_cases, []);
 }
 
 #[test]
