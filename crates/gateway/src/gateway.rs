@@ -287,8 +287,10 @@ impl<Transport: ClientTransport> Gateway<Transport> {
             if byte_count >= ANNOUNCED_BYTES_MIN && connection.heartbeat.interval_ms > 0 && outcome.is_ok() {
                 services.output.prepend_message(&ServerMessage::Heartbeat { next_bytes: Some(byte_count) });
             }
-            if byte_count >= CHARGED_BYTES_MIN {
-                services.output.account = services.upstream.subjects.get_account(id).cloned();
+            if byte_count >= CHARGED_BYTES_MIN
+                && let Some(account) = services.upstream.subjects.get_account(id)
+            {
+                services.output.set_account(account);
             }
             services.metrics.messages.inc_by(services.output.get_message_count() as u64);
             services.metrics.sent_bytes.inc_by(services.output.get_byte_count() as u64);

@@ -4,6 +4,7 @@
 //! [`Gateway`] is a state machine without I/O. It talks to engines through `livejoin_cluster::Environment` and to
 //! clients through [`ClientTransport`]. [`run_gateway`] connects both to real sockets.
 
+mod account;
 mod auth;
 mod catalog;
 mod config;

@@ -11,8 +11,8 @@ use livejoin_protocol::view::{FetchKind, Handle};
 use serde::Serialize;
 
 use crate::ClientError;
+use crate::account::Account;
 use crate::catalog::PreparedQuery;
-use crate::subjects::Account;
 
 /// The capacity that a reused buffer keeps after an unusually large message.
 pub(crate) const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -28,7 +28,7 @@ pub struct MessageBuffer {
     /// Each with the offset in `bytes` at which it belongs, which is inside a message.
     shared_parts: Vec<(usize, Bytes)>,
     /// Pays for the copies that the transport keeps.
-    pub(crate) account: Option<Arc<Account>>,
+    account: Option<Arc<Account>>,
 }
 
 /// One JSON object in UTF-8.
@@ -110,6 +110,12 @@ impl MessageBuffer {
             Some(account) => account.charge_bytes(copy),
             None => copy,
         }
+    }
+
+    /// Counts toward `account` the shared parts and the copies that the transport keeps.
+    pub(crate) fn set_account(&mut self, account: &Arc<Account>) {
+        self.shared_parts.iter_mut().for_each(|(_, part)| *part = account.charge_bytes(std::mem::take(part)));
+        self.account = Some(account.clone());
     }
 
     pub(crate) fn get_message_count(&self) -> usize {

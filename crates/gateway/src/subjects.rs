@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -16,6 +15,7 @@ use livejoin_sql::JsonObject;
 use slotmap::SecondaryMap;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::account::{Account, BufferCounter, Charge};
 use crate::{ClientError, ConnectionId, GatewayConfig};
 
 /// Smaller buffers are counted only if they are fetch answers, so that ordinary deliveries cost nothing.
@@ -40,47 +40,6 @@ pub(crate) fn format_subject(claims: &JsonObject, token: &str) -> Arc<str> {
     format_claim(claims, "sub").unwrap_or_else(|| format!("token={:032x}", xxh3_128(token.as_bytes())).into())
 }
 
-/// What one subject, or the cache of results, holds. The counters are atomic only because `Bytes` requires a thread-safe owner.
-#[derive(Debug, Default)]
-pub(crate) struct Account {
-    pub subject: Arc<str>,
-    connection_count: AtomicUsize,
-    held_bytes: AtomicUsize,
-    /// Of all accounts.
-    total_held_bytes: Arc<AtomicUsize>,
-}
-
-impl Account {
-    pub fn get_held_bytes(&self) -> usize {
-        self.held_bytes.load(Relaxed)
-    }
-
-    /// Returns `bytes`, which count toward the account until their last clone is dropped.
-    pub fn charge_bytes(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        self.held_bytes.fetch_add(bytes.len(), Relaxed);
-        self.total_held_bytes.fetch_add(bytes.len(), Relaxed);
-        Bytes::from_owner(ChargedBytes { bytes, account: self.clone() })
-    }
-}
-
-struct ChargedBytes {
-    bytes: Bytes,
-    account: Arc<Account>,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for ChargedBytes {
-    fn drop(&mut self) {
-        self.account.held_bytes.fetch_sub(self.bytes.len(), Relaxed);
-        self.account.total_held_bytes.fetch_sub(self.bytes.len(), Relaxed);
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Subjects {
     /// Randomly seeded, because clients may choose their subject.
@@ -89,7 +48,7 @@ pub(crate) struct Subjects {
     admission_clocks: HashMap<Arc<str>, Instant>,
     /// The authenticated connections.
     connections: SecondaryMap<ConnectionId, Arc<Account>>,
-    total_held_bytes: Arc<AtomicUsize>,
+    all_buffers: Arc<BufferCounter>,
 }
 
 impl Subjects {
@@ -104,11 +63,8 @@ impl Subjects {
             return Ok(());
         }
         self.remove_connection(connection);
-        let account = self.accounts.entry(subject).or_insert_with_key(|subject| {
-            let (connection_count, held_bytes) = Default::default();
-            let total_held_bytes = self.total_held_bytes.clone();
-            Arc::new(Account { subject: subject.clone(), connection_count, held_bytes, total_held_bytes })
-        });
+        let create_account = |subject: &Arc<str>| Arc::new(Account::new(subject.clone(), self.all_buffers.clone()));
+        let account = self.accounts.entry(subject).or_insert_with_key(create_account);
         let free_count = config.max_connections.saturating_sub(self.connections.len());
         let limit = config.max_subject_connections.unwrap_or(free_count);
         let count = account.connection_count.load(Relaxed);
@@ -162,7 +118,7 @@ impl Subjects {
     }
 
     pub fn get_held_bytes(&self) -> usize {
-        self.total_held_bytes.load(Relaxed)
+        self.all_buffers.get_byte_count()
     }
 
     /// Returns `bytes`, which count toward the subject of `connection` if they are large.
@@ -173,17 +129,15 @@ impl Subjects {
         }
     }
 
-    /// Like `charge_bytes`, for the buffer of `body`.
+    /// Like `charge_bytes`, for a `body` that no other connection uses.
     pub fn charge_change(&self, connection: ConnectionId, body: &mut ChangeBody) {
         body.wrap_buffer(|bytes| self.charge_bytes(connection, bytes));
     }
 
-    /// Counts a `body` that is too small for `charge_change`.
-    pub fn charge_small_change(&self, connection: ConnectionId, body: &mut ChangeBody) {
-        body.wrap_buffer(|bytes| match self.get_account(connection) {
-            Some(account) if (1..CHARGED_BYTES_MIN).contains(&bytes.len()) => account.charge_bytes(bytes),
-            _ => bytes,
-        });
+    /// Counts a `body` that other connections may hold too, even a small one, while the returned value exists.
+    pub fn charge_shared_change(&self, connection: ConnectionId, body: &ChangeBody) -> Option<Charge> {
+        let account = self.get_account(connection).filter(|_| body.get_size_bytes() > 0)?;
+        Some(account.create_charge(body.share_buffer()))
     }
 
     /// Fails if the subject of `connection` holds more bytes than remain free.

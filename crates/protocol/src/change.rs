@@ -92,6 +92,11 @@ impl ChangeBody {
         self.encoding.slice_ref(self.get_members())
     }
 
+    /// Returns the whole encoding, which starts with the members, without copying it.
+    pub fn share_buffer(&self) -> Bytes {
+        self.encoding.clone()
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.encoding.len()
     }

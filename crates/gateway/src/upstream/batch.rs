@@ -15,7 +15,8 @@ use super::cursor::{CursorState, Failure};
 use super::gaps::Gap;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
-use crate::{ClientError, ConnectionId};
+use crate::ClientError;
+use crate::subjects::CHARGED_BYTES_MIN;
 
 impl Upstream {
     pub fn handle_batch(&mut self, environment: &mut dyn Environment, link_id: LinkId, batch: Batch) {
@@ -76,7 +77,7 @@ impl Upstream {
                 self.apply_delta(
                     key,
                     previous_checksum,
-                    Delta { version, commit_unix_time_us, change, reader_count: 0 },
+                    Delta { version, commit_unix_time_us, change, reader_count: 0, charges: None },
                 );
             }
             ViewEvent::Skipped { previous, version, .. } => self.apply_skip(key, Gap { previous, version }),
@@ -124,14 +125,18 @@ impl Upstream {
         let view = &self.views[key];
         let mut promised_version = self.get_view_frontier(view).unwrap_or(head.version);
         let mut reader_count = 0;
-        let mut reader = ConnectionId::default();
+        let is_charged = delta.change.body.get_size_bytes() >= CHARGED_BYTES_MIN;
         for &id in &view.cursors {
             let cursor = &mut self.cursors[id];
             cursor.idle_link = None;
             if let CursorState::Attached { version: consumed_version, .. } = cursor.state {
                 promised_version = promised_version.max(consumed_version);
                 reader_count += 1;
-                reader = cursor.connection;
+                if is_charged
+                    && let Some(charge) = self.subjects.charge_shared_change(cursor.connection, &delta.change.body)
+                {
+                    delta.charges.get_or_insert_default().insert(id, charge);
+                }
                 self.woken_connections.push(cursor.connection);
             }
         }
@@ -141,7 +146,6 @@ impl Upstream {
         self.set_head(key, version, delta.change.handle.checksum);
         let is_denial = self.is_denial(version, &delta.change);
         if reader_count > 0 {
-            self.subjects.charge_change(reader, &mut delta.change.body);
             let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
             view.buffered_bytes += delta.get_size_bytes();
             self.buffered_bytes += delta.get_size_bytes();

@@ -4,12 +4,10 @@
 //! while a slow one is awaited, and then the reverse, the connection would never advance. So such a cursor merges the
 //! deltas into its answer, which the size of the result bounds.
 
-use std::sync::Arc;
-
 use livejoin_protocol::change::ChangeBody;
 use livejoin_protocol::view::{FetchKind, ResultChange};
 
-use super::cursor::{Answer, CursorState};
+use super::cursor::CursorState;
 use super::{CursorId, Upstream, VERSION_MAX};
 use crate::merge::{MergeCache, merge_changes};
 
@@ -47,9 +45,7 @@ impl Upstream {
         let changes = std::iter::once(&answer.change).chain(view.deltas.range(indexes.clone()).map(|it| &it.change));
         let merge = || {
             self.metrics.merges.inc();
-            let mut body = merge_changes(changes.clone(), &query.column_names)?;
-            self.subjects.charge_change(cursor.connection, &mut body);
-            Ok(body)
+            merge_changes(changes.clone(), &query.column_names)
         };
         let body = match (answer.kind, &compactions.whole_result) {
             (FetchKind::Resumed, _) => compactions.differences.get_or_merge(changes.clone(), merge),
@@ -57,10 +53,10 @@ impl Upstream {
             (_, None) => merge().inspect(|body| compactions.whole_result = Some(body.clone())),
         };
         let Ok(body) = body else { return false };
-        let answer = Answer { kind: answer.kind, change: ResultChange { body, ..last_delta.change } };
+        let answer = self.create_answer(id, answer.kind, ResultChange { body, ..last_delta.change });
         let cursor = &mut self.cursors[id];
-        cursor.state = CursorState::Attached { version: last_delta.version, answer: Some(Arc::new(answer)) };
-        self.buffered_bytes -= self.views[cursor.view].release_deltas(indexes);
+        cursor.state = CursorState::Attached { version: last_delta.version, answer: Some(answer) };
+        self.buffered_bytes -= self.views[cursor.view].release_deltas(id, indexes);
         true
     }
 }

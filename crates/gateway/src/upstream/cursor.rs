@@ -7,6 +7,7 @@ use livejoin_protocol::client::error_code;
 use livejoin_protocol::view::{FetchKind, Handle, ResetReason, ResultChange};
 
 use super::{CursorId, LinkKey, Upstream, ViewKey};
+use crate::account::Charge;
 use crate::catalog::ViewSpec;
 use crate::{ClientError, ConnectionId};
 
@@ -85,6 +86,8 @@ pub(super) enum CursorState {
 pub(super) struct Answer {
     pub kind: FetchKind,
     pub change: ResultChange,
+    /// Toward the subject of its cursor. The cursors of a cached result share an answer without one.
+    pub _charge: Option<Charge>,
 }
 
 /// The evaluation of a view failed at `version`.
@@ -190,6 +193,12 @@ impl Upstream {
             self.fail_cursor(new_guard, failure);
         }
         self.close_cursor(old_guard);
+    }
+
+    /// Even a small answer is charged: a connection that waits for one view holds an answer for each of its others.
+    pub(super) fn create_answer(&self, id: CursorId, kind: FetchKind, change: ResultChange) -> Arc<Answer> {
+        let charge = self.subjects.charge_shared_change(self.cursors[id].connection, &change.body);
+        Arc::new(Answer { kind, change, _charge: charge })
     }
 
     pub(super) fn attach_cursor(&mut self, id: CursorId, version: Version, answer: Arc<Answer>) {
@@ -322,7 +331,7 @@ impl Upstream {
                 let opening = view.opening.as_ref().filter(|opening| opening.is_covered_by(&self.links[opening.link]));
                 cursor.idle_link = opening.map(|opening| opening.link);
             }
-            self.buffered_bytes -= view.release_deltas(indexes);
+            self.buffered_bytes -= view.release_deltas(id, indexes);
         }
         let handle = handle.or(cursor.start.resume.map(|(handle, _)| handle));
         let resume = handle.filter(|_| cursor.role == CursorRole::Result).map(|handle| (handle, through));
@@ -367,7 +376,7 @@ impl Upstream {
                     cursor.start.minimum_version = lower;
                 }
                 let view = &mut self.views[cursor.view];
-                self.buffered_bytes -= view.release_deltas(view.find_deltas(lower, VERSION_MAX));
+                self.buffered_bytes -= view.release_deltas(id, view.find_deltas(lower, VERSION_MAX));
                 upper
             }
             _ => return,

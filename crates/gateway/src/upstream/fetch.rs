@@ -161,7 +161,7 @@ impl Upstream {
         request_id: u64,
         version: Version,
         kind: FetchKind,
-        mut change: ResultChange,
+        change: ResultChange,
     ) {
         let Some(fetch) = self.remove_fetch(view_key, request_id) else { return };
         // A client accepts a changed result only at a higher version. The fetch is then repeated above that version.
@@ -182,13 +182,8 @@ impl Upstream {
         {
             let mut change = change.clone();
             change.body.wrap_buffer(|bytes| self.cache_account.charge_bytes(bytes));
-            opening.cached_result = Some(Arc::new(Answer { kind, change }));
+            opening.cached_result = Some(Arc::new(Answer { kind, change, _charge: None }));
         }
-        let connection = self.cursors[fetch.cursors[0]].connection;
-        self.subjects.charge_change(connection, &mut change.body);
-        // A connection that waits for one view holds an answer for each of its others.
-        self.subjects.charge_small_change(connection, &mut change.body);
-        let answer = Arc::new(Answer { kind, change });
         for id in fetch.cursors {
             let cursor = &mut self.cursors[id];
             self.woken_connections.push(cursor.connection);
@@ -202,7 +197,7 @@ impl Upstream {
             } else if kind == FetchKind::Reset(ResetReason::UnknownHistory) && cursor.start.is_active {
                 cursor.state = CursorState::Diverged;
             } else {
-                self.attach_cursor(id, version, answer.clone());
+                self.attach_cursor(id, version, self.create_answer(id, kind, change.clone()));
             }
         }
     }

@@ -42,8 +42,9 @@ use self::moves::Moves;
 use self::router::Router;
 pub(crate) use self::routing::EngineContact;
 use self::view::View;
+use crate::account::Account;
 use crate::catalog::{PreparedQuery, ViewSpec};
-use crate::subjects::{Account, Subjects};
+use crate::subjects::Subjects;
 use crate::{ConnectionId, GatewayConfig, GatewayMetrics};
 
 slotmap::new_key_type! {

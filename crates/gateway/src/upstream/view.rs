@@ -7,12 +7,14 @@ use std::time::Instant;
 
 use livejoin_progress::Version;
 use livejoin_protocol::view::{Fetch, Handle, Lane, ResultChange, ViewId};
+use rustc_hash::FxHashMap;
 
 use super::cursor::Answer;
 use super::fetch::PendingFetch;
 use super::gaps::Gaps;
 use super::link::{Link, Scope};
 use super::{CursorId, LinkKey, Upstream, ViewKey};
+use crate::account::Charge;
 use crate::catalog::ViewSpec;
 
 /// The capacity that an empty delta list keeps, so that the common case of one delta does not allocate.
@@ -59,6 +61,8 @@ pub(super) struct Delta {
     pub commit_unix_time_us: u64,
     pub change: ResultChange,
     pub reader_count: u32,
+    /// Of each reader, if the delta is large.
+    pub charges: Option<Box<FxHashMap<CursorId, Charge>>>,
 }
 
 impl Opening {
@@ -105,12 +109,17 @@ impl View {
         start..self.deltas.partition_point(|delta| delta.version <= through).max(start)
     }
 
-    /// Records that one cursor no longer needs the deltas at `indexes`, and returns the number of bytes freed.
-    pub fn release_deltas(&mut self, indexes: Range<usize>) -> usize {
+    /// Records that `cursor` no longer needs the deltas at `indexes`, and returns the number of bytes freed.
+    pub fn release_deltas(&mut self, cursor: CursorId, indexes: Range<usize>) -> usize {
         if indexes.is_empty() {
             return 0;
         }
-        self.deltas.range_mut(indexes).for_each(|delta| delta.reader_count -= 1);
+        for delta in self.deltas.range_mut(indexes) {
+            delta.reader_count -= 1;
+            if let Some(charges) = &mut delta.charges {
+                charges.remove(&cursor);
+            }
+        }
         let mut freed_bytes = 0;
         while let Some(delta) = self.deltas.pop_front_if(|delta| delta.reader_count == 0) {
             freed_bytes += delta.get_size_bytes();

@@ -89,6 +89,39 @@ fn limit_the_fetch_answers_of_active_subscriptions() {
 }
 
 #[test]
+fn charge_a_shared_buffer_only_to_the_subjects_that_hold_it() {
+    let mut wrong_cases = Vec::new();
+    for (holder, reader_index) in ["socket", "delta", "answer"].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut cluster =
+            Cluster::start_with_config(GatewayConfig { max_unsent_bytes: UNSENT_BYTES_MAX, ..Default::default() });
+        let clients = ["a", "b"].map(|subject| {
+            let client = cluster.add_client(&[("items", 0), ("items", 1)]);
+            let token = sign_token(json!({"exp": 3600, "sub": subject}));
+            cluster.send_message(client, ClientMessage::Refresh { token });
+            client
+        });
+        let (reader, blocked) = (clients[reader_index], clients[1 - reader_index]);
+        cluster.set_blocked(blocked, true);
+        if holder != "socket" {
+            cluster.commit_change(1);
+            cluster.run_for_ms(20);
+        }
+        if holder == "answer" {
+            cluster.end_views("items", 0, EndCause::Invalidated);
+        }
+        commit_list(&mut cluster, 5000);
+        cluster.run_for_ms(20);
+        cluster.assert_current(reader);
+        clients.into_iter().for_each(|client| cluster.subscribe_views(client, &[("items", 2)]));
+        cluster.run_for_ms(20);
+        if [reader, blocked].map(|client| is_rate_limited(&cluster, client)) != [false, true] {
+            wrong_cases.push((holder, reader_index));
+        }
+    }
+    assert_eq!(wrong_cases, []);
+}
+
+#[test]
 fn release_a_cached_answer_from_its_subject_once_it_is_sent() {
     for row_count in [200, 2000] {
         let mut cluster = Cluster::start_with_config(GatewayConfig { cache_results: true, ..Default::default() });

@@ -7,11 +7,12 @@ mod log;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use jsonwebtoken::{EncodingKey, Header};
 use livejoin_cluster::{Environment, LinkId, Member, MemberState, Node, Placement};
 use livejoin_gateway::{
     Authenticator, ClientError, ClientTransport, ConnectionId, Gateway, GatewayConfig, GatewayMetrics, MessageBuffer,
-    Termination, Writability,
+    Termination, TextPart, Writability,
 };
 use livejoin_progress::Version;
 use livejoin_protocol::attestation::{Attestation, UpstreamState};
@@ -80,6 +81,8 @@ pub struct Transport {
     messages: Vec<(ConnectionId, String)>,
     pub terminations: BTreeMap<ConnectionId, Termination>,
     blocked_connections: BTreeSet<ConnectionId>,
+    /// The shared buffers that the sockets of `blocked_connections` keep.
+    unwritten_parts: Vec<(ConnectionId, Bytes)>,
     pub write_count: usize,
     pub keepalive_count: usize,
 }
@@ -88,7 +91,17 @@ impl ClientTransport for Transport {
     fn send_messages(&mut self, connection: ConnectionId, messages: &MessageBuffer) -> Writability {
         self.write_count += 1;
         self.messages.extend(messages.iter().map(|bytes| (connection, String::from_utf8(bytes.to_vec()).unwrap())));
-        if self.blocked_connections.contains(&connection) { Writability::Blocked } else { Writability::Writable }
+        if !self.blocked_connections.contains(&connection) {
+            return Writability::Writable;
+        }
+        for message in messages.iter() {
+            message.visit_parts(|part| {
+                if let TextPart::Shared(bytes) = part {
+                    self.unwritten_parts.push((connection, bytes.clone()));
+                }
+            });
+        }
+        Writability::Blocked
     }
 
     fn send_keepalive(&mut self, _connection: ConnectionId) {
@@ -381,6 +394,7 @@ impl Cluster {
         if is_blocked {
             blocked_connections.insert(id);
         } else if blocked_connections.remove(&id) {
+            self.gateway.get_transport_mut().unwritten_parts.retain(|(connection, _)| *connection != id);
             self.call_gateway(|gateway, _| gateway.handle_client_writable(id));
         }
     }
