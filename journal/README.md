@@ -418,7 +418,10 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N542 | fixed | [a gateway could not open a link over a round trip of more than 200 ms](N542-no-link-over-a-long-round-trip.md) |
 | N543 | fixed | [pacing hid the slow link of one engine](N543-pacing-hides-a-slow-link.md) |
 | N544 | fixed | [tabs that did not read stalled their gateway](N544-merges-for-blocked-tabs.md) |
+| N545 | fixed | [a subject was refused for the unsent results of others](N545-reader-pays-for-blocked-tabs.md) |
+| N546 | fixed | [a view that was withheld from its first result on was never `stale`](N546-withheld-view-is-never-stale.md) |
 | N547 | fixed | [a connection that waited for a new subscription was not `stale`](N547-unreported-wait-for-a-subscription.md) |
+| N548 | fixed | [a tab that did not read missed a revocation after a deploy or an engine restart](N548-blocked-tab-misses-a-revocation.md) |
 | N549 | fixed | [each large delta restarted a very large first result](N549-large-deltas-restart-a-first-result.md) |
 | N651 | **partly fixed** | [the deltas behind a very large first result discarded it](N651-backlog-behind-a-first-result.md) |
 | N652 | fixed | [a transfer of over a minute alternated between the replicas](N652-slow-transfer-restarts-every-minute.md) |
