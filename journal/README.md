@@ -440,6 +440,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N580 | fixed | [a non-voter joined with lost records whose epoch number was repeated](N580-repeated-epoch-number.md) |
 | N581 | fixed | [two restores within one second forked to the same timeline](N581-two-restores-in-one-second.md) |
 | N611 | fixed | [a revocation after a discarded one was missed](N611-denial-repeated-after-a-rewind.md) |
+| N620 | fixed | [an engine that reloaded returned to the slow log server that it had left](N620-restart-returns-to-a-slow-server.md) |
 | N641 | fixed | [`check` accepted guards on a part of a list, or without a table](N641-subset-guards-that-leak.md) |
 | N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
 | N653 | fixed | [a gateway never became ready at a round trip of 400 ms](N653-distant-gateway-never-starts.md) |
@@ -518,6 +519,7 @@ Seen once or suspected, and not examined since:
 - Replaced bases filled a disk of 3.7 times the table on a second deploy, and offline tabs got `expired`.
 - With `connect_timeout=0` and a silent host, a source's file descriptors grew from 28 to 101 in 40 s.
 - After `restore --timeline 5` with a running gateway, a surviving commit got `rewound`, as in [N632](N632-new-commit-before-a-requested-fork.md).
+- In the simulation, a log server with a slow disk seemed healthy and [did not open a feed](N620-restart-returns-to-a-slow-server.md) for 2.8 s.
 - On `76a3214`, a snapshot that a proxy altered reached the client, and an engine answered nothing for 20 s after a pause of 2 s.
 - A restored copy of running log servers may [commit a replaced record below the gap](A16-restored-disks.md).
 - [An insert behind an open delete](N174-insert-behind-open-delete.md) is handled during a backfill too, but no test covers that.

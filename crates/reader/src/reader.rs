@@ -444,7 +444,7 @@ impl LogReader {
 
     pub(crate) fn replace_servers(&mut self, environment: &mut dyn Environment, addresses: &[Address]) {
         self.close_links(environment);
-        self.servers = Servers::new(addresses, self.config.seed as u16 as usize);
+        self.servers.replace_addresses(addresses);
     }
 
     pub(crate) fn reset_state(&mut self, state: LogState) {

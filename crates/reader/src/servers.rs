@@ -87,6 +87,15 @@ impl Servers {
         }
     }
 
+    /// Starts over with `addresses`, except that an avoided server stays avoided. Must follow `disconnect` of every server.
+    pub fn replace_addresses(&mut self, addresses: &[Address]) {
+        let previous = std::mem::replace(self, Self::new(addresses, self.rotation));
+        for server in &mut self.servers {
+            let previous_server = previous.servers.iter().find(|other| other.address == server.address);
+            server.avoided_until = previous_server.and_then(|other| other.avoided_until);
+        }
+    }
+
     pub fn get_count(&self) -> usize {
         self.servers.len()
     }
@@ -342,5 +351,20 @@ impl Server {
 
     fn get_links(&self) -> impl Iterator<Item = Link> {
         self.live_link.into_iter().chain(self.load_link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn avoid_a_slow_server_after_a_restart_of_the_feed() {
+        let addresses = ["a", "b", "c"].map(Address::from);
+        let mut servers = Servers::new(&addresses, 1);
+        servers.servers[1].avoided_until = Some(Instant::now() + AVOIDANCE_PERIOD);
+        servers.replace_addresses(&addresses);
+        servers.servers.iter_mut().for_each(|server| server.is_healthy = true);
+        assert_eq!(servers.choose_follower(0..addresses.len()), Some(2));
     }
 }
