@@ -13,7 +13,7 @@ So the leader now tells the writer to retry a fork until the clock has passed it
 
 **Why it is safe.** With correct clocks, every timeline starts below the Unix time, so a later accepted loss forks above all lost ones. Raft's rules are unchanged.
 
-**Limit.** A clock that is set back between two restores can still repeat a timeline. Quick restarts of the voters break the premise above: [N672](N672-restart-number-ahead-of-the-clock.md).
+**Limit.** A clock that is set back between two restores can still repeat a timeline. Quick restarts of the voters broke the premise above: [N672](N672-restart-number-ahead-of-the-clock.md).
 
 **Tests.** `accepted_losses::reuse_no_timeline_when_copies_of_a_recent_timeline_are_restored_twice` in `crates/log`, and
 `rewinds::start_no_timeline_ahead_of_the_clock_in_a_burst_of_rewinds` in `crates/primary`.

@@ -38,6 +38,17 @@ pub fn compute_restart_number(registry: VoterRegistry, unix_time_us: u64) -> u64
     (registry.restart_number + 1).max(registry.lost_timeline.max(unix_time_s).into())
 }
 
+/// Returns whether a voter must wait before it registers `restart_number`, which takes at most 3 s.
+///
+/// A requested fork takes that number as its timeline, so its lead must stay within the range of `is_fork_early`. If the number that
+/// it replaces leads by over twice as much, some voter's clock is wrong.
+pub fn is_restart_number_early(restart_number: u64, unix_time_us: u64) -> bool {
+    let unix_time_s = Duration::from_micros(unix_time_us).as_secs();
+    let lead_max_s = u64::from(TIMELINE_LEAD_MAX_S);
+    let early_leads_s = lead_max_s + 1..=2 * lead_max_s + 1;
+    unix_time_s >= UNIX_TIME_MIN_S.into() && early_leads_s.contains(&restart_number.saturating_sub(unix_time_s))
+}
+
 /// Returns an upper bound of the writer epochs and Raft terms of the timelines through `lost_timeline`.
 pub fn compute_lost_counter_max(lost_timeline: u32) -> u64 {
     u64::from(lost_timeline) << COUNTER_BITS_PER_TIMELINE

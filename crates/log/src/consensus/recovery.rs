@@ -36,6 +36,7 @@ use livejoin_protocol::replication::{CatchUp, EntryId, ReplicationMessage, Serve
 
 use super::accepted_loss::{
     ACCEPTED_LOSS_DELAY, compute_lost_counter_max, compute_lost_timeline, compute_restart_number,
+    is_restart_number_early,
 };
 use super::snapshot::{decode_snapshot, encode_snapshot, is_head_lost};
 use super::{CleanStop, MESSAGE_BYTES_MAX, Vote, get_node_id};
@@ -68,7 +69,7 @@ pub struct Recovery {
     has_recovering_peer: bool,
     /// Whether the directory held entries at the start.
     had_entries: bool,
-    /// The restart number that this process has raised the registry to, if it has.
+    /// The restart number that this process raises the registry to. It stays fixed while it is early, so voters that wait together share it.
     restart_number: Option<u64>,
     /// The entry after which to copy. `None` stands for this server's last entry.
     cursor: Option<EntryId>,
@@ -320,18 +321,22 @@ impl Recovery {
             .filter_map(|report| report.registry)
             .for_each(|registry| replica.merge_registry(registry));
         let mut registry = replica.storage.registry;
+        let unix_time_us = environment.get_unix_time_us();
         if self.process.is_none() && replica.config.accepts_data_loss {
             let own_timeline = replica.get_state().head.version.timeline;
             let timeline = self.reports.values().map(|report| report.timeline).fold(own_timeline, u32::max);
-            registry.lost_timeline = compute_lost_timeline(timeline, environment.get_unix_time_us());
+            registry.lost_timeline = compute_lost_timeline(timeline, unix_time_us);
             self.loss_accepted_at = Some(environment.get_time());
         }
         let may_have_old_quorum = self.has_recovering_peer
             || replica.config.accepts_data_loss
             || (self.had_entries && !replica.config.has_peers());
         if may_have_old_quorum && self.restart_number.is_none() {
-            let restart_number = compute_restart_number(registry, environment.get_unix_time_us());
-            registry.restart_number = *self.restart_number.insert(restart_number);
+            self.restart_number = Some(compute_restart_number(registry, unix_time_us));
+        }
+        let is_early = self.restart_number.is_some_and(|number| is_restart_number_early(number, unix_time_us));
+        if !is_early && let Some(restart_number) = self.restart_number {
+            registry.restart_number = registry.restart_number.max(restart_number);
         }
         if replica.is_superseded() {
             let generation = registry.processes[server_index].generation + 1;
@@ -342,7 +347,7 @@ impl Recovery {
             replica.merge_registry(registry);
         }
         replica.is_registered |= replica.storage.get_durable_registry().is_some();
-        replica.is_registered && self.list_awaited_voters(&replica.config).next().is_none()
+        !is_early && replica.is_registered && self.list_awaited_voters(&replica.config).next().is_none()
     }
 
     fn has_registered_process(&self, report: &ServerReport, config: &LogConfig) -> bool {

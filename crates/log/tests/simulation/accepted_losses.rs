@@ -63,26 +63,38 @@ fn reuse_no_timeline_when_copies_of_a_recent_timeline_are_restored_twice() {
     }
 }
 
+/// Restarts the voters 20 times, each time after `run_voters`.
+fn restart_voters_repeatedly(cluster: &mut Cluster, voter_count: usize, run_voters: fn(&mut Cluster)) {
+    for _ in 0..20 {
+        (0..voter_count).for_each(|index| cluster.crash_server(index));
+        (0..voter_count).for_each(|index| cluster.start_server(index).unwrap());
+        run_voters(cluster);
+    }
+}
+
 /// A fork that a reader requests takes the restart number of the writer's epoch as its timeline.
 #[test]
-#[should_panic(expected = "N672: an accepted loss forks below the timeline of a requested fork")]
 fn fork_above_the_restart_number_after_quick_restarts() {
-    let mut cluster = start_loaded_cluster(1, 3);
-    for _ in 0..20 {
-        (0..3).for_each(|index| cluster.crash_server(index));
-        (0..3).for_each(|index| cluster.start_server(index).unwrap());
-        cluster.wait_until_ready();
+    /// The longest time for which the leader delays a requested fork.
+    const FORK_DELAY_MAX_MS: u64 = 3000;
+    for voter_count in [1, 3] {
+        for run_voters in [Cluster::wait_until_ready, |cluster: &mut Cluster| cluster.run_for(300)] {
+            let mut cluster = start_loaded_cluster(1, voter_count);
+            cluster.verify_convergence();
+            (0..voter_count).for_each(|index| cluster.crash_server(index));
+            let copies = Vec::from_iter((0..voter_count).map(|index| cluster.read_files(index, "")));
+            restart_voters_repeatedly(&mut cluster, voter_count, run_voters);
+            cluster.wait_until_ready();
+            cluster.run_for(FORK_DELAY_MAX_MS);
+            let restart_number = get_restart_number(cluster.hosts[0].metrics.writer_epoch.get() as u64);
+            cluster.paused_nodes.extend(voter_count..cluster.get_replacement_node());
+            let timeline = restore_voters(&mut cluster, &copies)["version"][0].as_u64().unwrap();
+            assert!(
+                (1..timeline).contains(&restart_number),
+                "{voter_count} voters: timeline {timeline}, restart number {restart_number}"
+            );
+        }
     }
-    cluster.verify_convergence();
-    let restart_number = get_restart_number(cluster.hosts[0].metrics.writer_epoch.get() as u64);
-    cluster.paused_nodes.extend(3..cluster.get_replacement_node());
-    (0..3).for_each(|index| cluster.crash_server(index));
-    let copies = [0, 1, 2].map(|index| cluster.read_files(index, ""));
-    let timeline = restore_voters(&mut cluster, &copies)["version"][0].as_u64().unwrap();
-    assert!(
-        timeline > restart_number,
-        "N672: an accepted loss forks below the timeline of a requested fork: {timeline}, {restart_number}"
-    );
 }
 
 #[test]
