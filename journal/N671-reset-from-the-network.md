@@ -15,7 +15,8 @@ and its next failover would be ignored, as in N631.
 **What remains.** A fault of this kind that starts in the round trip between that acknowledgement and the arrival of the rest. The primary then sees
 the same packets as from HAProxy. That is part of [L6](L6-retried-failover.md).
 
-**Test.** `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response` in `crates/primary`.
+**Test.** `discard_commits_once_for_a_keyless_failover_whose_caller_leaves_before_the_response` in `crates/primary`. The expected failure for
+what remains is `report_no_acknowledgement_after_a_reset_between_the_first_byte_and_the_remainder` in `crates/runtime`.
 
 **Cost.** A failover's response takes one more round trip and the caller's delay of an acknowledgement, about 40 ms on Linux. Both round trips must fit
 into the 1 s for a delivery. Otherwise the next keyless failover with the same lag counts as a retry.

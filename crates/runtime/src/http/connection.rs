@@ -260,4 +260,36 @@ mod tests {
             assert!(!is_acknowledged, "linger {linger:?}");
         }
     }
+
+    /// The caller's socket filter drops each segment with more than the first byte. A reset follows, as from a firewall.
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    #[should_panic(expected = "N671: a reset after the first byte counts as the delivery of a lost response")]
+    async fn report_no_acknowledgement_after_a_reset_between_the_first_byte_and_the_remainder() {
+        use libc::{BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
+        use socket2::SockFilter;
+        use tokio::io::AsyncWriteExt;
+
+        /// The largest TCP header and one byte.
+        const SEGMENT_BYTES_MAX: u32 = 61;
+        let mut listener = WatchedListener(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut stream, _) = listener.accept().await;
+        let filter = [
+            SockFilter::new((BPF_LD | BPF_LEN) as u16, 0, 0, 0),
+            SockFilter::new((BPF_JMP | BPF_JGT) as u16, 0, 1, SEGMENT_BYTES_MAX),
+            SockFilter::new(BPF_RET as u16, 0, 0, 0),
+            SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+        ];
+        SockRef::from(&caller).attach_filter(&filter).unwrap();
+        SockRef::from(&caller).set_linger(Some(Duration::ZERO)).unwrap();
+
+        let is_acknowledged = stream.connection.clone().watch_acknowledgement(Duration::from_secs(60));
+        let mut response = [0; 200];
+        stream.write_all(&response).await.unwrap();
+        assert_eq!(caller.read(&mut response).unwrap(), 1);
+        drop(caller);
+        _ = stream.shutdown().await;
+        assert!(!is_acknowledged.await, "N671: a reset after the first byte counts as the delivery of a lost response");
+    }
 }
