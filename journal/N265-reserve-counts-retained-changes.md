@@ -15,6 +15,6 @@ In the reproduction no commit waits 2 s any longer, but the three servers still 
 **Second fix.** The reserve was then an estimate from the rows at the horizon. If a stream's rows grew by over a quarter of the disk, and overwrites filled the rest
 within one retention period, its merge never fitted. A server now scans such a stream at the head, once the free space is below 1.5 times its size, and reserves the
 rows that it finds. That only withholds commits. The test is `continue_after_overwrites_of_a_stream_that_was_loaded_within_the_retention`, with 38% of
-the disks. With 43% it fails, as in [N103](N103-full-disks-never-compact.md). Two variants fail with 33%: see [N670](N670-compressible-overwrites.md).
+the disks. With 43% it fails, as in [N103](N103-full-disks-never-compact.md). Two variants failed with 33%: see [N670](N670-compressible-overwrites.md).
 
 **Cost.** On a nearly full disk, one scan of a large stream each time that it grows by a sixteenth.

@@ -445,9 +445,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N650 | fixed | [after `fetchRows`, a failing subscription stayed `loading`](N650-error-after-an-equal-one-shot-version.md) |
 | N653 | fixed | [a gateway never became ready at a round trip of 400 ms](N653-distant-gateway-never-starts.md) |
 | N654 | **open** | [the retry of a slow failure delays its whole connection](N654-retry-delays-its-connection.md) |
-| N670 | **open** | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
+| N670 | fixed | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
 | N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
-| N672 | **open** | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
+| N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
 
 ### Without a number
 

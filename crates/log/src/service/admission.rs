@@ -15,6 +15,8 @@ use crate::storage::Storage;
 pub struct Admission {
     /// By server index: an estimate of `Storage::get_available_bytes`.
     available_bytes: Vec<u64>,
+    /// `Storage::get_signed_available_bytes` at the last update. It keeps decreasing once this server has no space available.
+    signed_own_bytes: i128,
     /// By server index: `Storage::is_reclaiming_space`.
     is_reclaiming: Vec<bool>,
     /// When some shard last had no write quorum with space.
@@ -29,6 +31,7 @@ impl Admission {
         Self {
             is_reclaiming: vec![false; available_bytes.len()],
             available_bytes,
+            signed_own_bytes: 0,
             lacked_quorum_at: None,
             is_refusing: false,
         }
@@ -41,10 +44,10 @@ impl Admission {
 
     /// Between their reports, the peers are assumed to use as much space as this server.
     pub fn update_estimates(&mut self, storage: &Storage, peers: &Peers, config: &LogConfig, now: Instant) {
-        let own_bytes = storage.get_available_bytes();
-        let used_bytes = self.available_bytes[config.server_index].saturating_sub(own_bytes);
+        let previous_bytes = std::mem::replace(&mut self.signed_own_bytes, storage.get_signed_available_bytes());
+        let used_bytes = u64::try_from(previous_bytes - self.signed_own_bytes).unwrap_or(0);
         self.available_bytes.iter_mut().for_each(|bytes| *bytes = bytes.saturating_sub(used_bytes));
-        self.handle_report(config.server_index, own_bytes, storage.is_reclaiming_space());
+        self.handle_report(config.server_index, storage.get_available_bytes(), storage.is_reclaiming_space());
         let is_live = |index: &usize| *index == config.server_index || peers.get_live_link(*index).is_some();
         let lacks_quorum = |shard| {
             let mut sizes =

@@ -22,7 +22,7 @@ pub struct StreamBlocks {
     /// The stored size of `part_blocks`.
     pub part_bytes: u64,
     pub examination: Examination,
-    /// The newest measurement since the snapshot and since the start.
+    /// The newest measurement since the start.
     pub measured_rows: MeasuredRows,
 }
 
@@ -116,11 +116,13 @@ impl BlockIndex {
             blocks.part_bytes += block.header.stored_bytes;
             blocks.part_blocks.push(block);
         } else if let Some(segments) = self.stage_segment(block) {
+            let previous_bytes = self.streams[&stream].get_stored_bytes();
             self.remove_blocks(stream, |other| other.header.get_record_range().1 <= through_index);
             let blocks = self.streams.entry(stream).or_default();
             blocks.snapshot = segments;
             blocks.examination = Examination::default();
-            blocks.measured_rows = MeasuredRows::default();
+            let freed_bytes = previous_bytes.saturating_sub(blocks.get_stored_bytes());
+            blocks.measured_rows.subtract_freed_bytes(freed_bytes);
         }
     }
 

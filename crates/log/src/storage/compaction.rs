@@ -260,6 +260,7 @@ fn is_sparse(usage: &FileUsage, divisor: u64) -> bool {
 pub(super) struct StreamUsage {
     total_bytes: u64,
     put_count: u64,
+    pub snapshot_bytes: u64,
     pub expired_bytes: u64,
     expired_block_count: u64,
     expired_delete_count: u64,
@@ -268,7 +269,8 @@ pub(super) struct StreamUsage {
 
 impl StreamUsage {
     pub fn measure(snapshot: &[Block], part_blocks: &[Block], horizon_index: u64) -> Self {
-        let mut usage = Self::default();
+        let snapshot_bytes = snapshot.iter().map(|block| block.header.stored_bytes).sum();
+        let mut usage = Self { snapshot_bytes, ..Self::default() };
         for Block { header, .. } in snapshot.iter().chain(part_blocks) {
             usage.total_bytes += header.stored_bytes;
             usage.put_count += u64::from(header.counts.put_count);
@@ -298,7 +300,7 @@ fn is_merge_due(blocks: &StreamBlocks, horizon_index: u64, is_space_low: bool) -
     let Examination { dense_bytes, change_count_max, .. } = blocks.examination;
     let unexamined_bytes = usage.expired_bytes.saturating_sub(dense_bytes);
     let absorbed_bytes = unexamined_bytes + usage.expired_block_count * BLOCK_COST_BYTES;
-    let examined_bytes = dense_bytes + blocks.snapshot.iter().map(|block| block.header.stored_bytes).sum::<u64>();
+    let examined_bytes = dense_bytes + usage.snapshot_bytes;
     // A small change can replace a large row. That matters only if the examined rows are most of the stream.
     let may_have_shrunk = usage.expired_change_count > change_count_max && examined_bytes > usage.total_bytes / 2;
     absorbed_bytes > (usage.total_bytes - unexamined_bytes) / 2

@@ -235,6 +235,10 @@ pub fn is_image_intact(image: &[u8]) -> bool {
     file.headers.iter().all(|header| header.take_intact_bytes(&mut blocks))
 }
 
+pub fn compress_block(bytes: &[u8]) -> Vec<u8> {
+    lz4_flex::block::compress_prepend_size(bytes)
+}
+
 #[derive(Default)]
 pub struct DataFileBuilder {
     headers: Vec<BlockHeader>,
@@ -252,7 +256,7 @@ impl DataFileBuilder {
     }
 
     pub fn add_block(&mut self, stream: StreamId, content: BlockContent, counts: ChangeCounts, bytes: &[u8]) {
-        let mut stored = lz4_flex::block::compress_prepend_size(bytes);
+        let mut stored = compress_block(bytes);
         stored.shrink_to_fit();
         self.headers.push(BlockHeader {
             stream,

@@ -9,6 +9,7 @@ use super::block_index::Examination;
 use super::compaction::StreamUsage;
 use super::data_file::{BlockContent, ChangeCounts, DataFileBuilder, JobError, SnapshotHeader};
 use super::history::StreamHistory;
+use super::row_measurement::RowTotals;
 use super::row_sizes::RowSizes;
 use super::scans::{RowScan, ScanContext, ScanStep};
 use crate::FileSystem;
@@ -42,9 +43,9 @@ struct StreamMerge {
     stream: StreamId,
     scan: RowScan,
     usage: StreamUsage,
-    /// Whether this is a first pass, which decides whether to write the rows.
-    is_measuring: bool,
-    /// Of the current pass.
+    /// Present during a first pass, which decides whether to write the rows.
+    first_pass: Option<RowTotals>,
+    /// Of the written rows.
     row_sizes: RowSizes,
     /// Full segments wait here until the end of the step, when the scan's `last_change_position` can be read.
     segments: Vec<Segment>,
@@ -97,7 +98,7 @@ impl StreamMerge {
         Ok(Self {
             stream: history.stream,
             scan: RowScan::new(history, horizon.version, step)?,
-            is_measuring: usage.is_compact(),
+            first_pass: usage.is_compact().then(RowTotals::default),
             row_sizes: RowSizes::default(),
             usage,
             segments: vec![Segment::default()],
@@ -112,24 +113,20 @@ impl StreamMerge {
         target: MergeTarget,
         output: &mut MergeOutput,
     ) -> Result<bool, JobError> {
-        if self.is_measuring {
-            let mut encoded_row = Vec::new();
-            self.scan.visit_rows(step, |row| {
-                append_change(&mut encoded_row, row);
-                self.row_sizes.add_row(encoded_row.drain(..).len());
-            })?;
+        if let Some(totals) = &mut self.first_pass {
+            totals.add_rows(&mut self.scan, step)?;
             if !self.scan.is_complete() {
                 return Ok(false);
             }
-            if self.row_sizes.get_total_bytes() > self.scan.input_bytes as u64 / 8 * 7 {
-                let change_count_max = self.usage.expired_change_count + self.count_tolerated_changes();
+            if !totals.has_garbage(&self.scan, self.usage.snapshot_bytes + self.usage.expired_bytes) {
+                let change_count_max =
+                    self.usage.expired_change_count + count_tolerated_changes(&totals.uncompressed_sizes);
                 let examination =
                     Examination { dense_bytes: self.usage.expired_bytes, change_count_max, is_out_of_space: false };
                 output.examinations.push((self.stream, examination));
                 return Ok(true);
             }
-            self.is_measuring = false;
-            self.row_sizes = RowSizes::default();
+            self.first_pass = None;
             self.scan.restart_rows();
         }
         self.scan
@@ -138,16 +135,12 @@ impl StreamMerge {
         if self.scan.is_complete() {
             let examination = Examination {
                 dense_bytes: 0,
-                change_count_max: self.count_tolerated_changes(),
+                change_count_max: count_tolerated_changes(&self.row_sizes),
                 is_out_of_space: false,
             };
             output.examinations.push((self.stream, examination));
         }
         Ok(self.scan.is_complete())
-    }
-
-    fn count_tolerated_changes(&self) -> u64 {
-        self.row_sizes.count_largest_rows(self.row_sizes.get_total_bytes() / 3)
     }
 
     /// Keeps the last segment open until the scan is complete.
@@ -167,6 +160,10 @@ impl StreamMerge {
             self.written_segment_count += 1;
         }
     }
+}
+
+fn count_tolerated_changes(row_sizes: &RowSizes) -> u64 {
+    row_sizes.count_largest_rows(row_sizes.get_total_bytes() / 3)
 }
 
 /// Returns the encoded size of `row`.

@@ -265,11 +265,15 @@ impl Storage {
 
     /// Returns the disk space that further commits may use.
     pub fn get_available_bytes(&self) -> u64 {
+        self.get_signed_available_bytes().try_into().unwrap_or(0)
+    }
+
+    /// Like `get_available_bytes`, but negative if the free space is below the reserve.
+    pub fn get_signed_available_bytes(&self) -> i128 {
         let unflushed_bytes = (self.get_buffered_bytes() + self.flushing_bytes) as u64;
         let compaction_bytes = self.reserve.total_bytes + self.config.flush_bytes as u64;
-        self.space
-            .free_bytes
-            .saturating_sub(unflushed_bytes + compaction_bytes.max(self.config.get_reserved_disk_bytes()))
+        let reserved_bytes = unflushed_bytes + compaction_bytes.max(self.config.get_reserved_disk_bytes());
+        i128::from(self.space.free_bytes) - i128::from(reserved_bytes)
     }
 
     /// Skips the measurement while the free space exceeds any possible reserve.

@@ -4,7 +4,8 @@
 //! a merge, and after that the live blocks of any file. Relocations then return at least what the merge has taken.
 //!
 //! The output is estimated from the rows that a merge has examined. Those lag by the retention, so a stream that may have
-//! outgrown the free space is also measured at the head.
+//! outgrown the free space is also measured at the head. Commits can be faster than that scan, so until it ends, all unmeasured
+//! bytes count as rows.
 
 use livejoin_data::StreamId;
 
@@ -39,17 +40,21 @@ fn needs_measurement(blocks: &StreamBlocks, free_bytes: u64) -> bool {
 }
 
 /// Returns the expected output of the stream's merge.
-fn estimate_merge_bytes(blocks: &StreamBlocks) -> u64 {
+fn estimate_merge_bytes(blocks: &StreamBlocks, free_bytes: u64) -> u64 {
     let stored_bytes = blocks.get_stored_bytes();
     let unexamined_bytes = blocks.part_bytes.saturating_sub(blocks.examination.dense_bytes);
     let examined_estimate = stored_bytes - unexamined_bytes + unexamined_bytes / GROWTH_DIVISOR;
-    let MeasuredRows { row_bytes, stream_bytes } = blocks.measured_rows;
-    // With so little garbage, as in a bulk load, a merge would write nothing.
-    if stream_bytes.saturating_sub(row_bytes) <= stream_bytes / LOW_SPACE_MERGE_DIVISOR {
-        return examined_estimate;
-    }
+    let MeasuredRows { row_bytes, stream_bytes, has_garbage } = blocks.measured_rows;
     let growth_bytes = stored_bytes.saturating_sub(stream_bytes);
-    examined_estimate.max(row_bytes + growth_bytes / GROWTH_DIVISOR)
+    // If the measured rows already exceed `free_bytes`, waiting for the next measurement cannot make their merge fit.
+    if needs_measurement(blocks, free_bytes) && row_bytes < free_bytes {
+        examined_estimate.max(row_bytes + growth_bytes)
+    } else if has_garbage {
+        examined_estimate.max(row_bytes + growth_bytes / GROWTH_DIVISOR)
+    } else {
+        // Without garbage, as in a bulk load, a merge writes nothing.
+        examined_estimate
+    }
 }
 
 /// Returns whether a server that is low on space merges the stream once `expired_bytes` of its parts have expired.
@@ -67,7 +72,7 @@ impl CompactionReserve {
         let (mut stream_bytes, mut due_bytes) = (0, 0);
         let mut unmeasured = None;
         for (stream, blocks) in index.streams.iter().filter(|(_, blocks)| needs_space(blocks)) {
-            stream_bytes = stream_bytes.max(estimate_merge_bytes(blocks));
+            stream_bytes = stream_bytes.max(estimate_merge_bytes(blocks, free_bytes));
             due_bytes += blocks.get_stored_bytes();
             if needs_measurement(blocks, free_bytes) {
                 unmeasured = unmeasured.max(Some((blocks.get_stored_bytes(), *stream)));
@@ -77,5 +82,18 @@ impl CompactionReserve {
         let merge_bytes = (stream_bytes + due_bytes / MERGE_ROUND_COUNT).saturating_sub(index.get_staged_bytes());
         let unmeasured_stream = unmeasured.map(|(_, stream)| stream);
         Self { stream_bytes, file_bytes, total_bytes: merge_bytes + file_bytes, unmeasured_stream }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_the_unmeasured_bytes_while_the_measured_rows_fit() {
+        let measured_rows = MeasuredRows { row_bytes: 260, stream_bytes: 280, has_garbage: false };
+        let blocks = StreamBlocks { part_bytes: 400, measured_rows, ..StreamBlocks::default() };
+        assert_eq!(estimate_merge_bytes(&blocks, 390), 260 + (400 - 280));
+        assert_eq!(estimate_merge_bytes(&blocks, 250), 400 / GROWTH_DIVISOR);
     }
 }

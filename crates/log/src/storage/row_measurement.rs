@@ -3,9 +3,10 @@
 use livejoin_data::{StreamId, append_change};
 use livejoin_progress::Version;
 
-use super::data_file::JobError;
+use super::data_file::{JobError, compress_block};
 use super::history::StreamHistory;
-use super::scans::{RowScan, ScanContext};
+use super::row_sizes::RowSizes;
+use super::scans::{RowScan, ScanContext, ScanStep};
 use super::space::measure_free_bytes;
 use crate::FileSystem;
 
@@ -16,7 +17,47 @@ const SCRATCH_BYTES_FACTOR: u64 = 8;
 #[derive(Clone, Copy, Default)]
 pub struct MeasuredRows {
     pub row_bytes: u64,
+    /// Excludes the bytes that later merges have freed.
     pub stream_bytes: u64,
+    /// See `RowTotals::has_garbage`.
+    pub has_garbage: bool,
+}
+
+impl MeasuredRows {
+    /// Keeps the measurement valid after a merge, which changes no row at the head.
+    pub fn subtract_freed_bytes(&mut self, freed_bytes: u64) {
+        self.stream_bytes = self.stream_bytes.saturating_sub(freed_bytes);
+        self.row_bytes = self.row_bytes.min(self.stream_bytes);
+    }
+}
+
+/// The sizes of the rows that a scan has emitted. They may compress better or worse than the rest of their stream.
+#[derive(Default)]
+pub struct RowTotals {
+    pub uncompressed_sizes: RowSizes,
+    compressed_bytes: u64,
+}
+
+impl RowTotals {
+    /// Adds the rows of one step of `scan`.
+    pub fn add_rows(&mut self, scan: &mut RowScan, step: &mut ScanStep<'_>) -> Result<(), JobError> {
+        let mut encoded_rows = Vec::new();
+        scan.visit_rows(step, |row| {
+            let previous_bytes = encoded_rows.len();
+            append_change(&mut encoded_rows, row);
+            self.uncompressed_sizes.add_row(encoded_rows.len() - previous_bytes);
+        })?;
+        self.compressed_bytes += compress_block(&encoded_rows).len() as u64;
+        Ok(())
+    }
+
+    /// Returns whether a merge would free an eighth of the input of the complete `scan`, either uncompressed or of its `stored_bytes`.
+    pub fn has_garbage(&self, scan: &RowScan, stored_bytes: u64) -> bool {
+        let garbage_bytes = (scan.input_bytes as u64).saturating_sub(self.uncompressed_sizes.get_total_bytes());
+        // The headers of small parts are no reason for a merge.
+        let stored_garbage_bytes = stored_bytes.saturating_sub(self.compressed_bytes).min(garbage_bytes);
+        garbage_bytes * 8 >= scan.input_bytes as u64 || stored_garbage_bytes * 8 > stored_bytes
+    }
 }
 
 pub struct RowMeasurement {
@@ -27,7 +68,7 @@ pub struct RowMeasurement {
     /// Present until the first job starts `scan`.
     history: Option<StreamHistory>,
     scan: Option<RowScan>,
-    uncompressed_row_bytes: usize,
+    totals: RowTotals,
 }
 
 impl RowMeasurement {
@@ -35,7 +76,7 @@ impl RowMeasurement {
     pub fn new(mut history: StreamHistory, head: Version, context: ScanContext) -> Self {
         history.memory_parts.clear();
         let (stream, stream_bytes) = (history.stream, history.get_stored_bytes());
-        Self { stream, stream_bytes, head, context, history: Some(history), scan: None, uncompressed_row_bytes: 0 }
+        Self { stream, stream_bytes, head, context, history: Some(history), scan: None, totals: RowTotals::default() }
     }
 
     /// Returns `None` if it needs another job. Gives up, and reports no rows, if its scratch files might leave less than `reserved_bytes` free.
@@ -45,20 +86,18 @@ impl RowMeasurement {
         reserved_bytes: u64,
     ) -> Result<Option<MeasuredRows>, JobError> {
         if measure_free_bytes(file_system)? < reserved_bytes + SCRATCH_BYTES_FACTOR * self.context.step_bytes as u64 {
-            return Ok(Some(MeasuredRows { row_bytes: 0, stream_bytes: self.stream_bytes }));
+            return Ok(Some(MeasuredRows { stream_bytes: self.stream_bytes, ..MeasuredRows::default() }));
         }
         let mut step = self.context.start_step(file_system);
         if let Some(history) = self.history.take() {
             self.scan = Some(RowScan::new(history, self.head, &step)?);
         }
-        let (scan, mut encoded_row) = (self.scan.as_mut().expect("the scan has started"), Vec::new());
-        scan.visit_rows(&mut step, |row| {
-            append_change(&mut encoded_row, row);
-            self.uncompressed_row_bytes += encoded_row.drain(..).len();
-        })?;
-        // The rows are assumed to compress as well as the whole stream.
-        let row_share = self.uncompressed_row_bytes as f64 / scan.input_bytes.max(1) as f64;
-        let row_bytes = (row_share.min(1.0) * self.stream_bytes as f64) as u64;
-        Ok(scan.is_complete().then_some(MeasuredRows { row_bytes, stream_bytes: self.stream_bytes }))
+        let scan = self.scan.as_mut().expect("the scan has started");
+        self.totals.add_rows(scan, &mut step)?;
+        Ok(scan.is_complete().then(|| MeasuredRows {
+            row_bytes: self.totals.compressed_bytes.min(self.stream_bytes),
+            stream_bytes: self.stream_bytes,
+            has_garbage: self.totals.has_garbage(scan, self.stream_bytes),
+        }))
     }
 }

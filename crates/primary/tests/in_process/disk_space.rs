@@ -49,10 +49,27 @@ fn keep_committing_while_the_retained_changes_of_one_stream_take_half_of_the_dis
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Overwrites {
+    is_interleaved: bool,
+    compression_ratio: usize,
+    /// That of the rows which are not overwritten. Their compressed size is constant.
+    row_compression_ratio: usize,
+    commit_interval: Duration,
+}
+
+const SLOW_OVERWRITES: Overwrites = Overwrites {
+    is_interleaved: false,
+    compression_ratio: 1,
+    row_compression_ratio: 1,
+    commit_interval: Duration::from_millis(20),
+};
+
 /// Loads rows that take 38% of the disks, and overwrites one of them. Returns an error if commits stop for good.
-fn overwrite_loaded_stream(is_interleaved: bool, compression_ratio: usize) -> Result<(), String> {
+fn overwrite_loaded_stream(overwrites: Overwrites) -> Result<(), String> {
     const ROW_COUNT: u64 = 100;
     const TITLE_BYTES: usize = 100_000;
+    let Overwrites { is_interleaved, compression_ratio, row_compression_ratio, commit_interval } = overwrites;
     let mut cluster = Cluster::start(2);
     cluster.flush_bytes = Some(500_000);
     (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
@@ -60,6 +77,7 @@ fn overwrite_loaded_stream(is_interleaved: bool, compression_ratio: usize) -> Re
     cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
     let title = Alphanumeric.sample_string(&mut cluster.random, TITLE_BYTES);
     let first_title = title[..TITLE_BYTES / compression_ratio].repeat(compression_ratio);
+    let title = title + &"x".repeat(TITLE_BYTES * (row_compression_ratio - 1));
     let create_row = |id| {
         vec![create_insert(id, 1), create_update(id, json!({"title": if id == 0 { &first_title } else { &title }}))]
     };
@@ -76,7 +94,7 @@ fn overwrite_loaded_stream(is_interleaved: bool, compression_ratio: usize) -> Re
             cluster.run_for(Duration::from_secs(400));
             cluster.commit_operations(&[]).map_err(|error| format!("wait {wait_count}: {error}"))?;
         }
-        cluster.run_for(Duration::from_millis(20));
+        cluster.run_for(commit_interval);
     }
     assert!(wait_count > 0, "the disks never filled");
     Ok(())
@@ -85,15 +103,27 @@ fn overwrite_loaded_stream(is_interleaved: bool, compression_ratio: usize) -> Re
 #[test]
 fn continue_after_overwrites_of_a_stream_that_was_loaded_within_the_retention() {
     for is_interleaved in [false, true] {
-        assert_eq!(overwrite_loaded_stream(is_interleaved, 1), Ok(()), "is_interleaved={is_interleaved}");
+        let overwrites = Overwrites { is_interleaved, ..SLOW_OVERWRITES };
+        assert_eq!(overwrite_loaded_stream(overwrites), Ok(()), "{overwrites:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "N670: commits do not continue after overwrites that compress better than the rows")]
 fn continue_after_compressible_overwrites_of_incompressible_rows() {
-    let outcome = overwrite_loaded_stream(false, 4);
-    assert_eq!(outcome, Ok(()), "N670: commits do not continue after overwrites that compress better than the rows");
+    assert_eq!(overwrite_loaded_stream(Overwrites { compression_ratio: 4, ..SLOW_OVERWRITES }), Ok(()));
+}
+
+#[test]
+fn continue_after_incompressible_overwrites_of_compressible_rows() {
+    assert_eq!(overwrite_loaded_stream(Overwrites { row_compression_ratio: 8, ..SLOW_OVERWRITES }), Ok(()));
+}
+
+#[test]
+fn continue_after_overwrites_that_are_faster_than_the_measurement_of_the_rows() {
+    for is_interleaved in [false, true] {
+        let overwrites = Overwrites { is_interleaved, commit_interval: Duration::ZERO, ..SLOW_OVERWRITES };
+        assert_eq!(overwrite_loaded_stream(overwrites), Ok(()), "{overwrites:?}");
+    }
 }
 
 #[test]
