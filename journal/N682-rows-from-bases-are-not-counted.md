@@ -8,11 +8,17 @@ budget of 512 MiB failed to allocate memory.
 **Cause.** Each set of inputs has its own read, with its own copy of the rows. The limit of [N523](N523-resumes-exceed-the-budget.md) counted only bytes from the log,
 so eight reads from bases ran at once.
 
-**Fix.** Rows from bases count toward the shared limit. Above it, all reads but the oldest can be cancelled and repeated. No resume is refused for such rows.
+**First attempt.** Rows from bases counted toward the shared limit, above which all reads but the oldest are cancelled and repeated. The oldest still held a second
+copy of its views' rows, and the case with the built-in primary still aborted both engines.
 
-**Test.** `repeat_the_reads_whose_rows_from_bases_exceed_resume_bytes_max_together` in `crates/engine`.
+**Fix.** A view is hydrated before its resume is read, so the live dataflow holds most rows of the base. The read now references a live row if the columns and index
+entries that its plans use are equal. Eviction would not have helped, since a join keeps its left rows.
 
-**Cost.** Large resumes run one after the other, and later resumes wait for them.
+Indexes, operator state and changed rows are still allocated twice. So from 80% of the budget, a read is cancelled once it has added a quarter of the limit of resumes.
+It is repeated for its remaining requests. A request that has used that memory by itself gets an `expired` reset.
 
-**Still open.** The oldest read has no limit and never evicts, so the rows of its views can be in memory twice. On real processes, the case with PostgreSQL now peaks
-at 410 MiB, but the one with the built-in primary, which starts from 381 MiB, still aborts both engines. Expected failure: `limit_the_rows_that_one_read_keeps_from_bases`.
+**Test.** `share_only_the_rows_of_another_dataflow_whose_used_columns_are_equal` in `crates/dataflow`; `repeat_the_reads_whose_rows_from_bases_exceed_resume_bytes_max_together`
+and `refuse_only_the_resume_whose_rows_from_bases_exceed_the_memory_budget` in `crates/engine`. On real processes, both cases resume without a reset, and peak at 406 to 431 MiB.
+
+**Cost.** Large resumes run one after the other, and later resumes wait for them. Each row from a base costs one lookup per input of its plans, and a comparison.
+At the memory budget, a large resume can be reset.

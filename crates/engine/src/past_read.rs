@@ -1,9 +1,10 @@
 //! One read of past results: a temporary dataflow that visits the positions of its requests in order.
 //!
 //! An input starts from an old base of the store, which is read key by key, and gets only the later changes from the log.
-//! Without a usable base, the log sends all its rows.
+//! Without a usable base, the log sends all its rows. A view is hydrated before its resume is read, so the live dataflow
+//! holds most rows of the base, and the read references those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use livejoin_data::{ChangeReader, InputId};
@@ -14,6 +15,9 @@ use livejoin_store::BaseHandle;
 use crate::fetches::PendingFetch;
 use crate::past_results::PastResult;
 use crate::record_parts::merge_parts;
+
+/// The estimated size of the index entries and operator state for one row.
+const ROW_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReadKey {
@@ -59,8 +63,14 @@ pub(crate) struct PastRead {
     /// The rows that the log has sent.
     pub loaded_bytes: usize,
     pub change_bytes: usize,
-    /// The rows that have been read from `bases`. `dataflow` keeps them all.
+    /// The memory that the rows from `bases` have added. `dataflow` keeps them all.
     base_bytes: usize,
+    /// The part of `base_bytes` that was added since the memory pressure became `Exhausted`.
+    pub over_budget_bytes: usize,
+    /// The plans of `requests` at the first response from a base. No request is added after that.
+    plans: Option<BTreeSet<PlanId>>,
+    /// Whether an evaluation has ended, so that `dataflow` may hold rows that no remaining request needs.
+    pub has_finished_request: bool,
     pub is_expired: bool,
     /// Whether a deploy has followed its start or one of its bases, so that it may lack the plans or columns of later requests.
     pub is_outdated: bool,
@@ -87,6 +97,9 @@ impl PastRead {
             loaded_bytes: 0,
             change_bytes: 0,
             base_bytes: 0,
+            over_budget_bytes: 0,
+            plans: None,
+            has_finished_request: false,
             is_expired: false,
             is_outdated: false,
         }
@@ -148,10 +161,15 @@ impl PastRead {
         self.bases.get(&input) == Some(base)
     }
 
-    pub fn complete_read(&mut self, request: &ReadRequest, response: &ReadResponse) {
+    /// Returns the bytes of memory that `response` adds.
+    pub fn complete_read(&mut self, live_dataflow: &Dataflow, request: &ReadRequest, response: &ReadResponse) -> usize {
         self.unanswered_read_count -= 1;
-        self.base_bytes += response.rows.len();
-        self.dataflow.complete_read(request, response);
+        let plans = self.plans.get_or_insert_with(|| self.requests.iter().map(|request| request.plan).collect());
+        let shared_bytes = self.dataflow.complete_read_with_shared_rows(request, response, live_dataflow, plans);
+        let overhead_bytes = ChangeReader::new(&response.rows).count() * ROW_OVERHEAD_BYTES;
+        let added_bytes = response.rows.len().saturating_sub(shared_bytes) + overhead_bytes;
+        self.base_bytes += added_bytes;
+        added_bytes
     }
 
     /// Applies up to `row_count_max` changes per input, and returns whether the rows have reached `position`.

@@ -5,7 +5,8 @@
 //! shard delays only its own resumes.
 //!
 //! All reads share one limit of bytes. Above it, all but the oldest can be cancelled and repeated, and fewer then run at a
-//! time. A read whose changes alone exceed the limit is bisected. Only one whose rows from the log alone exceed it is refused.
+//! time. A read whose changes alone exceed the limit is bisected. One whose rows from the log alone exceed it is refused.
+//! Rows from bases cause a refusal only at the memory budget.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -349,6 +350,7 @@ impl PastResults {
     pub fn handle_base_read(
         &mut self,
         reader: &mut LogReader,
+        live_dataflow: &Dataflow,
         base: &BaseHandle,
         request: &ReadRequest,
         result: Result<ReadResponse, StoreError>,
@@ -357,7 +359,12 @@ impl PastResults {
         let Some((&snapshot, read)) = reads.find(|(_, read)| read.has_base(request.input, base)) else { return };
         match result {
             Ok(response) => {
-                read.complete_read(request, &response);
+                let added_bytes = read.complete_read(live_dataflow, request, &response);
+                let is_exhausted = self.memory_pressure == MemoryPressure::Exhausted;
+                read.over_budget_bytes = if is_exhausted { read.over_budget_bytes + added_bytes } else { 0 };
+                if read.over_budget_bytes > self.get_bytes_max() {
+                    self.cancel_over_budget_read(snapshot);
+                }
                 self.limit_total_bytes(reader);
             }
             Err(cause) => {
@@ -365,6 +372,16 @@ impl PastResults {
                 self.repeat_read(snapshot, true);
             }
         }
+    }
+
+    /// Frees the memory of a read and repeats it. If its first request has used all that memory, that one is refused.
+    fn cancel_over_budget_read(&mut self, snapshot: SnapshotId) {
+        let read = self.reads.get_mut(&snapshot).expect("the snapshot has a read");
+        if !read.has_finished_request {
+            tracing::warn!(inputs = ?read.key.inputs, "resetting a resume whose rows exceed the memory budget");
+            self.refused_requests.extend(read.requests.pop());
+        }
+        self.repeat_read(snapshot, false);
     }
 
     /// Returns whether `evaluate_results` can make progress, once the requests for the store have been taken.
@@ -390,6 +407,7 @@ impl PastResults {
             && read.advance_rows(position, self.limits.slice_rows_max)
         {
             let Some(result) = read.evaluate_next_request(self.limits.slice_rows_max) else { break };
+            read.has_finished_request = true;
             fetches.push(read.requests.pop().expect("checked above").attach_result(result));
         }
         if read.requests.is_empty() {
@@ -554,6 +572,7 @@ mod tests {
         application: Arc<Application>,
         input: InputId,
         store: Store,
+        live_dataflow: Dataflow,
         reader: LogReader,
         gateways: Gateways,
         results: PastResults,
@@ -581,7 +600,16 @@ mod tests {
             for (request_id, version) in (0..).zip(versions) {
                 results.add_fetch(PendingFetch::create_resume(&mut gateways, request_id), plan, &application, version);
             }
-            Self { application, input, store, reader: create_reader(), gateways, results, fetches: Vec::new() }
+            Self {
+                application,
+                input,
+                store,
+                live_dataflow: dataflow,
+                reader: create_reader(),
+                gateways,
+                results,
+                fetches: Vec::new(),
+            }
         }
 
         /// Starts reads, and gives a base to those from `base_position` on. Returns their snapshots.
@@ -608,7 +636,7 @@ mod tests {
                 }
                 for (base, request) in requests {
                     let response = ReadResponse { rows: rows.to_vec(), next_position: None };
-                    self.results.handle_base_read(&mut self.reader, &base, &request, Ok(response));
+                    self.results.handle_base_read(&mut self.reader, &self.live_dataflow, &base, &request, Ok(response));
                     peak_count = peak_count.max(self.results.reads.values().filter(|read| read.is_runnable()).count());
                 }
             }
@@ -660,18 +688,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "N682: one read keeps all its rows from bases")]
-    fn limit_the_rows_that_one_read_keeps_from_bases() {
-        let mut resumes = StoredResumes::new([Version::new(1, 5)]);
-        let snapshot = resumes.start_reads(0)[0];
-        let StoredResumes { results, reader, input, .. } = &mut resumes;
-        results.handle_input_ended(snapshot, *input, SnapshotOutcome::CaughtUp);
-        results.evaluate_results();
-        let (base, request) = results.take_read_requests().remove(0);
-        let response = ReadResponse { rows: encode_rows(4 * RESUME_BYTES_MAX), next_position: None };
-        results.handle_base_read(reader, &base, &request, Ok(response));
-        let received_bytes: usize = results.reads.values().map(PastRead::get_received_bytes).sum();
-        assert!(received_bytes <= RESUME_BYTES_MAX, "N682: one read keeps all its rows from bases");
+    fn refuse_only_the_resume_whose_rows_from_bases_exceed_the_memory_budget() {
+        for (pressure, expected) in [(MemoryPressure::High, [true, true]), (MemoryPressure::Exhausted, [false, true])] {
+            let mut resumes = StoredResumes::new([5, 6].map(|position| Version::new(1, position)));
+            resumes.results.memory_pressure = pressure;
+            for size_bytes in [4 * RESUME_BYTES_MAX, 0] {
+                for snapshot in resumes.start_reads(0) {
+                    resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
+                }
+                resumes.evaluate_results(&encode_rows(size_bytes));
+            }
+            assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), expected, "{pressure:?}");
+        }
     }
 
     #[test]

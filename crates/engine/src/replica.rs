@@ -219,7 +219,7 @@ impl Replica {
                 }
                 BaseEvent::RowsRead(input) => self.backlog.handle_rows_read(input),
                 BaseEvent::BaseRead { base, request, result } => {
-                    self.past_results.handle_base_read(reader, &base, &request, result)
+                    self.past_results.handle_base_read(reader, &self.dataflow, &base, &request, result)
                 }
                 BaseEvent::Failed(input) => reader.reload_input(input, InvalidationCause::Requested),
             }

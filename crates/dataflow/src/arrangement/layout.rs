@@ -6,6 +6,7 @@ use livejoin_data::{EncodedValue, Row};
 
 use super::IndexDefinition;
 use crate::collections::get_or_grow;
+use crate::stored_row::StoredRow;
 
 #[derive(Clone, Default)]
 pub(crate) struct Layout {
@@ -38,6 +39,13 @@ impl Layout {
 
     pub fn has_columns_of(&self, other: &Self) -> bool {
         other.iter_used_columns().all(|column| self.is_column_used.get(column) == Some(&true))
+    }
+
+    /// Returns true only if two rows with one primary key have the same used columns and index entries.
+    pub fn are_rows_equivalent(&self, left: &StoredRow, right: &StoredRow) -> bool {
+        let is_equal = |column: u32| left.get_column(column).as_bytes() == right.get_column(column).as_bytes();
+        self.iter_used_columns().all(|column| is_equal(column as u32))
+            && self.indexes.iter().all(|index| index.is_entry_unchanged(left, right))
     }
 
     /// Returns `row` with NULL for each unused column, and without those at its end.

@@ -29,7 +29,7 @@ use super::changed_keys::ChangedKeys;
 use super::history::History;
 use super::sparse_read::{RequestKey, SparseReads};
 use super::update_index::IndexedHistory;
-use super::{Arrangement, Cursor, IndexDefinition, IndexKey, PositionRange, SortPosition};
+use super::{Arrangement, Cursor, IndexDefinition, IndexKey, PositionRange, SharedRows, SortPosition};
 use crate::Limits;
 use crate::bytes::are_bytes_equal;
 use crate::collections::{BATCH_LENGTH, Slot};
@@ -247,7 +247,13 @@ impl Arrangement {
     }
 
     /// Adds the rows of the base that `request` asked for. Ignores them if the base has been replaced since.
-    pub fn fill_range(&mut self, request: &ReadRequest, response: &ReadResponse, hasher: &KeyedHasher) {
+    pub fn fill_range(
+        &mut self,
+        request: &ReadRequest,
+        response: &ReadResponse,
+        hasher: &KeyedHasher,
+        shared_rows: &mut SharedRows<'_>,
+    ) {
         let Some(residency) = self.residency.as_mut().filter(|it| it.generation == request.generation) else { return };
         let (hash, start) = (hasher.hash_bytes(&request.start.key), SortPosition::from_slice(&request.start.position));
         let request_key = (request.index_number, hash, start.clone());
@@ -260,7 +266,8 @@ impl Arrangement {
         while rows.get_remaining_bytes() > 0 {
             rows.clone().take(BATCH_LENGTH).for_each(|change| self.prefetch_base_row(hasher.hash_bytes(change.key)));
             for Change { key, row, .. } in rows.by_ref().take(BATCH_LENGTH) {
-                self.add_base_row(key, Row::new(row.expect("a base holds only puts")), hasher, &mut buffer);
+                let values = Row::new(row.expect("a base holds only puts"));
+                self.add_base_row(key, values, hasher, shared_rows, &mut buffer);
             }
         }
         if let Some(index) = &mut self.indexes[request.index_number] {
@@ -323,14 +330,14 @@ impl Arrangement {
         }
         match self.residency.as_ref().and_then(|residency| residency.changed_keys.find_key(hash)) {
             Some(changed_key) => changed_key.get_unresolved_update().is_none_or(|it| it < self.history.get_start()),
-            None => self.has_row(key, hash),
+            None => self.find_row(key, hash).is_some(),
         }
     }
 
-    fn has_row(&self, primary_key: &[u8], hash: KeyHash) -> bool {
+    pub(super) fn find_row(&self, primary_key: &[u8], hash: KeyHash) -> Option<&StoredRow> {
         self.primary_index
             .find(hash as u32, |slot| are_bytes_equal(self.get_row(slot).get_key(), primary_key))
-            .is_some()
+            .map(|slot| self.get_row(slot))
     }
 
     #[inline]
@@ -339,12 +346,20 @@ impl Arrangement {
         self.residency.iter().for_each(|residency| residency.changed_keys.prefetch_key(hash));
     }
 
-    pub(super) fn add_base_row(&mut self, key: &[u8], values: Row<'_>, hasher: &KeyedHasher, buffer: &mut Vec<u8>) {
+    pub(super) fn add_base_row(
+        &mut self,
+        key: &[u8],
+        values: Row<'_>,
+        hasher: &KeyedHasher,
+        shared_rows: &mut SharedRows<'_>,
+        buffer: &mut Vec<u8>,
+    ) {
         let (residency, hash) =
             (self.residency.as_mut().expect("only a stored input is filled"), hasher.hash_bytes(key));
         if let Some(changed_key) = residency.changed_keys.find_key_mut(hash) {
             if let Some(cursor) = changed_key.take_unresolved_update().filter(|it| *it >= self.history.get_start()) {
                 let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
+                let row = shared_rows.deduplicate_row(row, hash);
                 self.unreadable_rows.add_base_row(&row, Some(cursor));
                 self.history.set_old_row(cursor, row);
                 for index in self.indexes.iter_mut().flatten() {
@@ -352,8 +367,9 @@ impl Arrangement {
                     index.updates.iter_mut().for_each(|updates| updates.add_old_row(source, cursor));
                 }
             }
-        } else if !self.has_row(key, hash) {
+        } else if self.find_row(key, hash).is_none() {
             let row = StoredRow::new(self.layout.select_columns(values, buffer), key);
+            let row = shared_rows.deduplicate_row(row, hash);
             self.unreadable_rows.add_base_row(&row, None);
             self.replace_row(None, hash as u32, Some(&row), hasher, buffer);
         }

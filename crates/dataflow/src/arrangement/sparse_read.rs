@@ -10,7 +10,7 @@ use livejoin_data::{Change, ChangeReader, Row};
 use rustc_hash::FxHashSet;
 
 use super::unreadable_rows::has_unreadable_value;
-use super::{Arrangement, KeyDemand, SortPosition};
+use super::{Arrangement, KeyDemand, SharedRows, SortPosition};
 use crate::hash::{KeyHash, KeyedHasher};
 use crate::storage::ReadResponse;
 use crate::stored_row::StoredRow;
@@ -86,7 +86,7 @@ impl Arrangement {
             let values = Row::new(row.expect("a base holds only puts"));
             let row = StoredRow::new(values.as_bytes(), key);
             if is_selected(&row) || has_unreadable_value(&row) {
-                self.add_base_row(key, values, hasher, &mut buffer);
+                self.add_base_row(key, values, hasher, &mut SharedRows::default(), &mut buffer);
                 selected_ids.push(hasher.hash_bytes(key));
             }
         }

@@ -1,10 +1,11 @@
 //! Inputs of which memory holds only a part. The seeded schedules of `properties` cover their exactness too.
 
+use livejoin_data::{Datum, encode_row};
 use livejoin_progress::{Frontier, Version};
 
 use super::database::get_record_version;
-use super::fixture::{Fixture, Residence};
-use crate::DataflowError;
+use super::fixture::{Fixture, Residence, compile_application};
+use crate::{DataflowError, Limits};
 
 /// Creates 40 projects with 25 issues each, which a view loads as a base with no row in memory.
 fn create_fixture(sql: &str) -> Fixture {
@@ -115,4 +116,29 @@ fn keep_only_the_matches_of_a_long_search() {
         fixture.commit(statements);
     }
     assert_eq!(fixture.format_result(view), "300");
+}
+
+#[test]
+fn share_only_the_rows_of_another_dataflow_whose_used_columns_are_equal() {
+    let queries = format!("-- name: main\n{PROJECT};\n-- name: other\nSELECT status FROM issues WHERE id = :id;");
+    let mut live = Fixture::new(compile_application(&queries), Limits::default());
+    live.commit(&(1..=4).map(|id| format!("put issues {id} 1 1 7 open {id};")).collect::<String>());
+    live.subscribe("main", "project=1");
+
+    let mut past = Fixture::from_query(PROJECT);
+    past.residence = Residence::Stored;
+    past.commit(
+        "put issues 1 1 1 7 open 1; put issues 2 1 1 7 done 2; put issues 3 1 1 7 open 30; put issues 5 1 1 7 open 5",
+    );
+    let view = past.create_view("main", |_| "1".to_owned());
+    let plans = [past.subscriptions[&view].get_plan()].into();
+    past.dataflow.step(&|_| Frontier::after(get_record_version(1)), usize::MAX, &mut |_, _| {});
+    past.store.accept_requests(&mut past.dataflow);
+    let (request, response) = past.store.responses.remove(0);
+    let shared_bytes = past.dataflow.complete_read_with_shared_rows(&request, &response, &live.dataflow, &plans);
+    let row = encode_row([Datum::Null, Datum::Null, 1_i64.into(), Datum::Null, Datum::Null, 1_i64.into()]);
+    assert_eq!(shared_bytes, 2 * row.len(), "only the rows with id 1 and 2 are equivalent");
+    drop(live);
+    past.run_until_idle();
+    assert_eq!(past.format_result(view), "4 38");
 }
