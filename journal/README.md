@@ -402,6 +402,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
 | N682 | fixed | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
 | N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
+| N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
 | N524 | **partly fixed** | [a further column made recent tokens expire](N524-further-column-expires-tokens.md) |

@@ -621,3 +621,45 @@ impl Bases {
         segments
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use livejoin_data::{Change, PartitionId, append_change, encode_key, encode_row};
+    use livejoin_dataflow::Limits;
+    use livejoin_disk::MemoryDisk;
+    use livejoin_sql::{Application, ApplicationSource};
+    use livejoin_store::StoreConfig;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "N780: the load queue ignores memory_pressure")]
+    fn shorten_the_load_queue_while_memory_is_low() {
+        let source = ApplicationSource {
+            schema_sql: "CREATE TABLE items (id int PRIMARY KEY)".to_owned(),
+            queries_sql: "-- name: items\nSELECT id FROM items;".to_owned(),
+            config_toml: None,
+        };
+        let application = Arc::new(Application::compile(&source, None).unwrap());
+        let input = application.list_queries()[0].get_inputs(PartitionId(0))[0];
+        let mut dataflow = Dataflow::new(application, [0; 16], Limits::default());
+        let (key, row) = (encode_key([1_i64.into()]), encode_row([1_i64.into()]));
+        let mut rows = Vec::new();
+        append_change(&mut rows, Change { position: 0, key: &key, row: Some(&row) });
+
+        let disk = MemoryDisk::default();
+        let store = Store::new(Box::new(disk.clone()), StoreConfig { sorted_bytes_max: 1, ..StoreConfig::default() });
+        let config = StorageConfig { queued_bytes_max: 2 * rows.len(), ..StorageConfig::default() };
+        let mut bases = Bases::open(store, config, LogId([0; 16]));
+        while disk.get_queued_job_count() > 0 {
+            disk.run_job(0);
+            bases.exchange_reads(&mut dataflow, Instant::now());
+        }
+        bases.add_rows(&mut dataflow, input, rows.into());
+        assert!(!bases.is_load_queue_full());
+        bases.memory_pressure = MemoryPressure::High;
+        assert!(bases.is_load_queue_full(), "N780: the load queue ignores memory_pressure");
+    }
+}
