@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use livejoin_data::{AggregateFunction, Comparison, DataType, Function};
+use livejoin_data::{AggregateFunction, Comparison, DataType, Datum, Function};
 
 use crate::plan::{Aggregate, JoinKind, Node, Operator, Scalar, Variable, WindowFunction};
 use crate::relation::VariableSet;
@@ -63,8 +63,8 @@ impl Analysis {
         match &node.operator {
             Operator::Scan(scan) => {
                 // A key that is the array itself has to match as a whole.
-                let is_array_key = scan.key.iter().any(|(_, value)| self.is_array(value));
-                let key = is_array_key.then_some(Effect::DECREASE);
+                let array_keys = scan.key.iter().filter(|(_, value)| self.is_array(value));
+                let key = array_keys.map(|(_, value)| self.analyze_scalar(value).reverse_direction());
                 Effect::merge_effects(scan.filter.iter().map(|filter| self.analyze_scalar(filter)).chain(key))
             }
             Operator::Elements { array, .. } => self.analyze_scalar(array),
@@ -133,6 +133,7 @@ impl Analysis {
             ]),
             _ => match (function.get_name(), arguments) {
                 ("string_to_array", _) => effects[0],
+                ("array_remove", [_, element]) if element.as_literal().is_some_and(Datum::is_null) => effects[0],
                 ("@>", [container, _]) | ("<@", [_, container]) if self.is_array(container) => Effect::INCREASE,
                 ("@>", [_, content]) | ("<@", [content, _]) if self.is_array(content) => {
                     // A part of the array, such as one element, has no effect.
@@ -152,9 +153,13 @@ impl Analysis {
         [left_effect, right_effect]: [Effect; 2],
     ) -> Effect {
         use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+        if matches!(left.data_type, DataType::Array(_)) && !matches!(comparison, Equal | NotEqual) {
+            // The order of arrays is lexicographic, so their first difference decides it.
+            return Effect::NONE;
+        }
         // For example `cardinality(:ids)`.
         let is_right_total = right.list_variables() == VariableSet::from([self.array]) || right_effect.is_aggregate;
-        if left_effect.is_aggregate && is_right_total || self.is_array(left) {
+        if left_effect.is_aggregate && is_right_total || self.is_array(left) && left_effect.can_increase {
             return match comparison {
                 Equal | GreaterOrEqual => Effect::DECREASE,
                 NotEqual | Less => Effect::INCREASE,
