@@ -450,6 +450,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
+| N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
+| N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
 
 ### Without a number
 

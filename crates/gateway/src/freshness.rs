@@ -23,22 +23,73 @@ pub(crate) const GUARD_AGE_MAX: Duration = Duration::from_secs(30);
 
 const CHECKPOINT_RETENTION: Duration = GUARD_AGE_MAX;
 
+/// A doubtful offset is replaced once attestations have arrived for this long without their delay falling by
+/// `DELAY_TOLERANCE`. The delay is constant after a step of a clock, and falls while a backlog is relayed.
+const CALIBRATION_PERIOD: Duration = Duration::from_secs(1);
+const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
+
+/// The most that the interval between two attestations adds to `ClockSample::observed_duration`.
+const SAMPLE_INTERVAL_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+struct ClockSample {
+    sent_at_ms: u64,
+    /// The latest local time that can correspond to `sent_at_ms`.
+    upper_bound: Instant,
+    /// For how long attestations had been arriving. It excludes pauses and outages, so that they expire no sample.
+    observed_duration: Duration,
+}
+
+impl ClockSample {
+    fn extrapolate_time(&self, sent_at_ms: u64) -> Instant {
+        self.upper_bound + Duration::from_millis(sent_at_ms - self.sent_at_ms)
+    }
+}
+
 /// Converts times of the writer's clock in one epoch, whose offset from the gateway's clock is unknown.
 #[derive(Default)]
 struct WriterClock {
-    /// For attestations of `CLOCK_WINDOW`: `sent_at_ms`, and the latest local time at which it can have been sent.
-    /// Each one was slower than those before it, so the first one gives the best bound for a later attestation.
-    samples: VecDeque<(u64, Instant)>,
+    /// The attestations of `CLOCK_WINDOW`. Each one was slower than those before it, so the first one gives the best bound
+    /// for a later attestation.
+    samples: VecDeque<ClockSample>,
+    /// Whether the offset is doubtful, because `samples` may overstate the delay.
+    is_calibrating: bool,
+    /// The sample at which the current `CALIBRATION_PERIOD` began.
+    calibration_start: Option<ClockSample>,
 }
 
 impl WriterClock {
+    /// Returns a clock that assumes, until it is calibrated, that its epoch began at `started_at`.
+    fn from_epoch_start(started_at: Instant) -> Self {
+        let sample = ClockSample { sent_at_ms: 0, upper_bound: started_at, observed_duration: Duration::ZERO };
+        Self { samples: [sample].into(), is_calibrating: true, calibration_start: None }
+    }
+
     /// Returns the local time of `sent_at_ms`, which is above that of every earlier call and not after `upper_bound`.
     fn convert_time(&mut self, sent_at_ms: u64, upper_bound: Instant) -> Instant {
-        let extrapolate = |&(sample_ms, time): &(u64, Instant)| time + Duration::from_millis(sent_at_ms - sample_ms);
-        while self.samples.pop_front_if(|(_, time)| *time + CLOCK_WINDOW < upper_bound).is_some() {}
-        while self.samples.pop_back_if(|sample| extrapolate(sample) >= upper_bound).is_some() {}
-        self.samples.push_back((sent_at_ms, upper_bound));
-        extrapolate(&self.samples[0])
+        let observed_duration = self.samples.back().map_or(Duration::ZERO, |last| {
+            let interval =
+                last.extrapolate_time(sent_at_ms).min(upper_bound).saturating_duration_since(last.upper_bound);
+            last.observed_duration + interval.min(SAMPLE_INTERVAL_MAX)
+        });
+        let sample = ClockSample { sent_at_ms, upper_bound, observed_duration };
+        while self.samples.pop_front_if(|first| first.observed_duration + CLOCK_WINDOW < observed_duration).is_some() {}
+        while self.samples.pop_back_if(|last| last.extrapolate_time(sent_at_ms) >= upper_bound).is_some() {}
+        self.samples.push_back(sample);
+        if self.is_calibrating {
+            self.calibrate_offset(sample);
+        }
+        self.samples[0].extrapolate_time(sent_at_ms)
+    }
+
+    fn calibrate_offset(&mut self, sample: ClockSample) {
+        let start = *self.calibration_start.get_or_insert(sample);
+        if start.extrapolate_time(sample.sent_at_ms) > sample.upper_bound + DELAY_TOLERANCE {
+            self.calibration_start = Some(sample);
+        } else if sample.observed_duration >= start.observed_duration + CALIBRATION_PERIOD {
+            self.samples.retain(|other| other.sent_at_ms > start.sent_at_ms);
+            self.is_calibrating = false;
+        }
     }
 }
 
@@ -65,14 +116,15 @@ pub(crate) struct Freshness {
 
 impl Freshness {
     pub fn record_attestation(&mut self, attestation: Attestation, now: Instant) {
-        if let Some(ReceivedAttestation { attestation: newest, received_at, .. }) = &self.newest {
+        if let Some(ReceivedAttestation { attestation: newest, sent_at, received_at }) = &self.newest {
             if (attestation.epoch, attestation.clock_id) == (newest.epoch, newest.clock_id) {
                 if attestation.sent_at_ms <= newest.sent_at_ms {
                     return;
                 }
             } else if attestation.epoch > newest.epoch || now >= *received_at + STALENESS_THRESHOLD {
-                // The epoch can be a lower one after a restore of the log.
-                self.reset_clock();
+                // The epoch can be a lower one after a restore of the log. Its first attestation may have been queued since
+                // the previous epoch ended.
+                self.clock = WriterClock::from_epoch_start(*sent_at);
             } else {
                 return;
             }
@@ -87,9 +139,9 @@ impl Freshness {
         }
     }
 
-    /// Forgets the offset of the writer's clock.
-    pub fn reset_clock(&mut self) {
-        self.clock = WriterClock::default();
+    /// Measures the offset of the writer's clock again. The previous offset applies meanwhile.
+    pub fn recalibrate_clock(&mut self) {
+        (self.clock.is_calibrating, self.clock.calibration_start) = (true, None);
     }
 
     fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
@@ -144,10 +196,18 @@ mod tests {
     /// Delivers an attestation of position 1 per entry: its epoch, `sent_at_ms`, `held_ms` and the local arrival time.
     /// Returns the lag after each.
     fn compute_lags_ms(arrivals: &[(u64, u64, u32, u64)]) -> Vec<u128> {
+        compute_lags_with_pause_ms(arrivals, None)
+    }
+
+    /// As `compute_lags_ms`. The gateway detects its own pause before the arrival at `resumed_at_ms`.
+    fn compute_lags_with_pause_ms(arrivals: &[(u64, u64, u32, u64)], resumed_at_ms: Option<u64>) -> Vec<u128> {
         let (mut freshness, start) = (Freshness::default(), Instant::now() + CLOCK_WINDOW);
         let version = Version::new(1, 1);
         let compute_lag_ms = |&(epoch, sent_at_ms, held_ms, arrival_ms): &(u64, u64, u32, u64)| {
             let now = start + Duration::from_millis(arrival_ms);
+            if Some(arrival_ms) == resumed_at_ms {
+                freshness.recalibrate_clock();
+            }
             let upstream = UpstreamState::Reached { version, age_ms: 0 };
             freshness.record_attestation(Attestation { epoch, clock_id: 0, sent_at_ms, held_ms, upstream }, now);
             (now - freshness.get_current_time(Some(version)).unwrap()).as_millis()
@@ -168,12 +228,41 @@ mod tests {
 
     #[test]
     fn adopt_the_clock_of_a_new_epoch_and_of_a_restored_log() {
-        assert_eq!(compute_lags_ms(&[(5, 90_000, 0, 0), (6, 100, 0, 1000), (1, 50, 0, 4000)]), [0, 0, 0]);
+        for epoch in [6, 1] {
+            let arrivals = [(5, 90_000, 0, 0), (epoch, 100, 0, 4000), (epoch, 600, 0, 4500), (epoch, 1100, 0, 5000)];
+            assert_eq!(compute_lags_ms(&arrivals), [0, 3900, 3900, 0]);
+        }
+    }
+
+    #[test]
+    fn keep_the_age_of_attestations_that_were_queued_during_a_pause() {
+        for (epoch, pause_ms) in [(1, 45_000), (1, 600_000), (2, 45_000), (2, 600_000)] {
+            // The backlog is relayed at twice the writer's rate.
+            let backlog = (0..50).map(|index| (epoch, 200 + index * 200, 0, pause_ms + index * 100));
+            let arrivals: Vec<_> = [(1, 0, 0, 0)].into_iter().chain(backlog).collect();
+            let expected: Vec<u128> = arrivals.iter().map(|arrival| (arrival.3 - arrival.1).into()).collect();
+            assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(pause_ms)), expected);
+            assert_eq!(compute_lags_ms(&arrivals), expected, "only the engines were paused");
+        }
+    }
+
+    #[test]
+    fn forget_a_step_of_the_own_clock() {
+        let arrivals = [(1, 0, 0, 0), (1, 500, 0, 35_500), (1, 1000, 0, 36_000), (1, 1500, 0, 36_500)];
+        assert_eq!(compute_lags_with_pause_ms(&arrivals, Some(35_500)), [0, 35_000, 35_000, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N798: the first attestation after a start counts as new")]
+    fn keep_the_age_of_a_queued_attestation_after_a_start() {
+        let lags_ms = compute_lags_ms(&[(1, 200, 0, 45_000)]);
+        assert!(lags_ms[0] >= 44_800, "N798: the first attestation after a start counts as new");
     }
 
     #[test]
     fn forget_a_step_of_the_writer_clock() {
-        let arrivals = [(1, 0, 0, 0), (1, 1000, 0, 31_000), (1, 31_000, 0, 61_000)];
-        assert_eq!(compute_lags_ms(&arrivals), [0, 30_000, 0]);
+        let after_step = (1..=121).map(|index| (1, index * 500, 0, 30_000 + index * 500));
+        let arrivals: Vec<_> = [(1, 0, 0, 0)].into_iter().chain(after_step).collect();
+        assert_eq!(compute_lags_ms(&arrivals), [vec![0], vec![30_000; 120], vec![0]].concat());
     }
 }

@@ -398,7 +398,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
         }
         if now >= self.next_tick_at + LAG_THRESHOLD {
             // A pause cannot be told from a step of the own clock, which would count as a delay of every attestation.
-            self.services.freshness.reset_clock();
+            self.services.freshness.recalibrate_clock();
         }
         self.next_tick_at = now + TICK_INTERVAL;
         // An engine whose context is refused counts as failed, so a starting gateway opens no link too early.
