@@ -449,6 +449,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N670 | fixed | [disks whose rows take a third still fill for good](N670-compressible-overwrites.md) |
 | N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
+| N707 | fixed | [`quote_all_identifiers` made `text` an unsupported type](N707-quoted-type-names.md) |
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
@@ -519,7 +520,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 Seen once or suspected, and not examined since:
 
 - Seed 719248 of `26ad0b6`, one of 20,000 with the simulated primary, resets a resume as `expired` within the retention, during a rewind.
-- With `quote_all_identifiers = on`, a source refuses a domain over `text`. With `debug_logical_replication_streaming = immediate`, one was not ready within 60 s.
+- With `debug_logical_replication_streaming = immediate`, a source was not ready within 60 s.
 - Frequent deploys with rewinds stalled tabs for up to 18 s on a busy machine, without a control run.
 - Replaced bases filled a disk of 3.7 times the table on a second deploy, and offline tabs got `expired`.
 - With `connect_timeout=0` and a silent host, a source's file descriptors grew from 28 to 101 in 40 s.

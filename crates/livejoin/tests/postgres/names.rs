@@ -126,3 +126,12 @@ fn refuse_a_query_once_an_enum_that_no_replicated_column_has_is_renamed() {
         script.recorder.get_refusal().is_some()
     });
 }
+
+#[test]
+fn resolve_types_if_the_role_quotes_all_identifiers() {
+    let schema_sql = "CREATE DOMAIN label AS text; CREATE TABLE notes (id bigint PRIMARY KEY, team_id bigint, title label, day date);
+        ALTER ROLE postgres SET quote_all_identifiers = on";
+    let mut script = Script::start(schema_sql, "SELECT id, title, day FROM notes ORDER BY id", &[]);
+    script.check_followed("INSERT INTO notes VALUES (1, 1, 'first', '2024-02-03')");
+    script.check_results();
+}

@@ -36,6 +36,7 @@ const SESSION_SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgre
     SET extra_float_digits = 3; SET standard_conforming_strings = on; SET row_security = off; SET jit = off;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'; SET synchronous_commit = local;
+    SET quote_all_identifiers = off;
     SELECT set_config(name, current_setting(name), false) FROM unnest('{bytea_output,lc_monetary}'::text[]) name;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
