@@ -402,6 +402,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
 | N682 | fixed | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
 | N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
+| N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
+| N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
+| N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
+| N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
+| N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |

@@ -38,6 +38,8 @@ pub(crate) struct Request {
     pub has_base_failed: bool,
     /// How often its read was bisected because the log sent too many rows in place of a base.
     pub fallback_count: usize,
+    /// Whether its read is repeated without concurrent reads, whose changes may have made the reader drop its base.
+    pub runs_alone: bool,
 }
 
 impl Request {
@@ -71,6 +73,8 @@ pub(crate) struct PastRead {
     plans: Option<BTreeSet<PlanId>>,
     /// Whether an evaluation has ended, so that `dataflow` may hold rows that no remaining request needs.
     pub has_finished_request: bool,
+    /// Whether another read has run at the same time.
+    pub is_concurrent: bool,
     pub is_expired: bool,
     /// Whether a deploy has followed its start or one of its bases, so that it may lack the plans or columns of later requests.
     pub is_outdated: bool,
@@ -100,6 +104,7 @@ impl PastRead {
             over_budget_bytes: 0,
             plans: None,
             has_finished_request: false,
+            is_concurrent: false,
             is_expired: false,
             is_outdated: false,
         }

@@ -64,6 +64,8 @@ pub(crate) struct PastResults {
     /// that had no room. Each is read by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
     reads: BTreeMap<SnapshotId, PastRead>,
+    /// The read that `evaluate_results` ran last.
+    last_evaluated: Option<SnapshotId>,
     /// The requests of reads that have exceeded the limit of bytes by themselves.
     refused_requests: Vec<Request>,
     /// Applications with only their older routings, by `ReadKey::copy_position` and `ReadKey::routing_position`.
@@ -86,6 +88,7 @@ impl PastResults {
             queue,
             retries,
             reads,
+            last_evaluated: None,
             refused_requests,
             earlier_applications,
             replaced_applications: BTreeMap::new(),
@@ -160,6 +163,7 @@ impl PastResults {
             evaluation: None,
             has_base_failed: false,
             fallback_count: 0,
+            runs_alone: false,
         });
     }
 
@@ -201,13 +205,21 @@ impl PastResults {
         {
             requests.retain(|request| request.fetch.find_view(gateways).is_some());
             requests.sort_by_key(|request| Reverse(request.position));
-            let Some((newest, oldest)) = requests.first().zip(requests.last()) else { continue };
+            let Some(oldest) = requests.last() else { continue };
             let version = Version::new(key.timeline, oldest.position);
-            let through = Version::new(key.timeline, newest.position);
             let bases = bases.filter(|_| requests.iter().all(|request| !request.has_base_failed));
             let application = self.select_application(application, key.copy_position, key.routing_position);
             let (mut sources, mut base_handles) = (Vec::new(), BTreeMap::new());
             let dataflow = Dataflow::new(application.clone(), self.log_id.0, self.limits);
+            let later_requests = split_off_requests_with_fewer_bases(&mut requests, |plan| {
+                let find_plan_base = |&input| {
+                    let columns = Vec::from_iter(dataflow.list_plan_columns(plan, input));
+                    find_base(bases?, reader, input, &columns, version, version)
+                };
+                key.inputs.iter().filter_map(find_plan_base).count()
+            });
+            self.add_retries(&key, [later_requests]);
+            let through = Version::new(key.timeline, requests[0].position);
             let plans = BTreeSet::from_iter(requests.iter().map(|request| request.plan));
             let mut has_narrow_base = false;
             for &input in &key.inputs {
@@ -229,6 +241,9 @@ impl PastResults {
             read.is_outdated = has_narrow_base;
             self.reads.insert(snapshot, read);
         }
+        if self.reads.len() > 1 {
+            self.reads.values_mut().for_each(|read| read.is_concurrent = true);
+        }
         self.reads.len() - previous_count
     }
 
@@ -249,8 +264,14 @@ impl PastResults {
         read.add_rows(input, rows);
         if read.loaded_bytes > bytes_max {
             reader.cancel_snapshot(snapshot);
-            // Rows replace a base that too many changes follow. Each half needs fewer, and the newer may have a later base.
-            if read.has_any_base(input) && read.can_bisect() && read.requests[0].fallback_count < FALLBACK_COUNT_MAX {
+            // Rows replace a base if the changes after the bases of all reads exceed the reader's limit.
+            let has_base = read.has_any_base(input);
+            if has_base && read.is_concurrent && !read.requests.iter().any(|request| request.runs_alone) {
+                read.requests.iter_mut().for_each(|request| request.runs_alone = true);
+                self.read_count_max = 1;
+                self.repeat_read(snapshot, false);
+            } else if has_base && read.can_bisect() && read.requests[0].fallback_count < FALLBACK_COUNT_MAX {
+                // Each half needs fewer changes, and the newer may have a later base.
                 read.requests.iter_mut().for_each(|request| request.fallback_count += 1);
                 self.bisect_read(snapshot);
             } else {
@@ -283,8 +304,8 @@ impl PastResults {
         self.add_retries(&key, [requests, older_half]);
     }
 
-    fn add_retries(&mut self, key: &ReadKey, halves: [Vec<Request>; 2]) {
-        self.retries.extend(halves.into_iter().filter(|half| !half.is_empty()).map(|half| (key.clone(), half)));
+    fn add_retries(&mut self, key: &ReadKey, groups: impl IntoIterator<Item = Vec<Request>>) {
+        self.retries.extend(groups.into_iter().filter(|group| !group.is_empty()).map(|group| (key.clone(), group)));
     }
 
     fn get_bytes_max(&self) -> usize {
@@ -389,14 +410,16 @@ impl PastResults {
         !self.refused_requests.is_empty() || self.reads.values().any(PastRead::is_runnable)
     }
 
-    /// Does a bounded amount of work on the oldest runnable read, and returns the fetches that have their past result.
+    /// Does a bounded amount of work on the next runnable read in round-robin order. Returns the fetches that have their
+    /// past result.
     pub fn evaluate_results(&mut self) -> Vec<PendingFetch> {
         if !self.refused_requests.is_empty() {
             return self.refused_requests.drain(..).map(|request| request.attach_result(PastResult::Expired)).collect();
         }
-        let Some((&snapshot, read)) = self.reads.iter_mut().find(|(_, read)| read.is_runnable()) else {
-            return Vec::new();
-        };
+        let runnable_reads = self.reads.iter_mut().filter(|(_, read)| read.is_runnable());
+        let next_read = runnable_reads.min_by_key(|(snapshot, _)| Some(**snapshot) <= self.last_evaluated);
+        let Some((&snapshot, read)) = next_read else { return Vec::new() };
+        self.last_evaluated = Some(snapshot);
         if read.is_expired {
             let PastRead { key, requests, version, .. } = self.reads.remove(&snapshot).expect("found above");
             return self.split_expired_requests(key, requests, version.position);
@@ -412,7 +435,8 @@ impl PastResults {
         }
         if read.requests.is_empty() {
             let is_small = read.get_received_bytes() <= self.resume_bytes_max / READ_COUNT_MAX;
-            self.read_count_max = READ_COUNT_MAX.min(self.read_count_max + usize::from(is_small));
+            let needs_single_read = self.retries.iter().flat_map(|(_, requests)| requests).any(|it| it.runs_alone);
+            self.read_count_max = READ_COUNT_MAX.min(self.read_count_max + usize::from(is_small && !needs_single_read));
             self.reads.remove(&snapshot);
         }
         fetches
@@ -431,6 +455,19 @@ impl PastResults {
         self.add_retries(&key, [older_half, requests]);
         expired.into_iter().map(|request| request.attach_result(PastResult::Expired)).collect()
     }
+}
+
+/// Removes and returns the requests whose plan has a base for fewer inputs than that of the last, oldest request.
+///
+/// No base from before a deploy has the columns that it added, so their plans would leave the whole read without a base.
+fn split_off_requests_with_fewer_bases(
+    requests: &mut Vec<Request>,
+    count_bases: impl Fn(PlanId) -> usize,
+) -> Vec<Request> {
+    let mut base_counts = BTreeMap::new();
+    let mut get_base_count = |plan| *base_counts.entry(plan).or_insert_with(|| count_bases(plan));
+    let required_count = requests.last().map_or(0, |oldest| get_base_count(oldest.plan));
+    requests.extract_if(.., |request| get_base_count(request.plan) < required_count).collect()
 }
 
 /// Returns a base of `input` with `columns` from which the changes up to `through` lead to every position from `oldest` on.
@@ -618,8 +655,10 @@ mod tests {
             for read in self.results.reads.values_mut().filter(|read| read.version.position >= base_position) {
                 let bases = [(self.input, self.store.find_base(self.input, read.version, &[]).unwrap())].into();
                 let dataflow = Dataflow::new(self.application.clone(), [0; 16], Limits::default());
+                let is_concurrent = read.is_concurrent;
                 *read =
                     PastRead::new(read.key.clone(), std::mem::take(&mut read.requests), dataflow, read.version, bases);
+                read.is_concurrent = is_concurrent;
             }
             self.results.reads.keys().copied().collect()
         }
@@ -700,6 +739,65 @@ mod tests {
             }
             assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), expected, "{pressure:?}");
         }
+    }
+
+    #[test]
+    fn split_off_the_requests_whose_columns_the_oldest_base_lacks() {
+        let mut resumes = StoredResumes::new([8, 7, 6, 5].map(|position| Version::new(1, position)));
+        let (_, mut requests) = resumes.results.take_next_requests().unwrap();
+        let old_plan = requests[0].plan;
+        requests.iter_mut().step_by(2).for_each(|request| request.plan.fingerprint ^= 1);
+        let later_requests = split_off_requests_with_fewer_bases(&mut requests, |plan| usize::from(plan == old_plan));
+        let positions = [requests, later_requests].map(|group| Vec::from_iter(group.iter().map(|it| it.position)));
+        assert_eq!(positions, [[7, 5], [8, 6]]);
+    }
+
+    #[test]
+    fn repeat_a_read_alone_whose_base_was_dropped_beside_other_reads() {
+        let mut resumes = StoredResumes::new((1..=4).map(|timeline| Version::new(timeline, 5)));
+        while let snapshots @ [_, ..] = &resumes.start_reads(0)[..] {
+            for &snapshot in &snapshots[1..] {
+                let rows = encode_rows(RESUME_BYTES_MAX).into();
+                resumes.results.handle_rows(&mut resumes.reader, snapshot, resumes.input, &rows);
+            }
+            resumes.results.handle_input_ended(snapshots[0], resumes.input, SnapshotOutcome::CaughtUp);
+            resumes.evaluate_results(&[]);
+        }
+        assert_eq!(Vec::from_iter(resumes.fetches.iter().map(has_rows)), [true; 4]);
+    }
+
+    /// Returns whether a resume at `version` is answered within two polls, beside 100 earlier ones of another tenant.
+    fn is_answered_beside_busy_tenant(version: Version) -> bool {
+        let mut resumes = StoredResumes::new([Version::new(1, 5); 100].into_iter().chain([version]));
+        for request in resumes.results.waiting.values_mut().flatten().take(100) {
+            request.fetch.tenant = "busy".to_owned().into();
+        }
+        for snapshot in resumes.start_reads(u64::MAX) {
+            let outcome = SnapshotOutcome::Complete { last_change_position: 0 };
+            resumes.results.handle_input_ended(snapshot, resumes.input, outcome);
+        }
+        (0..2).flat_map(|_| resumes.results.evaluate_results()).any(|fetch| fetch.request.request_id == 100)
+    }
+
+    #[test]
+    fn evaluate_runnable_reads_in_round_robin_order() {
+        assert!(is_answered_beside_busy_tenant(Version::new(2, 6)));
+    }
+
+    #[test]
+    #[should_panic(expected = "N742: the requests of one read ignore tenants")]
+    fn alternate_between_the_tenants_of_one_read() {
+        assert!(is_answered_beside_busy_tenant(Version::new(1, 6)), "N742: the requests of one read ignore tenants");
+    }
+
+    #[test]
+    #[should_panic(expected = "N744: the halves of a bisected read run sequentially")]
+    fn run_the_halves_of_a_bisected_read_concurrently() {
+        let mut resumes = StoredResumes::new([5, 1000].map(|position| Version::new(1, position)));
+        let snapshot = resumes.start_reads(0)[0];
+        let changes = encode_rows(RESUME_BYTES_MAX).into();
+        resumes.results.handle_changes(&mut resumes.reader, snapshot, resumes.input, changes);
+        assert_eq!(resumes.start_reads(0).len(), 2, "N744: the halves of a bisected read run sequentially");
     }
 
     #[test]

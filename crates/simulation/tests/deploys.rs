@@ -281,6 +281,26 @@ fn resume_across_the_copy_of_a_table_with_many_unmerged_changes() {
 }
 
 #[test]
+#[should_panic(expected = "N743: a rewind below the history expires a surviving token")]
+fn resume_from_below_a_rewind_that_exceeds_the_history() {
+    let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
+    simulation.tabs[0].offline_until = Duration::MAX;
+    simulation.tabs[0].disconnect(&mut simulation.cluster);
+    commit_operations(&mut simulation, vec![create_issue(10_000, 0)]);
+    simulation.run_for(SECOND);
+    let version = simulation.history.get_head().point.version;
+    commit_operations(&mut simulation, vec![create_issue(10_001, 0)]);
+    simulation.run_for(100 * SECOND);
+    let create_rewind = || Request::Rewind { timeline: version.timeline, position: version.position };
+    simulation.writers.send_control_request(&mut simulation.cluster, create_rewind);
+    simulation.run_for(8 * SECOND);
+    simulation.tabs[0].offline_until = Duration::ZERO;
+    simulation.verify_convergence();
+    let reset_counts = &simulation.tabs[0].statistics.reset_counts;
+    assert!(reset_counts.is_empty(), "N743: a rewind below the history expires a surviving token: {reset_counts:?}");
+}
+
+#[test]
 fn resume_from_the_newest_base_after_a_rollback_restores_a_column() {
     let mut simulation = start_with_stored_issues(Upstream::Primary, 200);
     limit_changes_after_base(&mut simulation);
