@@ -455,6 +455,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N671 | **partly fixed** | [a reset from the network counted as the delivery of a failover](N671-reset-from-the-network.md) |
 | N672 | fixed | [quick restarts of the log put a timeline ahead of the clock](N672-restart-number-ahead-of-the-clock.md) |
 | N707 | fixed | [`quote_all_identifiers` made `text` an unsupported type](N707-quoted-type-names.md) |
+| N723 | fixed | [a gateway far from its engines never left a replaced log](N723-distant-gateway-never-leaves-replaced-log.md) |
+| N724 | fixed | [an engine or primary never started at a round trip above 200 ms](N724-distant-engine-never-starts.md) |
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |

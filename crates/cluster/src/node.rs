@@ -38,7 +38,7 @@ pub trait Environment {
     fn set_keepalive(&mut self, _keepalive: Option<Keepalive>) {}
 
     /// Returns whether the peer's machine has accepted a link from `open_link`, whose handshake then takes several more round
-    /// trips. It is always false in an environment without a handshake, and for a node with link threads.
+    /// trips. It is always false in an environment without a handshake.
     fn is_link_accepted(&self, _link: LinkId) -> bool {
         false
     }

@@ -135,7 +135,7 @@ impl<Transport: ClientTransport> Gateway<Transport> {
     }
 
     pub fn is_log_check_due(&self) -> bool {
-        self.context.is_none() || self.log_succession.is_check_requested
+        self.context.is_none() || self.log_succession.is_check_due(self.services.now)
     }
 
     pub fn handle_configured_log(&mut self, log: ConfiguredLog, now: Instant) {

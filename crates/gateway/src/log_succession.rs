@@ -12,10 +12,14 @@ use std::time::{Duration, Instant};
 use livejoin_progress::Version;
 use livejoin_protocol::view::LogContext;
 
-/// How long a `ConfiguredLog` holds. It exceeds the time until a refused engine is tried again.
+/// How long a `ConfiguredLog` holds.
 const CHECK_VALIDITY_PERIOD: Duration = Duration::from_millis(1500);
 
-/// A refused context starts another check once the last one has this age.
+/// For this long after a context of another log, checks are repeated. It exceeds the time until the next context of a
+/// refused engine, which takes five round trips.
+const RECHECK_PERIOD: Duration = Duration::from_secs(6);
+
+/// Another check starts once the last one has this age.
 const RECHECK_DELAY: Duration = Duration::from_millis(300);
 
 /// What the log servers in the gateway's `--log-servers` report.
@@ -32,7 +36,8 @@ pub(crate) struct LogSuccession {
     pub superseded_tags: BTreeSet<u32>,
     /// Whether the gateway's driver asks the log servers.
     pub is_check_enabled: bool,
-    pub is_check_requested: bool,
+    /// The end of the current `RECHECK_PERIOD`.
+    recheck_until: Option<Instant>,
     /// The outcome of the newest check, and its time.
     last_check: Option<(ConfiguredLog, Instant)>,
 }
@@ -40,7 +45,10 @@ pub(crate) struct LogSuccession {
 impl LogSuccession {
     pub fn record_check(&mut self, log: ConfiguredLog, now: Instant) {
         self.last_check = Some((log, now));
-        self.is_check_requested = false;
+    }
+
+    pub fn is_check_due(&self, now: Instant) -> bool {
+        Some(now) < self.recheck_until && self.last_check.is_none_or(|(_, time)| time + RECHECK_DELAY <= now)
     }
 
     pub fn can_choose_first_log(&self) -> bool {
@@ -57,7 +65,7 @@ impl LogSuccession {
         if !self.is_check_enabled {
             return Ok(());
         }
-        self.is_check_requested |= self.last_check.is_none_or(|(_, time)| time + RECHECK_DELAY <= now);
+        self.recheck_until = current.map(|_| now + RECHECK_PERIOD);
         // Before the first log, each check starts when the previous one ends, and can take longer than the period.
         let is_valid = |time| current.is_none() || now < time + CHECK_VALIDITY_PERIOD;
         let Some((log, _)) = self.last_check.filter(|&(_, time)| is_valid(time)) else {
@@ -129,6 +137,22 @@ mod tests {
         let (next, expired_at) = (create_context(1, 1), now + CHECK_VALIDITY_PERIOD);
         assert_eq!(succession.verify_log(None, &next, expired_at), Ok(()));
         assert!(succession.verify_log(Some(&create_context(2, 1)), &next, expired_at).is_err());
+    }
+
+    #[test]
+    fn keep_a_check_valid_until_the_next_context_of_a_distant_engine() {
+        let (mut succession, start) = (LogSuccession { is_check_enabled: true, ..Default::default() }, Instant::now());
+        let (current, next) = (create_context(1, 1), create_context(2, 1));
+        assert!(succession.verify_log(Some(&current), &next, start).is_err());
+        let mut now = start;
+        while now < start + Duration::from_millis(5150) {
+            now += Duration::from_millis(50);
+            if succession.is_check_due(now) {
+                succession.record_check(ConfiguredLog::Confirmed { tag: 2 }, now);
+            }
+        }
+        assert_eq!(succession.verify_log(Some(&current), &next, now), Ok(()));
+        assert!(!succession.is_check_due(now + RECHECK_PERIOD));
     }
 
     #[test]

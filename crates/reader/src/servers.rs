@@ -9,6 +9,8 @@ use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
 use livejoin_protocol::record::{LogId, LogIdentity, is_log_corroborated};
 
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
+/// Replaces `SILENCE_TIMEOUT` until the first message on an accepted link, which takes five round trips.
+const FIRST_MESSAGE_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(5);
 /// Leaving a server restarts the load of each of its unfinished streams, and one stream can take minutes. So after
 /// `LogReader::prefer_throughput`, the timeout grows by one part in this many of the time for which the server has been loading.
 const LOAD_DURATION_DIVISOR: u32 = 10;
@@ -26,6 +28,24 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 struct Link {
     id: LinkId,
     heard_at: Instant,
+    has_received_message: bool,
+    /// As `Environment::is_link_accepted`.
+    is_accepted: bool,
+}
+
+impl Link {
+    fn new(id: LinkId, opened_at: Instant) -> Self {
+        Self { id, heard_at: opened_at, has_received_message: false, is_accepted: false }
+    }
+
+    fn record_message(&mut self, now: Instant) {
+        (self.heard_at, self.has_received_message) = (now, true);
+    }
+
+    fn get_silence_deadline(&self) -> Instant {
+        let is_in_handshake = self.is_accepted && !self.has_received_message;
+        self.heard_at + if is_in_handshake { FIRST_MESSAGE_TIMEOUT } else { SILENCE_TIMEOUT }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +73,8 @@ struct Server {
     /// A record index that another server has applied and this one has not, and when that was noticed.
     lag: Option<(u64, Instant)>,
     reconnect_at: Option<Instant>,
+    /// Whether `live_link` has been open for `SILENCE_TIMEOUT` without any message.
+    is_handshake_overdue: bool,
     is_healthy: bool,
     /// Renewed while the server is silent, or behind by more than the lag timeout.
     avoided_until: Option<Instant>,
@@ -115,12 +137,12 @@ impl Servers {
     pub fn record_message(&mut self, index: usize, link: LinkId, batch: Option<&Batch>, now: Instant) {
         let server = &mut self.servers[index];
         if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.id == link) {
-            live_link.heard_at = now;
+            live_link.record_message(now);
             if let Some(&Batch { applied_index, is_in_contact, is_leader, .. }) = batch {
                 server.report = Some(Report { applied_index, is_in_contact, is_leader });
             }
         } else if let Some(load_link) = &mut server.load_link {
-            load_link.heard_at = now;
+            load_link.record_message(now);
         }
     }
 
@@ -214,16 +236,21 @@ impl Servers {
                 let id = environment.open_link(&server.address);
                 // Any request starts the server's heartbeats.
                 environment.send_message(id, ReaderRequest::PushParts { streams: Vec::new(), after_index: 0 }.into());
-                server.live_link = Some(Link { id, heard_at: now });
+                server.live_link = Some(Link::new(id, now));
             }
             for link in server.live_link.iter_mut().chain(&mut server.load_link) {
+                link.is_accepted = environment.is_link_accepted(link.id);
                 link.heard_at =
                     environment.get_partial_receive_time(link.id).into_iter().fold(link.heard_at, Instant::max);
             }
             server.avoided_until.take_if(|time| *time <= now);
             let load_duration = server.load_started_at.filter(|_| prefers_throughput).map(|time| now - time);
             server.silence_extension = load_duration.unwrap_or_default() / LOAD_DURATION_DIVISOR;
-            if server.is_silent(now) {
+            // A paused server accepts links too, so the choice of a server does not wait for `FIRST_MESSAGE_TIMEOUT`.
+            server.is_handshake_overdue = server
+                .live_link
+                .is_some_and(|link| !link.has_received_message && link.heard_at + SILENCE_TIMEOUT <= now);
+            if server.is_handshake_overdue || server.is_silent(now) {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
             }
             let Some(report) = server.report else { continue };
@@ -307,7 +334,7 @@ impl Servers {
             if self.are_loads_paused {
                 environment.send_message(id, ReaderRequest::PauseLoads { is_paused: true }.into());
             }
-            Link { id, heard_at: environment.get_time() }
+            Link::new(id, environment.get_time())
         });
         environment.send_message(link.id, request.into());
     }
@@ -342,11 +369,11 @@ impl Server {
     }
 
     fn is_untried(&self) -> bool {
-        self.report.is_none() && self.reconnect_at.is_none()
+        self.report.is_none() && self.reconnect_at.is_none() && !self.is_handshake_overdue
     }
 
     fn is_silent(&self, now: Instant) -> bool {
-        self.get_links().any(|link| link.heard_at + SILENCE_TIMEOUT + self.silence_extension <= now)
+        self.get_links().any(|link| link.get_silence_deadline() + self.silence_extension <= now)
     }
 
     fn get_links(&self) -> impl Iterator<Item = Link> {

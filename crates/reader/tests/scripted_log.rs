@@ -21,6 +21,7 @@ struct Network {
     requests: Vec<(LinkId, ReaderRequest)>,
     /// The links on which bytes of an incomplete message keep arriving.
     receiving_links: Vec<LinkId>,
+    are_links_accepted: bool,
 }
 
 impl Environment for Network {
@@ -49,6 +50,10 @@ impl Environment for Network {
 
     fn get_partial_receive_time(&self, link: LinkId) -> Option<Instant> {
         self.receiving_links.contains(&link).then_some(self.now)
+    }
+
+    fn is_link_accepted(&self, _: LinkId) -> bool {
+        self.are_links_accepted
     }
 
     fn get_queued_bytes(&self, _: LinkId) -> usize {
@@ -85,6 +90,7 @@ impl Script {
             open_links: BTreeMap::new(),
             requests: Vec::new(),
             receiving_links: Vec::new(),
+            are_links_accepted: false,
         };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
         let mut script =
@@ -586,6 +592,7 @@ fn wait_briefly_for_a_follower_after_the_first_election() {
             open_links: BTreeMap::new(),
             requests: Vec::new(),
             receiving_links: Vec::new(),
+            are_links_accepted: false,
         };
         reader.poll(&mut network);
         network.requests.clear();
@@ -648,4 +655,25 @@ fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
         script.network.receiving_links.extend(feed_requests.map(|(link, _)| link));
     }
     assert_eq!(script.metrics.source_changes.get(), 2);
+}
+
+#[test]
+fn wait_five_round_trips_only_for_the_first_message_of_an_accepted_link() {
+    for are_links_accepted in [false, true] {
+        let mut script = Script::start(1 << 20);
+        script.network.are_links_accepted = are_links_accepted;
+        script.request_follow();
+        script.acknowledge_follow();
+        let load_link = LinkId(script.network.link_count);
+        for elapsed_ms in (100..=5000).step_by(100) {
+            script.network.now += Duration::from_millis(100);
+            (1..=3).for_each(|live_link| script.send_batch(LinkId(live_link), None, Vec::new()));
+            let timeout_ms = if are_links_accepted { 5000 } else { 1000 };
+            assert_eq!(script.network.open_links.contains_key(&load_link), elapsed_ms < timeout_ms, "{elapsed_ms} ms");
+        }
+        script.wait(Duration::from_secs(1));
+        script.network.now += Duration::from_secs(1);
+        script.reader.poll(&mut script.network);
+        assert_eq!(script.network.open_links.len(), 0);
+    }
 }

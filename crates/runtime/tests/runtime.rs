@@ -308,14 +308,18 @@ fn report_the_time_of_a_read_within_a_message() {
 
 #[test]
 fn report_a_link_as_accepted_before_its_handshake_ends() {
-    run_test(async |node| {
-        let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = silent_listener.local_addr().unwrap().to_string();
-        let link = node.handle.call(|_, environment| environment.open_link(&address));
-        let is_accepted = || node.handle.call(|_, environment| environment.is_link_accepted(link));
-        assert!(!is_accepted());
-        let (mut stream, _) = silent_listener.accept().await.unwrap();
-        stream.read_u8().await.unwrap();
-        assert!(is_accepted());
+    run_test(async |server| {
+        for link_threads in [None, NonZeroUsize::new(1)] {
+            let node = RunningNode::start_with_link_threads("engine", Some(&server), None, link_threads);
+            let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = silent_listener.local_addr().unwrap().to_string();
+            let link = node.handle.call(|_, environment| environment.open_link(&address));
+            let is_accepted = || node.handle.call(|_, environment| environment.is_link_accepted(link));
+            // A link thread connects concurrently.
+            assert!(link_threads.is_some() || !is_accepted());
+            let (mut stream, _) = silent_listener.accept().await.unwrap();
+            stream.read_u8().await.unwrap();
+            assert!(is_accepted());
+        }
     });
 }

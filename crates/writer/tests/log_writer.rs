@@ -28,6 +28,7 @@ struct ScriptedServer {
 struct Network {
     now: Instant,
     link_count: u64,
+    are_links_accepted: bool,
     servers: Vec<ScriptedServer>,
     inline_record_count: usize,
     last_append: Option<RecordPoint>,
@@ -65,6 +66,10 @@ impl Environment for Network {
 
     fn close_link(&mut self, _link: LinkId) {}
 
+    fn is_link_accepted(&self, _: LinkId) -> bool {
+        self.are_links_accepted
+    }
+
     fn get_queued_bytes(&self, _link: LinkId) -> usize {
         0
     }
@@ -92,6 +97,7 @@ impl Driver {
         let network = Network {
             now: Instant::now(),
             link_count: 0,
+            are_links_accepted: false,
             servers: (0..server_count).map(|_| ScriptedServer::default()).collect(),
             inline_record_count: 0,
             last_append: None,
@@ -275,5 +281,19 @@ fn ignore_a_repeated_refusal_of_an_earlier_fork() {
         driver.writer.add_fork(&driver.network, Version::new(2, position));
         driver.send_response(0, refusal.clone());
         assert_eq!(driver.writer.get_version(), expected_version);
+    }
+}
+
+#[test]
+fn wait_five_round_trips_only_for_the_first_response_of_an_accepted_link() {
+    for are_links_accepted in [false, true] {
+        let mut driver = Driver::acquire_epoch();
+        driver.network.are_links_accepted = are_links_accepted;
+        // Server 2 has responded on its link, and server 3 has not.
+        let links = [2, 3].map(|index| (index, driver.network.servers[index].link));
+        for (heartbeat_count, expected) in [(45, [false, are_links_accepted]), (10, [false, false])] {
+            (0..heartbeat_count).for_each(|_| driver.run_heartbeat(&[0, 1]));
+            assert_eq!(links.map(|(index, link)| driver.network.servers[index].link == link), expected);
+        }
     }
 }

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -103,7 +104,7 @@ impl<N: Node + 'static> Driver<N> {
     async fn connect_link(self: Rc<Self>, link_id: LinkId, address: String) {
         let handle_accept = || {
             if let Some(link) = self.state.borrow_mut().table.links.get_mut(&link_id) {
-                link.is_accepted = true;
+                link.is_accepted.store(true, Ordering::Relaxed);
             }
         };
         match self.authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await {

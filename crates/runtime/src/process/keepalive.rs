@@ -137,7 +137,7 @@ struct KeepaliveSender {
 
 impl KeepaliveSender {
     fn send_messages(&mut self) {
-        let open_link = |address| self.link_threads.open_link(LinkId(0), address, Default::default());
+        let open_link = |address| self.link_threads.open_link(LinkId(0), address, &Default::default());
         if self.links.is_empty() {
             self.links.extend(self.keepalive.addresses.iter().map(open_link));
         }

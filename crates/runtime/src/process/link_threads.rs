@@ -3,6 +3,8 @@
 
 use std::future::poll_fn;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use livejoin_cluster::LinkId;
@@ -61,16 +63,18 @@ impl LinkThreads {
         Ok(Self { task_senders: (0..thread_count.get()).map(start_thread).collect::<Result<_, _>>()? })
     }
 
-    /// Starts to connect. Dropping the receiver closes the link.
+    /// Starts to connect, and reports the acceptance and partial reads in `node_link`. Dropping the receiver closes the link.
     pub fn open_link(
         &self,
         link_id: LinkId,
         address: &Address,
-        partial_receive_time: PartialReceiveTime,
+        node_link: &Link,
     ) -> (Outbox, mpsc::Receiver<LinkInput>) {
         let ((sender, output), (input, receiver)) = (mpsc::unbounded_channel(), mpsc::channel(QUEUED_READ_COUNT_MAX));
         let task_sender = &self.task_senders[link_id.0 as usize % self.task_senders.len()];
-        _ = task_sender.send(LinkTask { address: address.clone(), output, input, partial_receive_time });
+        let (partial_receive_time, is_accepted) =
+            (node_link.partial_receive_time.clone(), node_link.is_accepted.clone());
+        _ = task_sender.send(LinkTask { address: address.clone(), output, input, partial_receive_time, is_accepted });
         (Outbox { messages: Vec::new(), sender }, receiver)
     }
 }
@@ -80,17 +84,19 @@ struct LinkTask {
     output: mpsc::UnboundedReceiver<Vec<Message>>,
     input: mpsc::Sender<LinkInput>,
     partial_receive_time: PartialReceiveTime,
+    is_accepted: Arc<AtomicBool>,
 }
 
 impl LinkTask {
     async fn run(self, authenticator: Authenticator, metrics: RuntimeMetrics) {
-        let Self { address, mut output, input, partial_receive_time } = self;
+        let Self { address, mut output, input, partial_receive_time, is_accepted } = self;
         let mut link = Link::default();
         link.partial_receive_time = partial_receive_time;
         let link = std::cell::RefCell::new(link);
         let write_messages = poll_fn(|context| poll_output(context, &mut output, &mut link.borrow_mut(), &metrics));
         let read_messages = async {
-            let connection = authenticator.connect_to(&address, Purpose::Link).await?;
+            let handle_accept = || is_accepted.store(true, Ordering::Relaxed);
+            let connection = authenticator.connect_with_callback(&address, Purpose::Link, handle_accept).await?;
             let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             // The next poll of this task writes what was queued during the handshake.
             waker.wake_by_ref();

@@ -1,5 +1,6 @@
 //! The `Environment` of a real process: its clocks and its table of links.
 
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::{Instant, SystemTime};
 
@@ -134,8 +135,7 @@ impl Environment for LinkTable {
         let opened_link = match &self.link_threads {
             None => OpenedLink::Local(address.clone()),
             Some(link_threads) => {
-                let partial_receive_time = self.links[&link_id].partial_receive_time.clone();
-                let (outbox, input) = link_threads.open_link(link_id, address, partial_receive_time);
+                let (outbox, input) = link_threads.open_link(link_id, address, &self.links[&link_id]);
                 self.outboxes.insert(link_id, outbox);
                 OpenedLink::Threaded(input)
             }
@@ -171,7 +171,7 @@ impl Environment for LinkTable {
     }
 
     fn is_link_accepted(&self, link_id: LinkId) -> bool {
-        self.links.get(&link_id).is_some_and(|link| link.is_accepted)
+        self.links.get(&link_id).is_some_and(|link| link.is_accepted.load(Ordering::Relaxed))
     }
 
     fn get_partial_receive_time(&self, link_id: LinkId) -> Option<Instant> {

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
@@ -51,8 +52,8 @@ impl PartialReceiveTime {
 #[derive(Default)]
 pub(crate) struct Link {
     pub peer_address: String,
-    /// As `Environment::is_link_accepted`.
-    pub is_accepted: bool,
+    /// As `Environment::is_link_accepted`. A link thread shares it with the node's thread.
+    pub is_accepted: Arc<AtomicBool>,
     /// Whether the link is in the list of links to flush after the next poll.
     pub is_flush_scheduled: bool,
     /// Whether the node has ever asked for this link's queue length, and so may be waiting for it to drain.

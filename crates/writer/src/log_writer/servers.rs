@@ -14,6 +14,9 @@ use super::leader_monitor::VoterHealth;
 /// A link on which a request has waited this long without any response is closed and reopened.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Replaces `SILENCE_TIMEOUT` until the first response on an accepted link, which takes five round trips.
+const FIRST_RESPONSE_TIMEOUT: Duration = WRITER_LEASE.saturating_mul(5);
+
 /// A server's report of the leader is ignored once the server has been silent for this long.
 const LEADER_REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -198,7 +201,9 @@ impl Server {
             return false;
         }
         self.next_request_at = Some(now + HEARTBEAT_INTERVAL);
-        if self.is_silent(now, SILENCE_TIMEOUT) {
+        let is_in_handshake =
+            self.first_response_at.is_none() && self.link.is_some_and(|link| environment.is_link_accepted(link));
+        if self.is_silent(now, if is_in_handshake { FIRST_RESPONSE_TIMEOUT } else { SILENCE_TIMEOUT }) {
             tracing::debug!(address = self.address, "log server is silent; reconnecting");
             self.close_link(environment);
         }
