@@ -400,7 +400,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N523 | fixed | [resumes aborted both engines, again after each restart](N523-resumes-exceed-the-budget.md), also N525 and N527 |
 | N680 | fixed | [the changes between two resume tokens aborted both engines](N680-changes-between-resumes.md) |
 | N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
-| N682 | fixed | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
+| N682 | **partly fixed** | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
 | N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |

@@ -727,6 +727,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N682: a resume at the memory budget is reset")]
+    fn resume_from_a_base_at_the_memory_budget() {
+        let mut resumes = StoredResumes::new([Version::new(1, 5)]);
+        resumes.results.memory_pressure = MemoryPressure::Exhausted;
+        let snapshot = resumes.start_reads(0)[0];
+        resumes.results.handle_input_ended(snapshot, resumes.input, SnapshotOutcome::CaughtUp);
+        resumes.evaluate_results(&encode_rows(4 * RESUME_BYTES_MAX));
+        assert!(has_rows(&resumes.fetches[0]), "N682: a resume at the memory budget is reset");
+    }
+
+    #[test]
     fn refuse_only_the_resume_whose_rows_from_bases_exceed_the_memory_budget() {
         for (pressure, expected) in [(MemoryPressure::High, [true, true]), (MemoryPressure::Exhausted, [false, true])] {
             let mut resumes = StoredResumes::new([5, 6].map(|position| Version::new(1, position)));
