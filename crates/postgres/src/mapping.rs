@@ -190,8 +190,16 @@ impl Mapping {
 
     /// Returns whether the replication stream has every change of the tables that can be replicated.
     pub fn is_published(&self) -> bool {
+        self.has_complete_publication() && self.list_unpublished_ids().next().is_none()
+    }
+
+    pub fn has_complete_publication(&self) -> bool {
         self.publication.as_ref().is_some_and(|publication| publication.is_complete)
-            && self.list_replicable_tables().all(|mapping| mapping.upstream.is_published())
+    }
+
+    /// Returns PostgreSQL's ids of the replicable tables that lack the publication or the event trigger.
+    pub fn list_unpublished_ids(&self) -> impl Iterator<Item = u32> {
+        self.list_replicable_tables().filter(|it| !it.upstream.is_published()).map(|it| it.upstream.id)
     }
 }
 

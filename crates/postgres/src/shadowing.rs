@@ -56,7 +56,7 @@ pub(crate) async fn inspect_queries(connection: &mut Connection, application: &A
         return Ok(report);
     }
     for (query, statement) in application.list_queries().iter().zip(application.list_statements()) {
-        connection.execute("BEGIN").await?;
+        connection.execute("BEGIN READ WRITE").await?;
         let problem = find_problem(connection, &statement).await;
         connection.execute("ROLLBACK").await?;
         match problem {

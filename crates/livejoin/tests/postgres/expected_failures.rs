@@ -6,7 +6,8 @@ use serde_json::json;
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_integer, query_text};
 use crate::restores::{
-    create_disk_copy, insert_row, promote_standby, query_commit_kept_without_slot, query_rows_after_commit,
+    corrupt_physical_replication_command, create_disk_copy, insert_row, promote_standby,
+    query_commit_kept_without_slot, query_commit_lost_above_anchor, query_rows_after_commit,
 };
 use crate::script::Script;
 
@@ -65,6 +66,16 @@ fn confirm_a_restored_commit_whose_wal_is_removed() {
         "CHECKPOINT",
     ]);
     assert!(rows.is_some(), "N400: a commit whose WAL the restored database has removed is reported as rewound");
+}
+
+/// A marker of the source after the disk copy hides the bug, so the first attempt without one fails.
+#[test]
+#[should_panic(expected = "N702: without physical replication, a lost commit above the anchor is confirmed")]
+fn report_a_lost_commit_above_the_anchor_as_rewound_without_physical_replication() {
+    for _ in 0..20 {
+        let rows = query_commit_lost_above_anchor(corrupt_physical_replication_command);
+        assert_eq!(rows, None, "N702: without physical replication, a lost commit above the anchor is confirmed");
+    }
 }
 
 #[test]

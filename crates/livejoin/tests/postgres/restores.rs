@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token};
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 use crate::snapshot_races::OpenTransaction;
@@ -111,7 +112,7 @@ fn reload_if_physical_replication_gets_no_response() {
     assert_eq!(query_commit_lost_before_failover(|_| {}, block_command), None);
 }
 
-fn corrupt_physical_replication_command(bytes: &mut [u8]) {
+pub fn corrupt_physical_replication_command(bytes: &mut [u8]) {
     if let Some(index) = bytes.windows(8).position(|word| word == b"PHYSICAL") {
         bytes[index] = b'X';
     }
@@ -288,6 +289,59 @@ fn report_a_lost_commit_below_a_slot_that_was_created_after_the_restore_as_rewou
     });
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 0)), Some(json!([[3], [4]])));
     assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+}
+
+/// Copies the disk while every process of the server is paused, so that its run continues afterwards.
+fn create_disk_snapshot(cluster: &Cluster, database: &Database) -> TestPostgres {
+    let mut client = database.server.connect();
+    let pid_sql = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)";
+    let postmaster = json!({"pid": query_integer(&mut client, pid_sql)});
+    cluster.pause_node(&postmaster);
+    let rows = client.query("SELECT pid FROM pg_stat_activity", &[]).unwrap();
+    let backends = Vec::from_iter(rows.iter().map(|row| json!({"pid": row.get::<_, i32>(0)})));
+    backends.iter().for_each(|process| send_signal(process, Signal::STOP));
+    let copy = database.server.create_disk_copy();
+    backends.iter().chain([&postmaster]).for_each(|process| send_signal(process, Signal::CONT));
+    std::fs::remove_file(copy.get_data_directory().join("postmaster.pid")).unwrap();
+    copy
+}
+
+/// Restores a disk that has the anchor, and returns `query_rows_after_commit` for a later commit of an unpublished table.
+pub fn query_commit_lost_above_anchor(rewrite_bytes: fn(&mut [u8])) -> Option<Value> {
+    let mut database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint PRIMARY KEY)"));
+    let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
+    let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
+    let copy = create_disk_snapshot(&cluster, &database);
+    database.execute("INSERT INTO notes VALUES (1)");
+    let lost_parameters = query_status_parameters(&mut database.server.connect());
+    assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
+    cluster.restart(QUERY, || {
+        restore_disk(&mut database, copy);
+        insert_row(&database, 2, 1 << 20);
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 3, 0)), Some(json!([[1], [2], [3]])));
+    query_rows_after_commit(&cluster, &lost_parameters)
+}
+
+#[test]
+fn report_a_lost_commit_above_the_anchor_as_rewound() {
+    assert_eq!(query_commit_lost_above_anchor(|_| {}), None);
+}
+
+#[test]
+fn confirm_a_commit_above_the_anchor_after_a_restart_without_a_reload() {
+    let database = Database::start(&format!("{SCHEMA} CREATE TABLE notes (id bigint)"));
+    let cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    for shutdown_mode in ["fast", "immediate"] {
+        database.execute("INSERT INTO notes SELECT generate_series(1, 1000)");
+        let parameters = query_status_parameters(&mut database.server.connect());
+        cluster.wait_for_status(&parameters);
+        database.server.stop(shutdown_mode);
+        database.server.resume();
+        assert_eq!(query_rows_after_commit(&cluster, &parameters), Some(json!([])));
+    }
+    assert_eq!(cluster.count_copies(), 1);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, SMALL_CLUSTER, create_application, create_command, get_json, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows};
 use crate::recorder::Recorder;
+use crate::restores::{create_disk_copy, insert_row, promote_standby, query_rows_after_commit};
 use crate::script::Script;
 use crate::setup::check_refusal;
 use crate::snapshot_races::OpenTransaction;
@@ -42,6 +43,30 @@ impl Fixture {
         self.database.execute("INSERT INTO items SELECT count(*), 1 FROM items");
         self.recorder.wait_for_rows(&self.cluster, &query_rows(&mut self.database.server.connect(), QUERY));
     }
+}
+
+#[test]
+fn reload_the_other_tables_while_one_cannot_be_published() {
+    let mut fixture = Fixture::start(ROLE_SQL, "source");
+    fixture.database.execute("ALTER PUBLICATION livejoin DROP TABLE notes; INSERT INTO notes VALUES (1, 'a')");
+    let standby = create_disk_copy(&fixture.database);
+    let lost_parameters = insert_row(&fixture.database, 7, 0);
+    assert!(query_rows_after_commit(&fixture.cluster, &lost_parameters).is_some());
+    promote_standby(&mut fixture.database, standby);
+    fixture.check_items_are_live();
+    assert_eq!(query_rows_after_commit(&fixture.cluster, &lost_parameters), None);
+
+    fixture.database.execute("INSERT INTO notes VALUES (2, 'b')");
+    fixture.database.execute("ALTER PUBLICATION livejoin ADD TABLE notes");
+    let expected_rows = query_rows(&mut fixture.database.server.connect(), "SELECT *, md5(name) FROM notes");
+    Recorder::start_for_query(&fixture.cluster, "notes").wait_for_rows(&fixture.cluster, &expected_rows);
+}
+
+#[test]
+fn test_the_overloads_with_a_read_only_role() {
+    let overload_sql = "CREATE FUNCTION md5(point) RETURNS text RETURN ''";
+    let setup_sql = format!("{ROLE_SQL} ALTER ROLE source SET default_transaction_read_only = on; {overload_sql}");
+    Fixture::start(&setup_sql, "source").check_items_are_live();
 }
 
 #[test]

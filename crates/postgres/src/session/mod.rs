@@ -19,6 +19,7 @@ mod table_reader;
 mod target;
 pub(crate) mod wal_proof;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
@@ -36,7 +37,7 @@ use self::wal_proof::WalProof;
 use crate::connection::{Connection, PostgresUrl};
 use crate::error::{Reload, Result, SourceError};
 use crate::settings::{UpstreamSettings, watch_zone_rules};
-use crate::setup::{Slot, SlotName, check_server, enable_statistics};
+use crate::setup::{Slot, SlotName, check_server, enable_statistics, publish_tables};
 use crate::source::{CompiledSources, Source};
 
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -141,14 +142,14 @@ async fn run_session(link: &SourceLink, config: &SessionConfig, retry: &mut Retr
 }
 
 /// Returns a replication connection to `target`. Before a reload, it first reads the proof while the session has no
-/// other WAL sender, since the server may have only one free.
+/// other WAL sender, since the server may have only one free. Sets `retry.reload` if a new run lacks WAL above the anchor.
 async fn open_replication(
     link: &SourceLink,
     url: &PostgresUrl,
     target: &Target,
     application_name: &str,
     slot_lsn: Option<u64>,
-    retry: &Retry,
+    retry: &mut Retry,
 ) -> Result<(Connection, WalProof)> {
     let mut replication = Connection::open_for_replication(url, application_name).await?;
     target.check_equal(&Target::read(&mut replication).await?)?;
@@ -167,10 +168,20 @@ async fn open_replication(
         .call(move |ingest| (ingest.list_commits_to_prove(server_start_us, end_lsn), ingest.is_run_known()))
         .await?;
     // An upgrade reloads if the queries have changed, which only their compilation shows.
-    if commits.is_empty() || can_resume && retry.reload.is_none() && is_run_known {
+    let is_resumable = can_resume && retry.reload.is_none() && is_run_known;
+    let head_lsn = followed_server.map_or(0, |it| it.head_lsn);
+    let anchor = link.call(|ingest| ingest.get_anchor_of_current_run()).await?;
+    let lagging_anchor = anchor.filter(|anchor| is_resumable && anchor.end_lsn < head_lsn);
+    if commits.is_empty() || is_resumable && lagging_anchor.is_none() {
         return Ok((replication, WalProof { switch_lsn, ..WalProof::default() }));
     }
     drop(replication);
+    if let Some(anchor) = lagging_anchor {
+        retry.reload = wal_proof::find_loss_above_anchor(url, target, timeline, anchor, head_lsn).await?;
+        if retry.reload.is_none() {
+            return Ok((wal_proof::wait_for_wal_sender(url, target, application_name).await?, WalProof::default()));
+        }
+    }
     let proven_lsn = wal_proof::read_proven_lsn(url, target, timeline, &commits, end_lsn).await?;
     let replication = wal_proof::wait_for_wal_sender(url, target, application_name).await?;
     let is_same_run = switch_lsn.is_none() && proven_lsn == flush_lsn;
@@ -210,17 +221,21 @@ async fn replicate_tables(
             reload.surviving_lsn =
                 reload.surviving_lsn.min(retry.reload.as_ref().map_or(u64::MAX, |it| it.surviving_lsn));
             let mut mapping = compiled.current;
+            let mut unpublished_ids = BTreeSet::new();
             if let (Some((id, Ok(target))), Some((_, source))) = (compiled.target, sources.target.take())
+                && publish_tables(&mut session.control, &target, &config.slot_name).await.is_ok()
                 && link.call(move |ingest| ingest.adopt_deploy(id)).await?
             {
                 mapping = target;
                 sources.current = source;
+            } else {
+                unpublished_ids = session.publish_snapshot_tables(&sources, &mapping).await?;
             }
-            session.start_reload(&mapping, reload, wal_proof).await?;
+            session.start_reload(reload, wal_proof).await?;
             retry.reload = None;
             let started_at = &mut retry.snapshot_started_at;
             let (current, guard) =
-                session.load_snapshot(&sources, &mapping, server, slot.is_some(), started_at).await?;
+                session.load_snapshot(&sources, &mapping, unpublished_ids, server, slot.is_some(), started_at).await?;
             (CompiledSources { current, target: None, has_met_lock: compiled.has_met_lock }, guard, None)
         }
     };

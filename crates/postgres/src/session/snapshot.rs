@@ -1,5 +1,6 @@
 //! Reads the snapshot that a new slot exports. The slot's stream starts exactly where the snapshot ends.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,9 +37,23 @@ const UNDEFINED_NAME_STATES: [&str; 3] = ["42P01", "42703", "3F000"];
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Session<'_> {
-    /// Does everything that precedes the snapshot. A table must be published before the slot is created.
-    pub(super) async fn start_reload(&mut self, mapping: &Mapping, reload: Reload, proof: WalProof) -> Result<()> {
-        publish_tables(&mut self.control, mapping, &self.config.slot_name).await?;
+    /// A table must be published before the slot is created. Returns the ids of those that are not, which a reload omits.
+    pub(super) async fn publish_snapshot_tables(
+        &mut self,
+        sources: &Sources,
+        mapping: &Mapping,
+    ) -> Result<BTreeSet<u32>> {
+        match publish_tables(&mut self.control, mapping, &self.config.slot_name).await {
+            Err(SourceError::Setup(message)) if !sources.is_first_deploy && mapping.has_complete_publication() => {
+                tracing::warn!("reloading without the unpublished tables: {message}");
+                Ok(mapping.list_unpublished_ids().collect())
+            }
+            result => result.map(|()| BTreeSet::new()),
+        }
+    }
+
+    /// Forks the log, and claims the slot.
+    pub(super) async fn start_reload(&mut self, reload: Reload, proof: WalProof) -> Result<()> {
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
         self.link.call(move |ingest| ingest.start_reload(&reload, proof)).await?;
         self.link.wait_until(|ingest| ingest.is_flushed()).await?;
@@ -52,6 +67,7 @@ impl Session<'_> {
         &mut self,
         sources: &Sources,
         mapping: &Mapping,
+        mut unpublished_ids: BTreeSet<u32>,
         server: ServerIdentity,
         has_slot: bool,
         started_at: &mut Option<Instant>,
@@ -70,12 +86,14 @@ impl Session<'_> {
                 .await?;
         let mapping = mapping.refuse_queries(refusals);
         let mut guard = SchemaGuard::read(&mut self.replication, &[&mapping], publication, table_states).await?;
-        if !mapping.is_published() {
+        if !mapping.has_complete_publication() || is_strict && !mapping.is_published() {
             return Err(SourceError::CatalogChanged);
         }
         // The slot's snapshot can include an attach that is not yet visible to the planner, which would omit the partition.
         guard.prepare_statement(&mut self.control).await?;
         let mut omitted_ids = guard.list_suspect_tables(&mut self.control).await?;
+        unpublished_ids.extend(mapping.list_unpublished_ids());
+        omitted_ids.extend(&unpublished_ids);
         let staged_mapping = mapping.clone();
         self.link.call(move |ingest| ingest.start_staging(&staged_mapping)).await?;
 
@@ -85,7 +103,7 @@ impl Session<'_> {
         if !is_strict {
             self.replication.execute(LOCK_TIMEOUT_SQL).await?;
         }
-        for table in list_parents_first(&mapping) {
+        for table in list_parents_first(&mapping).into_iter().filter(|it| !unpublished_ids.contains(&it.upstream.id)) {
             // The rollback releases the table's locks. Holding them while waiting for the next table could deadlock.
             self.replication.execute("SAVEPOINT table_copy").await?;
             if let Err(error) = self.copy_table(table, &mut guard, &mut progress).await {

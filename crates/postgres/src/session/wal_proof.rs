@@ -6,13 +6,14 @@
 
 use std::time::{Duration, Instant};
 
+use pg_walstream::format_lsn;
 use tokio::time::timeout;
 
 use super::TOO_MANY_CONNECTIONS;
 use super::target::Target;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
-use crate::error::Result;
+use crate::error::{Reload, Result};
 
 const SENDER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const SENDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,8 +36,10 @@ const RECORD_XID_OFFSET: usize = 4;
 const RECORD_TYPE_OFFSET: usize = 16;
 /// `XLOG_CHECKPOINT_SHUTDOWN` and `XLOG_END_OF_RECOVERY`.
 const RUN_BOUNDARY_TYPES: [[u8; 2]; 2] = [[0, 0], [0x90, 0]];
-/// Includes the time of a commit record, with or without a replication origin.
+/// Includes the local time of a commit record, with or without a replication origin.
 const RECORD_PREFIX_BYTES: usize = 48;
+/// Includes the unaligned last field of a commit record with a replication origin: the time that `pgoutput` then sends.
+const RECORD_SUFFIX_BYTES: usize = 2 * WORD_BYTES;
 
 /// What the server's WAL shows of the log's history.
 #[derive(Clone, Copy, Default)]
@@ -100,6 +103,29 @@ pub(super) async fn read_proven_lsn(
     Ok(0)
 }
 
+/// Returns a reload if the run that wrote `anchor` ends below `head_lsn` in the server's WAL. The replay of `anchor` proves
+/// no later commit, such as one of an unpublished table. Returns `None` also if the server refuses to send its WAL.
+pub(super) async fn find_loss_above_anchor(
+    url: &PostgresUrl,
+    target: &Target,
+    timeline: u32,
+    anchor: Commit,
+    head_lsn: u64,
+) -> Result<Option<Reload>> {
+    // The positions of a deploy are between two words, and have no WAL.
+    let end_lsn = (head_lsn - head_lsn % WORD_BYTES as u64).min(anchor.end_lsn + SCANNED_BYTES_MAX);
+    let connection = wait_for_wal_sender(url, target, "livejoin-history").await?;
+    let mut scan = WalScan::new(anchor);
+    if let Err(error) = scan.read_wal(connection, timeline, end_lsn).await {
+        tracing::warn!("cannot read the WAL that precedes the restart: {error}");
+        return Ok(None);
+    }
+    let message = format!("the server's WAL differs from the log's history below {}", format_lsn(end_lsn));
+    Ok((anchor.end_lsn..end_lsn)
+        .contains(&scan.proven_lsn)
+        .then_some(Reload { message, surviving_lsn: scan.proven_lsn }))
+}
+
 /// Opens a replication connection to `target`. Its only WAL sender may still belong to one that was just closed, and the
 /// connection then fails or reaches the URL's next host.
 pub(super) async fn wait_for_wal_sender(
@@ -131,15 +157,16 @@ struct WalScan {
     /// The unread words of the current page header and record.
     header_word_count: usize,
     record_word_count: usize,
-    record_prefix: Vec<u8>,
+    /// The prefix and the suffix of the current record.
+    record_excerpt: Vec<u8>,
     /// 0 until `commit` is found.
     proven_lsn: u64,
 }
 
 impl WalScan {
     fn new(commit: Commit) -> Self {
-        let (lsn, record_prefix) = (commit.start_lsn, Vec::new());
-        Self { commit, lsn, header_word_count: 0, record_word_count: 0, record_prefix, proven_lsn: 0 }
+        let (lsn, record_excerpt) = (commit.start_lsn, Vec::new());
+        Self { commit, lsn, header_word_count: 0, record_word_count: 0, record_excerpt, proven_lsn: 0 }
     }
 
     async fn read_wal(&mut self, mut connection: Connection, timeline: u32, end_lsn: u64) -> Result<()> {
@@ -184,24 +211,25 @@ impl WalScan {
             // The zeros that follow a switch of the WAL file count as records of one word.
             let record_bytes = u64::from_le_bytes(*word) as u32 as usize;
             self.record_word_count = record_bytes.div_ceil(WORD_BYTES).max(1);
-            self.record_prefix.clear();
+            self.record_excerpt.clear();
         }
-        if self.record_prefix.len() < RECORD_PREFIX_BYTES {
-            self.record_prefix.extend(word);
+        if self.record_excerpt.len() == RECORD_PREFIX_BYTES + RECORD_SUFFIX_BYTES {
+            self.record_excerpt.drain(RECORD_PREFIX_BYTES..RECORD_PREFIX_BYTES + WORD_BYTES);
         }
+        self.record_excerpt.extend(word);
         self.record_word_count -= 1;
         self.record_word_count > 0 || self.finish_record()
     }
 
     /// Returns whether the record that ends at `lsn` is proven.
     fn finish_record(&mut self) -> bool {
-        let (prefix, Commit { end_lsn, transaction_id, time_us, .. }) = (&self.record_prefix, self.commit);
-        let has_field = |offset, bytes: &[u8]| prefix.get(offset..).is_some_and(|rest: &[u8]| rest.starts_with(bytes));
+        let (excerpt, Commit { end_lsn, transaction_id, time_us, .. }) = (&self.record_excerpt, self.commit);
+        let has_field = |offset, bytes: &[u8]| excerpt.get(offset..).is_some_and(|rest: &[u8]| rest.starts_with(bytes));
         let is_proven = if self.proven_lsn == 0 {
             // The header of a `COMMIT PREPARED` has no transaction id.
             self.lsn == end_lsn
                 && [transaction_id, 0].iter().any(|id| has_field(RECORD_XID_OFFSET, &id.to_le_bytes()))
-                && (0..prefix.len()).any(|offset| has_field(offset, &time_us.to_le_bytes()))
+                && (0..excerpt.len()).any(|offset| has_field(offset, &time_us.to_le_bytes()))
         } else {
             !RUN_BOUNDARY_TYPES.iter().any(|record_type| has_field(RECORD_TYPE_OFFSET, record_type))
         };
@@ -257,6 +285,18 @@ mod tests {
         for (time_us, expected_lsn) in [(99, 120), (98, 0)] {
             let mut scan = WalScan::new(Commit { start_lsn: 80, end_lsn: 120, transaction_id: 7, time_us: 99 });
             [40, 0, 0x0130, 0, time_us].map(u64::to_le_bytes).iter().for_each(|word| _ = scan.scan_word(word, 8192));
+            assert_eq!(scan.proven_lsn, expected_lsn);
+        }
+    }
+
+    #[test]
+    fn recognize_a_replicated_commit_by_the_time_of_its_origin() {
+        for (origin_time_us, expected_lsn) in [(99_i64, 176), (98, 0)] {
+            let mut scan = WalScan::new(Commit { start_lsn: 80, end_lsn: 176, transaction_id: 7, time_us: 99 });
+            let mut record = [0; 96];
+            record[..8].copy_from_slice(&u64::to_le_bytes(93 | 7 << 32));
+            record[85..93].copy_from_slice(&origin_time_us.to_le_bytes());
+            record.as_chunks().0.iter().for_each(|word| _ = scan.scan_word(word, 8192));
             assert_eq!(scan.proven_lsn, expected_lsn);
         }
     }

@@ -95,9 +95,8 @@ impl PendingReload {
 impl History {
     /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss. Returns whether it did.
     pub fn sample_commit(&mut self, commit: Commit) -> bool {
-        let get_group = |commit: &Commit| {
-            (commit.start_lsn / SAMPLE_INTERVAL_BYTES, Some(commit.get_unix_time_us()) >= self.server_start_us)
-        };
+        let get_group =
+            |commit: &Commit| (commit.start_lsn / SAMPLE_INTERVAL_BYTES, self.is_commit_of_current_run(commit));
         // A promoted standby has started before the last commits of the former primary.
         let lost_lsn = self.losses.last().map_or(0, |loss| loss.surviving_lsn);
         if self
@@ -123,6 +122,11 @@ impl History {
         if self.earlier_runs.len() > EARLIER_RUN_COUNT_MAX {
             self.earlier_runs.pop_front();
         }
+    }
+
+    /// Returns whether the run that the log follows had started at the time of `commit`.
+    pub fn is_commit_of_current_run(&self, commit: &Commit) -> bool {
+        self.server_start_us <= Some(commit.get_unix_time_us())
     }
 
     pub fn is_run_known(&self) -> bool {
@@ -201,11 +205,10 @@ impl History {
     /// Returns the LSN up to which the log has followed the run that wrote `commit`. The stream may have continued with
     /// commits of a run to which no session was connected.
     fn find_followed_lsn(&self, commit: &Commit) -> u64 {
-        let time_us = commit.get_unix_time_us();
-        if self.server_start_us <= Some(time_us) {
+        if self.is_commit_of_current_run(commit) {
             return u64::MAX;
         }
-        let run = self.earlier_runs.iter().rfind(|run| run.server_start_us <= time_us);
+        let run = self.earlier_runs.iter().rfind(|run| run.server_start_us <= commit.get_unix_time_us());
         run.map_or(0, |run| run.surviving_lsn).max(commit.end_lsn)
     }
 

@@ -68,6 +68,11 @@ impl Ingest<'_> {
         commits.rev().copied().filter(|commit| commit.end_lsn <= end_lsn).collect()
     }
 
+    /// Returns the anchor, unless the log may have followed the WAL from it into a later run.
+    pub fn get_anchor_of_current_run(&self) -> Option<Commit> {
+        self.active.anchor.filter(|anchor| self.active.origin.history.is_commit_of_current_run(anchor))
+    }
+
     /// Returns false for a checkpoint of format 2.
     pub fn is_run_known(&self) -> bool {
         self.active.origin.history.is_run_known()
