@@ -382,6 +382,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N664 | fixed | [a switchover and a switch back rewind surviving commits](N664-switch-back.md) |
 | N665 | fixed | [the WAL proof waits for a lost backend](N665-proof-without-timeout.md) |
 | N666 | fixed | [physical WAL is converted as text](N666-converted-wal.md) |
+| N700 | fixed | [a commit with a replication origin disproves the history](N700-replicated-commit.md) |
+| N701 | fixed | [one unpublished table stops all queries after a failover](N701-unpublished-table-blocks-reload.md) |
+| N702 | **partly fixed** | [a restore loses a commit above the anchor, and it is confirmed](N702-lost-commit-above-the-anchor.md) |
+| N703 | fixed | [with a read-only role, an extension stops all queries](N703-read-only-role.md) |
+| N704 | fixed | [the repair of a migration resets the queries of another table](N704-repaired-migration.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |

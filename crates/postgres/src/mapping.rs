@@ -19,6 +19,7 @@ use crate::error::{Result, SourceError};
 use crate::generated::compile_generation_expression;
 use crate::indexed_columns::list_key_columns;
 use crate::interval_modifier::IntervalModifier;
+use crate::revision::TableRevision;
 use crate::settings::UpstreamSettings;
 
 #[derive(Clone)]
@@ -95,7 +96,7 @@ impl Mapping {
             let upstream = catalog.tables.iter().find(|upstream| upstream.name == table.name);
             let upstream = upstream.expect("the schema was built from the catalog");
             let declared_name = upstream.sql_name.find_declaration(&declarations);
-            let mut mapping = TableMapping::build(&application, table, upstream, catalog.lsn);
+            let mut mapping = TableMapping::build(&application, table, upstream, catalog.lsn, &[]);
             if (upstream.has_row_security || declared_name.is_some_and(|name| declarations.declares_row_security(name)))
                 && let Some(problem) = find_row_security_problem(source, application.get_schema(), &table.name)?
             {
@@ -153,6 +154,23 @@ impl Mapping {
         Arc::new(Self { application: Arc::new(self.compile_application(schema)), ..Self::clone(&self) })
     }
 
+    /// While a query does not compile, its columns are unknown. So each table keeps the columns of its entry in `revisions`,
+    /// if those stay exact. Otherwise the query's repair would discard the rows that other queries read.
+    pub fn retain_stored_columns(self: Arc<Self>, revisions: &BTreeMap<TableId, Arc<TableRevision>>) -> Arc<Self> {
+        if self.application.list_refused_queries().is_empty() {
+            return self;
+        }
+        let extend_mapping = |TableMapping { table, upstream, .. }: &TableMapping| {
+            let revision = revisions.get(&table.id)?;
+            let is_visible = |&index: &usize| table.columns.get(index).is_some_and(|column| !column.is_dropped);
+            let columns = Vec::from_iter(revision.list_logged_columns().filter(is_visible));
+            let extended = TableMapping::build(&self.application, table, upstream, self.catalog_lsn, &columns);
+            revision.advance_to(&extended).is_ok().then(|| Arc::new(extended))
+        };
+        let tables = self.tables.iter().map(|it| extend_mapping(it).unwrap_or_else(|| it.clone())).collect();
+        Arc::new(Self { tables, ..Self::clone(&self) })
+    }
+
     pub fn find_table(&self, name: &str) -> Option<&Arc<TableMapping>> {
         self.tables.iter().find(|mapping| mapping.table.name == name)
     }
@@ -204,9 +222,16 @@ impl Mapping {
 }
 
 impl TableMapping {
-    fn build(application: &Application, table: &Table, upstream: &CatalogTable, catalog_lsn: u64) -> Self {
+    fn build(
+        application: &Application,
+        table: &Table,
+        upstream: &CatalogTable,
+        catalog_lsn: u64,
+        retained_columns: &[usize],
+    ) -> Self {
         let keys = table.primary_key.iter().copied().chain(table.partition_column);
-        let used_columns: BTreeSet<usize> = application.get_used_columns(table.id).into_iter().chain(keys).collect();
+        let mut used_columns = BTreeSet::from_iter(application.get_used_columns(table.id).into_iter().chain(keys));
+        used_columns.extend(retained_columns);
         let (mut copied_columns, mut generated_columns) = (BTreeSet::new(), Vec::new());
         let mut problem = None;
         for &index in &used_columns {

@@ -253,6 +253,11 @@ impl TableRevision {
         })
     }
 
+    /// Lists the indexes of the columns whose values the log has.
+    pub fn list_logged_columns(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().filter(|(_, column)| !column.is_private).map(|(&index, _)| index)
+    }
+
     pub fn has_omitted_values(&self) -> bool {
         self.columns.values().any(|column| column.has_omitted_value)
     }

@@ -69,6 +69,27 @@ fn fail_a_query_whose_table_stays_dropped_after_a_restart() {
 }
 
 #[test]
+fn reset_no_query_of_another_table_when_a_failed_join_is_repaired() {
+    let database = Database::start(&format!("{SCHEMA}; ALTER TABLE items ADD author_id bigint"));
+    let join_sql = "SELECT items.id, name FROM items JOIN authors ON authors.id = author_id ORDER BY items.id";
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s"]].concat();
+    let cluster =
+        Cluster::start(&database.server.get_url(), &format!("{QUERY};\n-- name: joined\n{join_sql}"), &arguments);
+    let joined = Recorder::start_for_query(&cluster, "joined");
+    joined.expect_refusal();
+    let mut script = Script::attach(database, cluster, QUERY);
+    script.commit_transaction("ALTER TABLE authors RENAME name TO title");
+    script.cluster.wait_for("the join fails", || joined.get_refusal());
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1, 1)");
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    script.commit_transaction("ALTER TABLE authors RENAME title TO name");
+    let lsn = script.commit_transaction("INSERT INTO items VALUES (2, 1, 1)");
+    joined.wait_for_rows(&script.cluster, &query_rows(&mut script.client, join_sql));
+    script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
+    assert_eq!(script.recorder.get_reset_count(), 0);
+}
+
+#[test]
 #[should_panic(expected = "N34: a migration that outlasts the timeout ends its subscriptions")]
 fn keep_a_subscription_for_a_minute_between_drop_and_create() {
     let (script, notes) = start_script(&[]);

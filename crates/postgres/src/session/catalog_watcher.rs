@@ -168,7 +168,8 @@ pub(super) async fn compile_sources(
     }
     let current =
         read_mapping(connection, config, &sources.current, previous, sources.is_first_deploy, known_expressions)
-            .await?;
+            .await?
+            .retain_stored_columns(&sources.revisions);
     let mut target = None;
     if let Some((id, source)) = &sources.target {
         connection.execute("SAVEPOINT target").await?;

@@ -4,12 +4,15 @@
 //! decides whether a source deploys its directory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Instant;
 
+use livejoin_data::TableId;
 use livejoin_progress::Version;
 use livejoin_sql::{Application, ApplicationDirectory, ApplicationSource, DeployHistory, WriterState};
 
 use crate::generated::KnownExpressions;
+use crate::revision::TableRevision;
 
 #[derive(Clone, Debug)]
 struct DeployedFiles {
@@ -31,6 +34,8 @@ pub(crate) struct Sources {
     pub is_first_deploy: bool,
     /// Whether the stream already works on `target`, whose queries have thus passed the test for overloads.
     pub is_target_accepted: bool,
+    /// Of the stored tables.
+    pub revisions: BTreeMap<TableId, Arc<TableRevision>>,
     /// `None` if the catalog must be complete, even if that means waiting for a lock.
     pub known_expressions: Option<KnownExpressions>,
 }
@@ -103,6 +108,7 @@ impl Deployment {
             is_first_deploy,
             is_target_accepted: false,
             known_expressions: None,
+            revisions: BTreeMap::new(),
         }
     }
 

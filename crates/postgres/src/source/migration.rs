@@ -61,6 +61,7 @@ impl Ingest<'_> {
         let expressions = origin.revisions.values().flat_map(|revision| revision.list_expressions());
         Sources {
             is_target_accepted: self.active.stream.as_ref().is_some_and(|stream| stream.tables.has_target()),
+            revisions: origin.revisions.clone(),
             known_expressions: has_revisions.then(|| expressions.collect()),
             ..self.active.deployment.get_sources(self.replica.get_application().is_none())
         }
