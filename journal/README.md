@@ -387,6 +387,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N702 | **partly fixed** | [a restore loses a commit above the anchor, and it is confirmed](N702-lost-commit-above-the-anchor.md) |
 | N703 | fixed | [with a read-only role, an extension stops all queries](N703-read-only-role.md) |
 | N704 | fixed | [the repair of a migration resets the queries of another table](N704-repaired-migration.md) |
+| N705 | **open** | [a return to the original primary reports common commits as rewound](N705-return-to-the-original-primary.md) |
+| N706 | fixed | [after a large row was deleted, a deploy resets unchanged queries](N706-deleted-large-row.md) |
 | N401 | fixed | [quotes in `secrets.env` became part of the secret](N401-quoted-secret.md) |
 | N402 | fixed | [a cancelled load continued, and delayed the others](N402-cancelled-load-continues.md) |
 | N403 | fixed | [a resume read the log without end](N403-repeated-past-read.md) |

@@ -258,7 +258,14 @@ impl TableRevision {
         self.columns.iter().filter(|(_, column)| !column.is_private).map(|(&index, _)| index)
     }
 
-    pub fn has_omitted_values(&self) -> bool {
+    /// Returns whether the rows of `self` may lack a value that those of `newer`, a later copy, have. A row that fits the limit
+    /// with the columns of `newer` also fits with a subset of them.
+    pub fn may_omit_value_of(&self, newer: &Self) -> bool {
+        let is_column_subset = self.columns.keys().all(|index| newer.columns.contains_key(index));
+        self.has_omitted_values() && (newer.has_omitted_values() || !is_column_subset)
+    }
+
+    fn has_omitted_values(&self) -> bool {
         self.columns.values().any(|column| column.has_omitted_value)
     }
 

@@ -4,6 +4,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use livejoin_progress::Version;
 use livejoin_runtime::ReservedPort;
 use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
@@ -53,7 +54,12 @@ pub fn promote_standby(database: &mut Database, mut standby: TestPostgres) {
 
 /// Returns the rows at or above the commit that `status_parameters` name, or `None` for `rewound`.
 pub fn query_rows_after_commit(cluster: &Cluster, status_parameters: &str) -> Option<Value> {
-    let body = json!({"query": "result", "minimum_version": cluster.wait_for_status(status_parameters).sync_version});
+    query_rows_at_version(cluster, cluster.wait_for_status(status_parameters).sync_version)
+}
+
+/// Returns `None` for `rewound`.
+pub fn query_rows_at_version(cluster: &Cluster, minimum_version: Option<Version>) -> Option<Value> {
+    let body = json!({"query": "result", "minimum_version": minimum_version});
     cluster.wait_for("the query is answered", || {
         let request = create_http_client().post(format!("{}/v1/query", cluster.get_gateway_url()));
         let request = request.bearer_auth(create_token()).json(&body);

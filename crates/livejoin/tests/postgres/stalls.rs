@@ -56,7 +56,7 @@ fn reload_the_other_tables_while_one_cannot_be_published() {
     fixture.check_items_are_live();
     assert_eq!(query_rows_after_commit(&fixture.cluster, &lost_parameters), None);
 
-    fixture.database.execute("INSERT INTO notes VALUES (2, 'b')");
+    fixture.database.execute("UPDATE notes SET name = 'b'");
     fixture.database.execute("ALTER PUBLICATION livejoin ADD TABLE notes");
     let expected_rows = query_rows(&mut fixture.database.server.connect(), "SELECT *, md5(name) FROM notes");
     Recorder::start_for_query(&fixture.cluster, "notes").wait_for_rows(&fixture.cluster, &expected_rows);

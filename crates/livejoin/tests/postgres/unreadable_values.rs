@@ -15,7 +15,8 @@ use crate::cluster::{
 };
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_text, try_connect};
 use crate::recorder::{
-    Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version, wait_for_result_position,
+    Recorder, Rows, convert_rows, create_subscribe_message, exchange_messages, sync_to_version,
+    wait_for_result_position,
 };
 use crate::script::Script;
 
@@ -329,6 +330,28 @@ fn read_an_omitted_value_once_a_deploy_drops_the_other_columns_of_its_row() {
         run_query(&cluster, &mut client, "tested"),
         Ok(query_rows(&mut client, "SELECT length(title) FROM items"))
     );
+}
+
+#[test]
+fn keep_an_unchanged_query_through_a_deploy_after_a_large_row_was_deleted() {
+    let names = Vec::from_iter((0..9).map(|index| format!("body_{index}")));
+    let database = Database::start(&format!(
+        "CREATE TABLE items (id bigint PRIMARY KEY, team_id bigint, {} text, title text);
+         INSERT INTO items VALUES (1, 1{})",
+        names.join(" text, "),
+        ", repeat('x', 14500000)".repeat(9)
+    ));
+    let query_sql = format!("SELECT length({}) AS size FROM items WHERE team_id = 1", names.join(") + length("));
+    let cluster = start_cluster_with_query(&database, &query_sql);
+    let recorder = Recorder::start(&cluster);
+    database.execute("DELETE FROM items");
+    let queries_sql =
+        format!("SELECT id FROM items;\n-- name: tested\n{query_sql};\n-- name: titles\nSELECT title FROM items");
+    write_query(&cluster.get_path(""), &queries_sql);
+    assert!(create_command(&cluster.get_path("")).args(["deploy", "--app=."]).status().unwrap().success());
+    database.execute("INSERT INTO items VALUES (2, 1)");
+    recorder.wait_for_rows(&cluster, &query_rows(&mut database.server.connect(), "SELECT id FROM items"));
+    assert_eq!(recorder.get_reset_count(), 0);
 }
 
 #[test]

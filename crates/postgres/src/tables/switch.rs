@@ -186,7 +186,8 @@ impl Tables {
                 "switching to the copy of a table"
             );
             // While the live copy is exact, the staged one differs from it only in the columns that it has.
-            let exact_copy = self.find_copy(&name, true).filter(|live| !live.revision.has_omitted_values());
+            let exact_copy =
+                self.find_copy(&name, true).filter(|live| !live.revision.may_omit_value_of(&copy.revision));
             let original_id = exact_copy.map(|live| live.original_id.unwrap_or(live.id));
             self.remove_copies(replica, |_, copy| copy.is_live && copy.get_name() == name);
             self.discard_causes.remove(&name);
