@@ -409,6 +409,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N681 | **partly fixed** | [tokens that resume alone expired when they resumed together](N681-grouped-resumes-expire.md) |
 | N682 | **partly fixed** | [the rows that resumes read from bases aborted both engines](N682-rows-from-bases-are-not-counted.md) |
 | N683 | **open** | [the copy of a large, busy table resets unchanged queries](N683-copy-of-a-busy-table.md) |
+| N761 | **partly fixed** | [a rewind to before a routing was complete reset results that had survived](N761-rewind-before-a-routing.md) |
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
 | N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |

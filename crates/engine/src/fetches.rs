@@ -700,13 +700,22 @@ impl Resume {
         }
         let is_rewound = self.position < self.resume_version.position;
         let is_before_copy = self.position < replica.application.get_complete_position(self.plan.fingerprint);
+        let is_rewound_before_copy = is_rewound && is_before_copy;
         // Incomplete tables can equal the discarded result by chance, which would not prove that it has survived.
-        if is_rewound && is_before_copy {
-            return Ok((FetchKind::Reset(ResetReason::Rewind), None));
+        if is_rewound_before_copy {
+            if self.position < replica.application.get_schema().complete_position {
+                return Ok((FetchKind::Reset(ResetReason::Rewind), None));
+            }
+            // Only routings are incomplete, so the past result must come from their tables.
+            if !fetch.avoids_later_routings {
+                fetch.avoids_later_routings = true;
+                fetch.past_result = None;
+            }
         }
         let past_version = Version::new(self.version.timeline, self.position);
         let known_checksum = replica.views.get_past_checksum_mut(self.view).filter(|past| past.0 == past_version);
-        let is_proven = known_checksum.is_some_and(|past| past.1 == current_handle.checksum);
+        // `known_checksum` may come from an incomplete routing.
+        let is_proven = !is_rewound_before_copy && known_checksum.is_some_and(|past| past.1 == current_handle.checksum);
         if self.handle == current_handle && (self.position == self.resume_version.position || is_proven) {
             return Ok((FetchKind::Resumed, Some(replica.dataflow.get_empty_delta(self.view))));
         }
@@ -733,6 +742,7 @@ impl Resume {
             PastResult::Rows(rows) => rows,
             PastResult::Pending(_) => unreachable!("a pending result is missing"),
             PastResult::Failed => return Ok((reset, None)),
+            PastResult::Expired if is_rewound_before_copy => return Ok((reset, None)),
             PastResult::Expired => return Ok((FetchKind::Reset(ResetReason::Expired), None)),
         };
         *replica.views.get_past_checksum_mut(self.view) = Some((past_version, rows.checksum));

@@ -142,13 +142,15 @@ impl Rules<'_> {
                 "missing reset: {view:?} moved from {old_version} to {new_version} without one"
             ),
             Some(reason) => {
+                let is_expired = || interval.get_superseded_time() + self.resume_window <= self.now;
                 let is_allowed = match reason {
                     ResetReason::Rewind => {
                         interval.is_discarded()
-                            && (interval.has_touched_stream(self.partition_count) || interval.has_later_routing())
+                            && (interval.has_touched_stream(self.partition_count)
+                                || interval.has_later_routing() && is_expired())
                     }
                     ResetReason::QueryChanged => interval.has_changed_query(),
-                    ResetReason::Expired => interval.get_superseded_time() + self.resume_window <= self.now,
+                    ResetReason::Expired => is_expired(),
                     ResetReason::FrontierViolation => self.has_late_message,
                     ResetReason::UnknownHistory => false,
                 };
