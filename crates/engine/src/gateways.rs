@@ -543,6 +543,23 @@ mod tests {
     }
 
     #[test]
+    fn close_a_view_whose_backlog_grows_between_small_answers() {
+        for answer_bytes in [1000, 300 << 10] {
+            let mut gateways = add_deltas([20]);
+            gateways.get_view(Subscriber { link: LINK, view: ViewId(0) }).unwrap().awaited_requests.extend(1..=60);
+            // Each iteration adds 1 MiB and sends at most 512 KiB.
+            for request_id in 1..=60 {
+                add_delta(&mut gateways, ViewId(0), 1 << 20);
+                if request_id % 8 == 0 {
+                    add_answer(&mut gateways, request_id, answer_bytes);
+                }
+                (0..2).for_each(|_| _ = gateways.get_or_insert_link(LINK).withheld.pop_event(256 << 10));
+            }
+            assert_eq!(gateways.closed_subscribers.len(), 1, "answer_bytes: {answer_bytes}");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "N651: deltas that exceed the link discard the answer before them")]
     fn keep_an_answer_whose_deltas_exceed_the_link() {
         assert!(is_answer_backlog_sent(2), "N651: deltas that exceed the link discard the answer before them");

@@ -17,7 +17,9 @@ struct ViewQueue {
     /// The part of the first event's body that has been sent.
     sent_chunk_bytes: u32,
     size_bytes: usize,
-    /// The lowest `size_bytes` since an answer was sent, or 0 without one: what remains of the backlog that the answer caused.
+    /// The bytes that have been queued since the first event became the first.
+    added_bytes: usize,
+    /// The `added_bytes` of the answers that were sent in chunks. It falls with `size_bytes`, which it never exceeds.
     answer_backlog_bytes: usize,
 }
 
@@ -69,6 +71,9 @@ impl WithheldEvents {
         self.size_bytes += event.get_size_bytes();
         let queue = self.queues.entry(view).or_default();
         queue.size_bytes += event.get_size_bytes();
+        if !queue.events.is_empty() {
+            queue.added_bytes += event.get_size_bytes();
+        }
         queue.events.push_back(event);
         (queue.events.len() == 1).then(|| {
             self.turns.push_back(view);
@@ -114,15 +119,16 @@ impl WithheldEvents {
                 ViewEvent::Chunk { view, offset, body_bytes, bytes }
             }
             None => {
+                if queue.get_answer().is_some() && queue.sent_chunk_bytes > 0 {
+                    queue.answer_backlog_bytes += queue.added_bytes;
+                }
+                queue.added_bytes = 0;
                 queue.sent_chunk_bytes = 0;
                 queue.events.pop_front()?
             }
         };
         self.size_bytes += queue.size_bytes;
-        queue.answer_backlog_bytes = match event {
-            ViewEvent::Fetched { .. } => queue.size_bytes,
-            _ => queue.answer_backlog_bytes.min(queue.size_bytes),
-        };
+        queue.answer_backlog_bytes = queue.answer_backlog_bytes.min(queue.size_bytes);
         if queue.events.is_empty() {
             self.queues.remove(&view);
             self.turns.pop_front();
