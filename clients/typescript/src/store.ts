@@ -128,8 +128,6 @@ export class ResultStore {
 
   /** Applies all of the message, or throws and applies none of it. */
   applyResults({ type, version, results = [] }: ResultsMessage): void {
-    // An empty update during a resume says nothing about the stale results.
-    if (type === "update" && results.length === 0 && this.isResuming) return;
     const changes = results.flatMap((delta) => {
       const subscription = this.#subscriptionsById.get(delta.id);
       if (!subscription) return [];
@@ -139,7 +137,8 @@ export class ResultStore {
       if (!previous) throw new Error(`subscription ${delta.id} got a delta before its first result`);
       return { subscription, delta, rowSet: applyDelta(previous, delta) };
     });
-    this.version = version;
+    // An empty update during a resume says nothing about the stale results, but it answers a `sync`.
+    if (type !== "update" || results.length > 0 || !this.isResuming) this.version = version;
     this.seenVersion.recordConnectionVersion(version);
     const unreachedVersion = this.seenVersion.getUnreachedVersion();
     for (const { subscription, delta, rowSet } of changes) {

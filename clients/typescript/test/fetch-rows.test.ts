@@ -171,6 +171,37 @@ describe("the version of a fetchRows answer", () => {
     expect(client.getResult("third", {}).status).toBe("error");
   });
 
+  test("is reached by an empty update during a resume", async () => {
+    const { client, recordResults, acceptSocket, fetchAtVersion } = createFetchingClient();
+    recordResults("first");
+    recordResults("second");
+    const socket = await acceptSocket();
+    socket.emitDescription();
+    socket.emitSubscribed([1, 10], buildResult(1, 0));
+    socket.emitEvent("close");
+    const nextSocket = await acceptSocket();
+    nextSocket.emitDescription();
+    await fetchAtVersion([1, 20]);
+    nextSocket.emitMessage({ type: "error", id: 4, code: "invalid_params", message: "" });
+    expect(await nextSocket.takeMessages()).toContainEqual({ type: "sync", version: [1, 20] });
+    nextSocket.emitUpdate([1, 20]);
+    expect(client.getVersion()).toEqual([1, 10]);
+    nextSocket.emitMessage({ type: "error", id: 3, code: "forbidden", message: "" });
+    expect(await nextSocket.takeMessages()).toMatchObject([{ subscriptions: [{ id: 5, query: "second" }] }]);
+    for (const id of [6, 7]) {
+      await vi.advanceTimersByTimeAsync(2_000);
+      expect(await nextSocket.takeMessages()).toMatchObject([{ subscriptions: [{ id, query: "first" }] }]);
+      nextSocket.emitMessage({ type: "error", id, code: "forbidden", message: "" });
+    }
+  });
+
+  test.fails("N722: delays a first result that already waits for a lower answer", async () => {
+    const { socket, results, fetchAtVersion } = await createTrailingClient();
+    await fetchAtVersion([1, 30]);
+    socket.emitUpdate([1, 20]);
+    expect(results).toEqual([{ status: "loading" }]);
+  });
+
   test("delays no error of another log", async () => {
     const { socket, client, recordResults, fetchAtVersion } = await createTrailingClient(8);
     await fetchAtVersion([1, 30], 8);
