@@ -13,6 +13,7 @@ use livejoin_protocol::view::{Batch, BatchPart, EndCause, ResetReason, ViewEvent
 use super::compaction::Compactions;
 use super::cursor::{CursorState, Failure};
 use super::gaps::Gap;
+use super::link::WithheldView;
 use super::view::{Delta, Head};
 use super::{LinkKey, Upstream, ViewKey};
 use crate::ClientError;
@@ -92,8 +93,9 @@ impl Upstream {
             }
             ViewEvent::Emptied { version, .. } => self.deny_access(key, version),
             ViewEvent::Withheld { .. } => {
+                let withheld_at = link.heard_at;
                 let frontier = self.get_view_frontier(&self.views[key]);
-                self.links[link_key].withheld_views.insert(view, frontier);
+                self.links[link_key].withheld_views.insert(view, WithheldView { frontier, withheld_at });
             }
             ViewEvent::Chunk { offset, body_bytes, bytes, .. } => {
                 if link.chunks.append_chunk(view, offset as usize, body_bytes as usize, &bytes, link.heard_at).is_err()
@@ -144,7 +146,8 @@ impl Upstream {
             return self.repair_violated_frontier(key, version, promised_version);
         }
         self.set_head(key, version, delta.change.handle.checksum);
-        let is_denial = self.is_denial(version, &delta.change);
+        // A denial is recorded at once, since a cursor may drop this delta unread.
+        let is_denial = delta.change.row_count == 0;
         if reader_count > 0 {
             let (view, delta) = (&mut self.views[key], Delta { reader_count, ..delta });
             view.buffered_bytes += delta.get_size_bytes();

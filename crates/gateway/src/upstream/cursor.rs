@@ -202,17 +202,11 @@ impl Upstream {
     }
 
     pub(super) fn attach_cursor(&mut self, id: CursorId, version: Version, answer: Arc<Answer>) {
-        let is_denial = self.cursors[id].is_active_guard() && self.is_denial(version, &answer.change);
+        let is_denial = self.cursors[id].is_active_guard() && answer.change.row_count == 0;
         self.cursors[id].state = match is_denial {
             true => CursorState::Failed(Failure::create_denial(version)),
             false => CursorState::Attached { version, answer: Some(answer) },
         };
-    }
-
-    /// Returns whether `change` ends the subscriptions that its view guards, which must be recorded at once: a cursor may drop
-    /// it unread. `refetch_rewound_cursor` judges the change of a fork.
-    pub(super) fn is_denial(&self, version: Version, change: &ResultChange) -> bool {
-        change.row_count == 0 && !self.timelines.get_forks().contains(&version)
     }
 
     pub(super) fn fail_cursor(&mut self, id: CursorId, failure: Arc<Failure>) {

@@ -28,6 +28,12 @@ pub(super) struct Scope {
     pub lane: Lane,
 }
 
+pub(super) struct WithheldView {
+    /// The frontier that the view had at `ViewEvent::Withheld`. It replaces the link's.
+    pub frontier: Option<Version>,
+    pub withheld_at: Instant,
+}
+
 /// Ordered so that the waiters of one frontier are adjacent, the earliest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Waiter {
@@ -54,8 +60,7 @@ pub(super) struct Link {
     pub part_count: u32,
     pub exceptions: FxHashMap<(u64, Option<PartitionId>, Option<Lane>), Version>,
     pub views: FxHashMap<ViewId, ViewKey>,
-    /// The frontier that each withheld view had at `ViewEvent::Withheld`. It replaces the link's.
-    pub withheld_views: FxHashMap<ViewId, Option<Version>>,
+    pub withheld_views: FxHashMap<ViewId, WithheldView>,
     pub chunks: ChunkBuffers,
     pub fetches: FetchQueue,
     /// Since when every tick has found the link behind or silent.

@@ -30,7 +30,9 @@ impl Upstream {
                     && duration.as_secs_f64() * remaining_ratio >= REMAINING_DURATION_MIN.as_secs_f64()
                 {
                     link.slow_transfer_at = Some(now);
-                    slow_views.push((link.views[&id], link_key, progress.started_at));
+                    // The events of a withheld view count as one transfer: a move discards an answer that awaits its deltas.
+                    let started_at = link.withheld_views.get(&id).map_or(progress.started_at, |view| view.withheld_at);
+                    slow_views.push((link.views[&id], link_key, started_at));
                 }
             }
         }

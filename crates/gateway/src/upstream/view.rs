@@ -167,8 +167,8 @@ impl Upstream {
     pub(super) fn get_view_frontier(&self, view: &View) -> Option<Version> {
         let opening = view.opening.as_ref()?;
         let (head, link) = (opening.head?, &self.links[opening.link]);
-        if let Some(&frontier) = link.withheld_views.get(&opening.id) {
-            return frontier.max(Some(head.version));
+        if let Some(withheld_view) = link.withheld_views.get(&opening.id) {
+            return withheld_view.frontier.max(Some(head.version));
         }
         let link_frontier = link.get_scope_frontier(view.get_scope()).filter(|_| opening.is_covered_by(link));
         link_frontier.max(Some(head.version))

@@ -324,3 +324,32 @@ fn end_a_subscription_whose_denial_is_repeated_after_a_rewind_while_its_client_d
     cluster.run_for_ms(10);
     assert_forbidden(&cluster, client, 1);
 }
+
+#[test]
+fn end_a_blocked_subscription_whose_grant_a_rewind_discards() {
+    let mut missed_cases = Vec::new();
+    for steps in ["rewind", "wait rewind", "wait revoke wait rewind", "wait rewind rewind"] {
+        let mut cluster = Cluster::start();
+        let kept_version = cluster.commit_change(0);
+        cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]);
+        let client = cluster.add_client(&[("private_items", 0), ("items", 1)]);
+        cluster.set_blocked(client, true);
+        cluster.commit_change(0);
+        for step in format!("{steps} wait grant wait").split(' ') {
+            match step {
+                "revoke" => _ = cluster.commit_rows(Table::Members, 0, &[]),
+                "rewind" => _ = cluster.log.rewind_to(kept_version.position),
+                "grant" => _ = cluster.commit_rows(Table::Members, 0, &[(1, [0, 0])]),
+                _ => cluster.run_for_ms(2500),
+            }
+        }
+        cluster.set_blocked(client, false);
+        cluster.commit_change(1);
+        cluster.run_for_ms(100);
+        cluster.assert_current(client);
+        if cluster.clients[client].errors != [(Some(1), "forbidden".to_owned())] {
+            missed_cases.push(steps);
+        }
+    }
+    assert_eq!(missed_cases, [""; 0]);
+}

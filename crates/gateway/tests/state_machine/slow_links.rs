@@ -152,3 +152,20 @@ fn keep_a_repeated_transfer_on_its_link_for_over_a_minute() {
         assert_eq!(cluster.metrics.moved_views.get(), 1);
     }
 }
+
+#[test]
+fn keep_the_event_behind_a_repeated_transfer_on_its_link() {
+    let mut cluster = Cluster::start();
+    cluster.add_client(&[("items", 0)]);
+    for duration_ms in [1300, 65_000] {
+        cluster.network.links.values_mut().for_each(|link| link.start_transfers(100_000));
+        cluster.run_for_ms(duration_ms);
+    }
+    cluster.network.links.values_mut().for_each(|link| link.send_first_chunks(100_000));
+    cluster.run_for_ms(1300);
+    assert_eq!(cluster.metrics.moved_views.get(), 1);
+    // A view that is withheld anew may move again.
+    cluster.network.links.values_mut().for_each(|link| link.start_transfers(100_000));
+    cluster.run_for_ms(1300);
+    assert_eq!(cluster.metrics.moved_views.get(), 2);
+}

@@ -111,11 +111,16 @@ impl Link {
             .extend(self.fetches.drain(..).map(|fetch| ViewEvent::Ended { view: fetch.view, cause: cause.clone() }));
     }
 
-    /// Sends the first 1,000 bytes of a large event for each view, and never the rest.
+    /// Withholds each view, and calls `send_first_chunks`.
     pub fn start_transfers(&mut self, body_bytes: u32) {
+        self.events.extend(self.views.keys().map(|&view| ViewEvent::Withheld { view }));
+        self.send_first_chunks(body_bytes);
+    }
+
+    /// Sends the first 1,000 bytes of a large event for each view, and never the rest.
+    pub fn send_first_chunks(&mut self, body_bytes: u32) {
         for &view in self.views.keys() {
-            let chunk = ViewEvent::Chunk { view, offset: 0, body_bytes, bytes: vec![0; 1000].into() };
-            self.events.extend([ViewEvent::Withheld { view }, chunk]);
+            self.events.push(ViewEvent::Chunk { view, offset: 0, body_bytes, bytes: vec![0; 1000].into() });
         }
     }
 
