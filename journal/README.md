@@ -440,6 +440,11 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N651 | **partly fixed** | [the deltas behind a very large first result discarded it](N651-backlog-behind-a-first-result.md) |
 | N652 | fixed | [a transfer of over a minute alternated between the replicas](N652-slow-transfer-restarts-every-minute.md) |
 | N655 | **open** | [a burst of deltas during a first result is sent whole](N655-burst-behind-an-answer.md) |
+| N720 | fixed | [the delta behind a slow first result moved its view](N720-delta-behind-a-slow-answer.md) |
+| N721 | fixed | [a tab that did not read missed that a rewind had discarded its access](N721-blocked-tab-misses-a-rewound-grant.md) |
+| N722 | **open** | [a first result can be older than a second `fetchRows` answer](N722-first-result-below-a-second-answer.md) |
+| N725 | fixed | [each further tab raised the limit on a view's backlog](N725-small-answers-raise-the-backlog-limit.md) |
+| N726 | fixed | [the client ignored the answer to its `sync` during a resume](N726-ignored-sync-answer.md) |
 | N526 | fixed | [a value that a deploy had made unreadable stayed so after the rollback](N526-omitted-value-after-a-rollback.md) |
 | N560 | fixed | [a Temporal date as a parameter threw an exception](N560-temporal-parameter.md) |
 | N561 | fixed | [`check` refused a guard that tests a list with `<@`](N561-subset-guard-refused.md) |
