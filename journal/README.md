@@ -415,6 +415,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
 | N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
+| N762 | fixed | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |

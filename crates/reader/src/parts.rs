@@ -13,11 +13,13 @@ use livejoin_data::{ChangeReader, StreamId};
 use livejoin_progress::Frontiers;
 use livejoin_protocol::reader::ReaderRequest;
 use livejoin_protocol::record::{LogTopology, Part, PartId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::event::InvalidationCause;
 use crate::inputs::Phase;
 use crate::reader::LogReader;
+use crate::servers::Servers;
 
 /// How long to wait for a push from a server that has not yet applied the part's record.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(15);
@@ -29,6 +31,12 @@ const THROUGHPUT_FETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const HEDGED_FETCH_COUNT_MAX: usize = 1024;
 /// A record has this many parts of one stream only if they are large. They are fetched from one replica.
 const LARGE_STREAM_PART_COUNT_MIN: usize = 3;
+/// Parts of this many records that become due in one poll are a backlog, such as after a reconnection.
+const BACKLOG_RECORD_COUNT_MIN: usize = 2;
+/// A backlog is fetched with up to this many requests, so that a change of the source discards only a small incomplete answer.
+const BACKLOG_REQUEST_COUNT_MAX: usize = 16;
+/// The other replicas are asked for a backlog after this long without progress. It exceeds a TCP retransmission timeout.
+const BACKLOG_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Is added to `THROUGHPUT_FETCH_RETRY_INTERVAL` while more than `HEDGED_FETCH_COUNT_MAX` fetches are unanswered.
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
@@ -50,6 +58,11 @@ pub(crate) struct Parts {
     awaiting_push: Vec<(PartId, Instant)>,
     /// Fetched parts with the time at which to ask again, in that order.
     awaiting_fetch: VecDeque<(PartId, Instant)>,
+    /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
+    /// Copies from the other replicas would saturate a busy network link of the reader, and so cause the next backlog.
+    /// A source whose own link is slow falls behind and is replaced.
+    /// The value is when the fetch was sent or was last found in progress.
+    backlog: FxHashMap<PartId, Instant>,
     /// The unanswered fetches, with their server.
     fetches: FxHashSet<(usize, PartId)>,
     /// When each server last answered a fetch with a part.
@@ -65,7 +78,12 @@ impl Parts {
         self.shard_sources.contains(&Some(server_index))
     }
 
-    pub fn handle_server_lost(&mut self, server_index: usize) {
+    pub fn handle_server_lost(&mut self, server_index: usize, now: Instant) {
+        if self.backlog.keys().any(|id| self.fetches.contains(&(server_index, *id))) {
+            // The next source answers in request order, and the oldest parts block the frontier.
+            self.awaiting_fetch.iter_mut().for_each(|(_, deadline)| *deadline = now);
+            self.awaiting_fetch.make_contiguous().sort_unstable();
+        }
         self.shard_sources.iter_mut().filter(|source| **source == Some(server_index)).for_each(|source| *source = None);
         self.fetches.retain(|(index, _)| *index != server_index);
     }
@@ -104,6 +122,15 @@ impl Parts {
         }
         groups
     }
+}
+
+/// Prefers the feed's server, so that parts arrive with their record.
+fn choose_source(
+    servers: &Servers,
+    replicas: impl Iterator<Item = usize> + Clone,
+    feed_index: Option<usize>,
+) -> Option<usize> {
+    replicas.clone().find(|index| Some(*index) == feed_index).or_else(|| servers.choose_follower(replicas))
 }
 
 impl LogReader {
@@ -171,9 +198,18 @@ impl LogReader {
         }
     }
 
-    pub(crate) fn handle_unserved_parts(&mut self, server_index: usize, unavailable: &[PartId], expired: &[PartId]) {
+    pub(crate) fn handle_unserved_parts(
+        &mut self,
+        server_index: usize,
+        unavailable: &[PartId],
+        expired: &[PartId],
+        now: Instant,
+    ) {
         for id in unavailable.iter().chain(expired) {
             self.parts.fetches.remove(&(server_index, *id));
+        }
+        for id in unavailable.iter().filter(|id| self.parts.backlog.remove(id).is_some()) {
+            self.parts.awaiting_fetch.push_front((*id, now));
         }
         for id in expired {
             for input in self.inputs.find_inputs(id.stream, |_| true) {
@@ -184,14 +220,12 @@ impl LogReader {
         }
     }
 
-    /// Gives each shard without a source one, preferring the feed's server so that parts arrive with their record.
+    /// Gives each shard without a source one.
     pub(crate) fn assign_shard_sources(&mut self, environment: &mut dyn Environment) {
         let (Some(state), Some(feed_index)) = (&self.state, self.feed.get_open_server()) else { return };
         let mut assigned_shards = FxHashSet::default();
         for (shard, source) in (0..).zip(&mut self.parts.shard_sources).filter(|(_, source)| source.is_none()) {
-            let replicas = state.topology.get_replicas(shard);
-            let feed_replica = replicas.clone().find(|index| *index == feed_index);
-            *source = feed_replica.or_else(|| self.servers.choose_follower(replicas));
+            *source = choose_source(&self.servers, state.topology.get_replicas(shard), Some(feed_index));
             assigned_shards.extend(source.map(|_| shard));
         }
         if !assigned_shards.is_empty() {
@@ -215,15 +249,20 @@ impl LogReader {
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
-        let Parts { shard_sources, awaiting_push, awaiting_fetch, fetches, fetched_at, .. } = &mut self.parts;
+        let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, fetches, fetched_at, .. } = &mut self.parts;
         let (push_timeout, retry_interval) = match self.prefers_throughput {
             true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
             false => (PUSH_TIMEOUT, FETCH_RETRY_INTERVAL),
         };
+        let congested_servers: SmallVec<[usize; 8]> =
+            (0..self.servers.get_count()).filter(|&index| self.servers.is_congested(environment, index)).collect();
+        let is_congested = |server_index: usize| congested_servers.contains(&server_index);
         let is_push_overdue = |(id, named_at): &mut (PartId, Instant)| {
             let source = shard_sources[topology.get_shard(id.stream) as usize];
             let applied_index = source.and_then(|server_index| self.servers.get_applied_index(server_index));
-            *named_at + push_timeout <= now || applied_index.is_none_or(|index| index >= id.record_index)
+            let is_queued = || !self.prefers_throughput && source.is_some_and(is_congested);
+            (*named_at + push_timeout <= now && !is_queued())
+                || applied_index.is_none_or(|index| index >= id.record_index)
         };
         let mut due: Vec<(PartId, Instant)> = awaiting_push.extract_if(.., is_push_overdue).collect();
         let first_attempt_count = due.len();
@@ -233,15 +272,18 @@ impl LogReader {
             .filter(|group| group.len() >= LARGE_STREAM_PART_COUNT_MIN)
             .map(|group| get_origin(group[0].0))
             .collect();
+        let record_count = due.chunk_by(|left, right| left.0.record_index == right.0.record_index).count();
         let has_backlog = self.prefers_throughput && fetches.len() > HEDGED_FETCH_COUNT_MAX;
         let retry_delay = if has_backlog { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
         let take_retry = || awaiting_fetch.pop_front_if(|(_, deadline)| *deadline + retry_delay <= now);
         due.extend(std::iter::from_fn(take_retry).take(RETRY_COUNT_MAX));
 
+        let oldest_record_index = due.iter().map(|(id, _)| id.record_index).min();
         let mut requests: BTreeMap<usize, Vec<PartId>> = BTreeMap::new();
         for (index, (id, _)) in due.into_iter().enumerate() {
             let inputs = self.inputs.find_inputs(id.stream, |_| true);
             if !inputs.iter().any(|&input| self.inputs.is_part_awaited(input, id)) {
+                backlog.remove(&id);
                 continue;
             }
             awaiting_fetch.push_back((id, now + retry_interval));
@@ -252,9 +294,15 @@ impl LogReader {
             // A server answers in order, so one that keeps answering will reach this part.
             let is_in_progress = |server_index: usize| {
                 fetches.contains(&(server_index, id))
-                    && fetched_at.get(&server_index).is_some_and(|time| now < *time + retry_interval / 2)
+                    && (fetched_at.get(&server_index).is_some_and(|time| now < *time + retry_interval / 2)
+                        || backlog.contains_key(&id) && is_congested(server_index))
             };
             if topology.get_replicas(shard).any(is_in_progress) {
+                backlog.entry(id).and_modify(|progress_at| *progress_at = now);
+                continue;
+            }
+            let is_unanswered = topology.get_replicas(shard).any(|replica| fetches.contains(&(replica, id)));
+            if is_unanswered && backlog.get(&id).is_some_and(|progress_at| now < *progress_at + BACKLOG_FETCH_TIMEOUT) {
                 continue;
             }
             self.metrics.fetched_parts.inc();
@@ -270,7 +318,22 @@ impl LogReader {
                 large_origins.contains(&get_origin(id))
                     && self.servers.get_applied_index(source) >= Some(id.record_index)
             });
-            let only_replica = pushing_source.or(only_replica);
+            // Or the part is in a backlog. It stays there if its fetch was lost with the link to the previous source.
+            let source = shard_sources[shard as usize]
+                .or_else(|| choose_source(&self.servers, replicas.clone(), self.feed.server_index))
+                .or_else(|| replicas.clone().next());
+            let is_in_backlog = match index < first_attempt_count {
+                true => {
+                    !self.prefers_throughput
+                        && !is_throttled
+                        && (record_count >= BACKLOG_RECORD_COUNT_MIN || source.is_some_and(is_congested))
+                }
+                false => backlog.remove(&id).is_some() && !is_unanswered,
+            };
+            let backlog_source =
+                source.filter(|&source| is_in_backlog && self.servers.get_applied_index(source) >= oldest_record_index);
+            backlog.extend(is_in_backlog.then_some((id, now)));
+            let only_replica = backlog_source.or(pushing_source).or(only_replica);
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
                 if fetches.insert((server_index, id)) {
                     requests.entry(server_index).or_default().push(id);
@@ -278,9 +341,14 @@ impl LogReader {
             }
         }
         for (server_index, ids) in requests {
-            self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
+            let request_count = if backlog.contains_key(&ids[0]) { BACKLOG_REQUEST_COUNT_MAX } else { 1 };
+            for ids in ids.chunks(ids.len().div_ceil(request_count)).map(Vec::from) {
+                self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
+            }
         }
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
+        // An overdue part that remains is queued on a congested link.
+        let push_deadline = push_deadline.map(|deadline| if deadline <= now { now + push_timeout } else { deadline });
         push_deadline.into_iter().chain(awaiting_fetch.front().map(|(_, deadline)| *deadline + retry_delay)).min()
     }
 

@@ -345,7 +345,7 @@ impl LogReader {
             }
             ReaderResponse::FetchedParts { parts, unavailable, expired } => {
                 parts.into_iter().for_each(|part| self.handle_fetched_part(server_index, part, now));
-                self.handle_unserved_parts(server_index, &unavailable, &expired);
+                self.handle_unserved_parts(server_index, &unavailable, &expired, now);
             }
             ReaderResponse::Snapshots { request_id, chunks } => {
                 chunks.into_iter().for_each(|chunk| self.handle_chunk(request_id, chunk));
@@ -435,7 +435,7 @@ impl LogReader {
             self.metrics.source_changes.inc();
         }
         self.servers.disconnect(environment, server_index);
-        self.parts.handle_server_lost(server_index);
+        self.parts.handle_server_lost(server_index, environment.get_time());
         self.loads.handle_server_lost(server_index);
         if self.feed.server_index == Some(server_index) {
             self.handle_feed_lost();

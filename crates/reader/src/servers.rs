@@ -6,7 +6,7 @@ use livejoin_cluster::{Environment, LinkId};
 use livejoin_progress::Version;
 use livejoin_protocol::Address;
 use livejoin_protocol::reader::{Batch, HEARTBEAT_INTERVAL, ReaderRequest};
-use livejoin_protocol::record::{LogId, LogIdentity, is_log_corroborated};
+use livejoin_protocol::record::{LogId, LogIdentity, REPLICA_COUNT, is_log_corroborated};
 
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 /// Replaces `SILENCE_TIMEOUT` until the first message on an accepted link, which takes five round trips.
@@ -53,6 +53,7 @@ struct Report {
     applied_index: u64,
     is_in_contact: bool,
     is_leader: bool,
+    received_at: Instant,
 }
 
 #[derive(Default)]
@@ -139,7 +140,7 @@ impl Servers {
         if let Some(live_link) = server.live_link.as_mut().filter(|live_link| live_link.id == link) {
             live_link.record_message(now);
             if let Some(&Batch { applied_index, is_in_contact, is_leader, .. }) = batch {
-                server.report = Some(Report { applied_index, is_in_contact, is_leader });
+                server.report = Some(Report { applied_index, is_in_contact, is_leader, received_at: now });
             }
         } else if let Some(load_link) = &mut server.load_link {
             load_link.record_message(now);
@@ -275,12 +276,24 @@ impl Servers {
     /// Returns whether the server is unhealthy, and another one may do better.
     ///
     /// A server also falls behind while a large message delays its reports. If the reader's own network is the cause,
-    /// every server does, and each change discards that message. So it is not left for one that was recently left.
+    /// every server does, and each change discards that message. So it is not left for one that was recently left,
+    /// and not after as many changes as a shard has other replicas.
     pub fn is_replaceable(&self, environment: &dyn Environment, index: usize) -> bool {
         let Server { live_link, is_healthy, .. } = self.servers[index];
         let is_receiving = || live_link.is_some_and(|link| environment.is_receiving(link.id, LAG_TIMEOUT));
-        let is_alternative = |other: &Server| other.is_healthy && (other.avoided_until.is_none() || !is_receiving());
+        let avoided_count =
+            self.servers.iter().filter(|other| other.is_healthy && other.avoided_until.is_some()).count();
+        let is_candidate = |other: &Server| other.avoided_until.is_none() && avoided_count < REPLICA_COUNT - 1;
+        let is_alternative = |other: &Server| other.is_healthy && (is_candidate(other) || !is_receiving());
         !is_healthy && self.servers.iter().any(is_alternative)
+    }
+
+    /// Returns whether the server's live link is delivering a queue: bytes arrive, and either they follow its newest
+    /// report, or that report is behind another server's.
+    pub fn is_congested(&self, environment: &dyn Environment, index: usize) -> bool {
+        let Server { live_link: Some(link), report: Some(report), lag, .. } = self.servers[index] else { return false };
+        environment.is_receiving(link.id, LAG_TIMEOUT)
+            && (lag.is_some() || environment.get_partial_receive_time(link.id) > Some(report.received_at))
     }
 
     pub fn is_healthy(&self, index: usize) -> bool {

@@ -61,16 +61,17 @@ impl Environment for Network {
     }
 }
 
-/// Three servers; the reader's feed is the first one's.
+/// Three servers by default; the reader's feed is the first one's.
 struct Script {
     reader: LogReader,
     metrics: ReaderMetrics,
     network: Network,
     head: RecordPoint,
     leader_link: Option<LinkId>,
+    servers: Vec<Address>,
 }
 
-const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
+const SHARD_COUNT: u32 = 4;
 const FEED: LinkId = LinkId(1);
 
 fn create_part(record_index: u64, stream: StreamId, position: u64) -> Part {
@@ -81,7 +82,11 @@ fn create_part(record_index: u64, stream: StreamId, position: u64) -> Part {
 
 impl Script {
     fn start(pending_bytes_max: usize) -> Self {
-        let servers: Vec<_> = ADDRESSES.map(String::from).into();
+        Self::start_with_servers(pending_bytes_max, 3)
+    }
+
+    fn start_with_servers(pending_bytes_max: usize, server_count: usize) -> Self {
+        let servers: Vec<_> = (0..server_count).map(|index| format!("log-{index}:1")).collect();
         let metrics = ReaderMetrics::default();
         let config = ReaderConfig { log_servers: servers.clone(), seed: 0, pending_bytes_max };
         let network = Network {
@@ -93,11 +98,17 @@ impl Script {
             are_links_accepted: false,
         };
         let head = RecordPoint { index: 1, version: Version::new(1, 10), hash: 1 };
-        let mut script =
-            Self { reader: LogReader::new(config, metrics.clone()), metrics, network, head, leader_link: None };
+        let mut script = Self {
+            reader: LogReader::new(config, metrics.clone()),
+            metrics,
+            network,
+            head,
+            leader_link: None,
+            servers: servers.clone(),
+        };
         script.reader.poll(&mut script.network);
         script.wait(Duration::ZERO);
-        let topology = LogTopology { servers, shard_count: 4 };
+        let topology = LogTopology { servers, shard_count: SHARD_COUNT };
         let timelines = TimelineHistory::default();
         let state = LogState { log_id: LogId([0; 16]), topology, head, timelines, application: None };
         script.respond(FEED, ReaderResponse::FeedOpened(FeedStart::Restarted { state }));
@@ -120,6 +131,21 @@ impl Script {
                 .follow_input(InputSource { input: InputId::Stream(stream), partition_count: 1 }, Priority::Urgent);
         }
         self.reader.poll(&mut self.network);
+    }
+
+    /// Loads a stream that the feed's server does not store. Only its `PushParts` remains in `Network::requests`.
+    fn follow_stream_of_another_source(&mut self) -> StreamId {
+        let topology = LogTopology { servers: self.servers.clone(), shard_count: SHARD_COUNT };
+        let mut streams = (0..100).map(|index| StreamId { partition: PartitionId(index), ..ISSUES });
+        let stream = streams.find(|stream| topology.get_shard(*stream) == 1).unwrap();
+        self.reader.follow_input(InputSource { input: InputId::Stream(stream), partition_count: 1 }, Priority::Urgent);
+        self.reader.poll(&mut self.network);
+        let mut push_requests = self.network.requests.clone();
+        push_requests.retain(|(_, request)| matches!(request, ReaderRequest::PushParts { .. }));
+        self.acknowledge_follow();
+        self.finish_loads();
+        self.network.requests = push_requests;
+        stream
     }
 
     fn acknowledge_follow(&mut self) {
@@ -148,8 +174,9 @@ impl Script {
             log_id: LogId([0; 16]),
             timeline: None,
             position: 0,
-            servers: ADDRESSES.map(String::from).into(),
-            server_index: ADDRESSES
+            servers: self.servers.clone(),
+            server_index: self
+                .servers
                 .iter()
                 .position(|address| self.network.open_links.get(&link).is_some_and(|it| it == address))
                 .unwrap_or(0),
@@ -198,6 +225,39 @@ impl Script {
         let pushed_parts = parts.iter().filter(|part| pushed.contains(&part.stream)).cloned().collect();
         self.append_record(version, RecordBody::Commits(entries.collect()), pushed_parts);
         parts
+    }
+
+    /// Sends `record_count` records in one batch without their parts, as a resumed feed does. Returns the parts' ids.
+    fn commit_backlog(&mut self, record_count: usize) -> Vec<PartId> {
+        let previous = self.head;
+        let (mut records, mut ids) = (Vec::new(), Vec::new());
+        for _ in 0..record_count {
+            let (index, previous_version) = (self.head.index + 1, self.head.version);
+            let version = Version::new(previous_version.timeline, previous_version.position + 1);
+            let id = create_part(index, ISSUES, version.position).compute_id();
+            let body = RecordBody::Commits(vec![PartEntry { stream: id.stream, checksum: id.checksum }]);
+            records.push(FilteredRecord { index, previous_version, version, unix_time_us: 0, body });
+            ids.push(id);
+            self.head = RecordPoint { index, version, hash: self.head.hash + 1 };
+        }
+        self.send_batch(FEED, Some(RecordRange { previous, records, through: self.head }), Vec::new());
+        ids
+    }
+
+    fn wait_without_messages(&mut self, duration: Duration) {
+        self.network.now += duration;
+        self.reader.poll(&mut self.network);
+    }
+
+    /// Returns the fetched ids of each link, in request order.
+    fn take_fetches(&mut self) -> Vec<(LinkId, Vec<PartId>)> {
+        let mut fetches: BTreeMap<LinkId, Vec<PartId>> = BTreeMap::new();
+        for (link, request) in self.network.requests.drain(..) {
+            if let ReaderRequest::FetchParts { ids } = request {
+                fetches.entry(link).or_default().extend(ids);
+            }
+        }
+        fetches.into_iter().collect()
     }
 
     fn take_events(&mut self) -> Vec<String> {
@@ -642,7 +702,39 @@ fn keep_a_link_for_as_long_as_a_message_is_arriving() {
 fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
     let mut script = Script::start_with_loaded_inputs(usize::MAX);
     script.network.receiving_links.push(FEED);
+    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
+}
+
+#[test]
+fn stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided() {
+    let mut script = Script::start_with_servers(usize::MAX, 5);
+    script.follow_stream_of_another_source();
+    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
+}
+
+#[test]
+fn wait_for_a_push_while_the_link_of_its_source_is_congested() {
+    let mut script = Script::start_with_servers(usize::MAX, 5);
+    let stream = script.follow_stream_of_another_source();
+    script.network.receiving_links = script.network.open_links.keys().copied().collect();
+    script.commit(&[stream], &[]);
+    script.wait_without_messages(Duration::from_millis(100));
+    assert_eq!(script.take_fetches(), []);
+    assert!(script.reader.poll(&mut script.network) > script.network.now);
+
+    script.network.receiving_links.clear();
+    script.wait_without_messages(Duration::ZERO);
+    assert_eq!(script.take_fetches().len(), 3);
+}
+
+/// Runs for 8 s, during which each link that is asked for records or pushes receives one incomplete message.
+fn count_source_changes_on_a_slow_link(mut script: Script) -> u64 {
     for _ in 0..80 {
+        let source_requests = script.network.requests.drain(..).filter(|(_, request)| match request {
+            ReaderRequest::PushParts { streams, .. } => !streams.is_empty(),
+            other => matches!(other, ReaderRequest::OpenFeed { .. }),
+        });
+        script.network.receiving_links.extend(source_requests.map(|(link, _)| link));
         script.network.now += Duration::from_millis(100);
         script.head.index += 1;
         for link in script.network.open_links.keys().copied().collect::<Vec<_>>() {
@@ -650,11 +742,57 @@ fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
                 script.send_batch(link, None, Vec::new());
             }
         }
-        let requests = script.network.requests.drain(..);
-        let feed_requests = requests.filter(|(_, request)| matches!(request, ReaderRequest::OpenFeed { .. }));
-        script.network.receiving_links.extend(feed_requests.map(|(link, _)| link));
     }
-    assert_eq!(script.metrics.source_changes.get(), 2);
+    script.metrics.source_changes.get()
+}
+
+#[test]
+fn fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let ids = script.commit_backlog(60);
+    assert_eq!(script.take_fetches(), [(FEED, ids.clone())]);
+
+    script.network.receiving_links.push(FEED);
+    for _ in 0..30 {
+        script.network.now += Duration::from_millis(100);
+        [2, 3].into_iter().for_each(|link| script.send_batch(LinkId(link), None, Vec::new()));
+    }
+    assert_eq!(script.take_fetches(), []);
+
+    script.network.receiving_links.clear();
+    script.wait(Duration::from_millis(500));
+    assert_eq!(script.take_fetches(), []);
+    script.wait(Duration::from_millis(500));
+    assert_eq!(script.take_fetches(), [(LinkId(2), ids.clone()), (LinkId(3), ids)]);
+}
+
+#[test]
+fn fetch_a_backlog_only_from_the_next_source_after_a_link_closes() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let ids = script.commit_backlog(60);
+    script.wait(Duration::ZERO);
+    script.reader.handle_link_closed(&mut script.network, FEED);
+    script.wait_without_messages(Duration::ZERO);
+    assert_eq!(script.take_fetches(), [(FEED, ids.clone()), (LinkId(2), ids)]);
+}
+
+#[test]
+fn fetch_a_backlog_from_the_other_replicas_if_the_source_sends_only_batches() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let ids = script.commit_backlog(60);
+    script.network.receiving_links.push(FEED);
+    script.wait(Duration::from_secs(1));
+    assert_eq!(script.take_fetches(), [1, 2, 3].map(|link| (LinkId(link), ids.clone())));
+}
+
+#[test]
+fn fetch_a_backlog_part_from_every_replica_at_once_if_the_source_lacks_it() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let id = script.commit_backlog(60)[7];
+    script.take_fetches();
+    script
+        .respond(FEED, ReaderResponse::FetchedParts { parts: Vec::new(), unavailable: vec![id], expired: Vec::new() });
+    assert_eq!(script.take_fetches(), [1, 2, 3].map(|link| (LinkId(link), vec![id])));
 }
 
 #[test]
