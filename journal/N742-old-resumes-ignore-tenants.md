@@ -4,11 +4,10 @@
 
 **Symptom.** One tenant resumed 16 views of 0.5 s each, with tokens of 100 s. Another tenant's resume of one row of another table took 12.7 s.
 
-**Cause.** Only the oldest runnable read was evaluated, until all its requests were done.
+**Cause.** Only the oldest runnable read is evaluated, until all its requests are done.
 
-**Fix.** The runnable reads are evaluated in round-robin order.
+**Failed attempt.** Evaluating the runnable reads in round-robin order cut that wait to 0.5 s, but [aborted engines](N810-round-robin-resumes-abort.md).
 
-**Test.** `evaluate_runnable_reads_in_round_robin_order` in `crates/engine`.
+**State.** Open. The requests of one read also run in the order of their positions, and reads start in arrival order, whatever their tenants.
 
-**Still open.** The requests of one read run in the order of their positions, and reads start in arrival order, whatever their tenants.
-Expected failure: `alternate_between_the_tenants_of_one_read`.
+**Test.** The expected failures are `alternate_between_the_reads_of_tenants` and `alternate_between_the_tenants_of_one_read` in `crates/engine`.

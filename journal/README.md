@@ -412,7 +412,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N761 | **partly fixed** | [a rewind to before a routing was complete reset results that had survived](N761-rewind-before-a-routing.md) |
 | N740 | fixed | [concurrent resumes lost their bases and expired](N740-concurrent-reads-lose-their-bases.md) |
 | N741 | fixed | [tokens from both sides of a deploy expired together](N741-tokens-around-a-deploy-expire-together.md) |
-| N742 | **partly fixed** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
+| N742 | **open** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
 | N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | fixed | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
@@ -474,6 +474,9 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N745 | fixed | [`check` accepted comparisons that test only a part of a list](N745-array-comparisons-in-guards.md) |
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
+| N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
+| N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 
 ### Without a number
 

@@ -64,8 +64,6 @@ pub(crate) struct PastResults {
     /// that had no room. Each is read by itself, the last one first.
     retries: Vec<(ReadKey, Vec<Request>)>,
     reads: BTreeMap<SnapshotId, PastRead>,
-    /// The read that `evaluate_results` ran last.
-    last_evaluated: Option<SnapshotId>,
     /// The requests of reads that have exceeded the limit of bytes by themselves.
     refused_requests: Vec<Request>,
     /// Applications with only their older routings, by `ReadKey::copy_position` and `ReadKey::routing_position`.
@@ -88,7 +86,6 @@ impl PastResults {
             queue,
             retries,
             reads,
-            last_evaluated: None,
             refused_requests,
             earlier_applications,
             replaced_applications: BTreeMap::new(),
@@ -410,16 +407,16 @@ impl PastResults {
         !self.refused_requests.is_empty() || self.reads.values().any(PastRead::is_runnable)
     }
 
-    /// Does a bounded amount of work on the next runnable read in round-robin order. Returns the fetches that have their
-    /// past result.
+    /// Does a bounded amount of work on the oldest runnable read, and returns the fetches that have their past result.
+    ///
+    /// No limit counts operator state, so reads must not build theirs at the same time.
     pub fn evaluate_results(&mut self) -> Vec<PendingFetch> {
         if !self.refused_requests.is_empty() {
             return self.refused_requests.drain(..).map(|request| request.attach_result(PastResult::Expired)).collect();
         }
-        let runnable_reads = self.reads.iter_mut().filter(|(_, read)| read.is_runnable());
-        let next_read = runnable_reads.min_by_key(|(snapshot, _)| Some(**snapshot) <= self.last_evaluated);
-        let Some((&snapshot, read)) = next_read else { return Vec::new() };
-        self.last_evaluated = Some(snapshot);
+        let Some((&snapshot, read)) = self.reads.iter_mut().find(|(_, read)| read.is_runnable()) else {
+            return Vec::new();
+        };
         if read.is_expired {
             let PastRead { key, requests, version, .. } = self.reads.remove(&snapshot).expect("found above");
             return self.split_expired_requests(key, requests, version.position);
@@ -791,8 +788,21 @@ mod tests {
     }
 
     #[test]
-    fn evaluate_runnable_reads_in_round_robin_order() {
-        assert!(is_answered_beside_busy_tenant(Version::new(2, 6)));
+    fn finish_a_runnable_read_before_evaluating_the_next() {
+        let mut resumes = StoredResumes::new([[Version::new(1, 5); 100], [Version::new(2, 6); 100]].concat());
+        for snapshot in resumes.start_reads(u64::MAX) {
+            let outcome = SnapshotOutcome::Complete { last_change_position: 0 };
+            resumes.results.handle_input_ended(snapshot, resumes.input, outcome);
+        }
+        resumes.evaluate_results(&[]);
+        let read_indexes = Vec::from_iter(resumes.fetches.iter().map(|fetch| fetch.request.request_id / 100));
+        assert_eq!(read_indexes, [[0; 100], [1; 100]].concat());
+    }
+
+    #[test]
+    #[should_panic(expected = "N742: the order of reads ignores tenants")]
+    fn alternate_between_the_reads_of_tenants() {
+        assert!(is_answered_beside_busy_tenant(Version::new(2, 6)), "N742: the order of reads ignores tenants");
     }
 
     #[test]

@@ -160,8 +160,9 @@ impl Mapping {
         if self.application.list_refused_queries().is_empty() {
             return self;
         }
-        let extend_mapping = |TableMapping { table, upstream, .. }: &TableMapping| {
-            let revision = revisions.get(&table.id)?;
+        let extend_mapping = |TableMapping { table, upstream, problem, .. }: &TableMapping| {
+            // `build` does not find every problem, so an extended mapping would hide one.
+            let revision = revisions.get(&table.id).filter(|_| problem.is_none())?;
             let is_visible = |&index: &usize| table.columns.get(index).is_some_and(|column| !column.is_dropped);
             let columns = Vec::from_iter(revision.list_logged_columns().filter(is_visible));
             let extended = TableMapping::build(&self.application, table, upstream, self.catalog_lsn, &columns);

@@ -31,6 +31,10 @@ impl Effect {
     const INCREASE: Self = Self { can_increase: true, ..Self::NONE };
     const DECREASE: Self = Self { can_decrease: true, ..Self::NONE };
 
+    fn is_only_increasing(self) -> bool {
+        self.can_increase && !self.can_decrease
+    }
+
     fn reverse_direction(self) -> Self {
         Self { can_increase: self.can_decrease, can_decrease: self.can_increase, ..self }
     }
@@ -45,7 +49,7 @@ impl Effect {
 
     /// An alternative that stays true with more elements makes the others irrelevant.
     fn merge_alternatives(effects: Vec<Self>) -> Self {
-        let is_one_sufficient = effects.iter().any(|effect| effect.can_increase && !effect.can_decrease);
+        let is_one_sufficient = effects.iter().any(|effect| effect.is_only_increasing());
         if is_one_sufficient { Self::INCREASE } else { Self::merge_effects(effects) }
     }
 }
@@ -126,7 +130,10 @@ impl Analysis {
             (Function::Any(_), _) => effects[1],
             (Function::All(_), _) => effects[1].reverse_direction(),
             // `IN`, `ANY` and `ALL` of a subquery have this form.
-            (Function::Case, [_, result, ..]) if *result == Scalar::new_boolean(true) => effects[0],
+            (Function::Case, [_, result, ..]) if *result == Scalar::new_boolean(true) => {
+                let mut results = effects.chunks(2).filter_map(<[Effect]>::last);
+                if results.any(|effect| effect.is_only_increasing()) { Effect::INCREASE } else { effects[0] }
+            }
             (Function::Compare(comparison), [left, right]) => Effect::merge_effects([
                 self.analyze_comparison(*comparison, [left, right], [effects[0], effects[1]]),
                 self.analyze_comparison(comparison.swap_operands(), [right, left], [effects[1], effects[0]]),

@@ -300,6 +300,7 @@ fn refuse_guards_that_one_element_of_an_array_satisfies() {
         "SELECT 1 WHERE :ids::bigint[] >= :jwt_ids::bigint[]",
         "SELECT 1 WHERE NOT :ids::bigint[] < :jwt_ids::bigint[]",
         "SELECT 1 $own HAVING array_agg(id) >= :ids",
+        "SELECT 1 WHERE CASE WHEN :ids::bigint[] = '{}' THEN true ELSE EXISTS (SELECT $own) END",
         "SELECT 1 WHERE :ids::bigint[] @> :jwt_ids::bigint[]",
         "SELECT 1 WHERE :ids::bigint[] && :jwt_ids::bigint[]",
         "SELECT 1 WHERE NOT :ids::bigint[] <@ :jwt_banned_ids::bigint[]",
@@ -321,6 +322,22 @@ fn refuse_guards_that_one_element_of_an_array_satisfies() {
     let is_refused = |guard: &&str| find_array_guard_error(guard).is_some_and(|error| error.contains("one element of"));
     let outcomes = guards.into_iter().filter(|guard| !is_refused(guard)).map(|it| (it, find_array_guard_error(it)));
     assert_eq!(Vec::from_iter(outcomes), []);
+}
+
+#[test]
+#[should_panic(expected = "N812: 6 guards that one element satisfies are accepted")]
+fn refuse_guards_that_only_resemble_a_test_of_every_element() {
+    let guards = [
+        "SELECT 1 WHERE :ids::bigint[] = '{}' OR (:ids::bigint[])[1] = ANY(:jwt_ids::bigint[])",
+        "SELECT 1 WHERE :ids::bigint[] = array_remove(:ids, NULL) AND :ids && :jwt_ids::bigint[]",
+        "SELECT 1 $own HAVING array_agg(id) = ARRAY[(:ids)[1]]",
+        "SELECT 1 $own HAVING count(*) >= least(cardinality(:ids), 1)",
+        "SELECT 1 $own HAVING count(*) = count(DISTINCT id)",
+        "SELECT 1 WHERE NOT EXISTS (SELECT FROM (SELECT team_id FROM issues WHERE id = ANY(:ids) ORDER BY id LIMIT 1) i
+         WHERE team_id <> :jwt_team)",
+    ];
+    let accepted_count = guards.into_iter().filter(|guard| find_array_guard_error(guard).is_none()).count();
+    assert!(accepted_count == 0, "N812: {accepted_count} guards that one element satisfies are accepted");
 }
 
 #[test]

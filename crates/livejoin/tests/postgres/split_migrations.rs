@@ -90,6 +90,23 @@ fn reset_no_query_of_another_table_when_a_failed_join_is_repaired() {
 }
 
 #[test]
+fn refuse_row_level_security_while_another_query_fails() {
+    let database = Database::start(SCHEMA);
+    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s"]].concat();
+    let queries_sql = format!("{QUERY};\n-- name: names\nSELECT name FROM authors");
+    let cluster = Cluster::start(&database.server.get_url(), &queries_sql, &arguments);
+    let names = Recorder::start_for_query(&cluster, "names");
+    names.expect_refusal();
+    let mut script = Script::attach(database, cluster, QUERY);
+    script.commit_transaction("ALTER TABLE authors DROP name");
+    script.cluster.wait_for("the query fails", || names.get_refusal());
+    let expected_rows = script.recorder.get_rows();
+    script.commit_transaction("ALTER TABLE items ENABLE ROW LEVEL SECURITY; INSERT INTO items VALUES (1, 1)");
+    script.cluster.wait_for_log_message("replaced_by_queries");
+    assert_eq!(script.recorder.get_rows(), expected_rows);
+}
+
+#[test]
 #[should_panic(expected = "N34: a migration that outlasts the timeout ends its subscriptions")]
 fn keep_a_subscription_for_a_minute_between_drop_and_create() {
     let (script, notes) = start_script(&[]);
