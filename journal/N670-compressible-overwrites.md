@@ -28,4 +28,4 @@ which only the unit test `reserve_the_unmeasured_bytes_while_the_measured_rows_f
 stopped commits at 249 to 273 MB of free space, and with it at 366 to 371 MB (three runs each).
 
 **Cost.** A scan that writes nothing now compresses its rows. Commits can wait for a scan of a stream that is about as large as the free space, or
-larger: once after a restart, and when its rows reach that size.
+larger: once after a restart, and when its rows reach that size. That can exceed 10 s: see [N811](N811-row-scan-stops-commits.md).

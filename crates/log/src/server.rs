@@ -567,7 +567,10 @@ impl Node for LogServer {
     }
 
     fn is_ready(&self) -> bool {
-        self.failure.is_none() && self.is_in_contact && self.repair.is_complete(&self.replica)
+        self.failure.is_none()
+            && self.is_in_contact
+            && self.repair.is_complete(&self.replica)
+            && !self.replica.storage.is_awaiting_startup_measurement()
     }
 
     fn start_draining(&mut self, _environment: &mut dyn Environment) {
@@ -606,6 +609,7 @@ impl Node for LogServer {
             "missing_part_count": storage.parts.get_missing_count(),
             "shard_gap_count": storage.parts.get_gaps().len(),
             "is_out_of_disk_space": self.replica.admission.is_refusing_commits() || self.writers.is_dropping_parts(),
+            "is_awaiting_startup_measurement": storage.is_awaiting_startup_measurement(),
             "data_file_bytes": metrics.data_file_bytes.get(),
         })
     }

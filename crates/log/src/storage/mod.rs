@@ -105,6 +105,8 @@ pub struct Storage {
     reserve: CompactionReserve,
     /// Whether `blocks` has changed since `reserve` was measured.
     is_reserve_outdated: bool,
+    /// Whether `CompactionReserve::needs_first_measurement` has held ever since the start.
+    is_startup_measurement_pending: bool,
     /// The head when the memtable was first seen with parts after the last flush.
     first_unflushed_index: Option<u64>,
     /// The size of the parts of a flush in progress.
@@ -177,7 +179,7 @@ impl Storage {
     ) -> Result<Self, LogError> {
         let mut space = DiskSpace::default();
         space.free_bytes = measure_free_bytes(disk.get_file_system())?;
-        Ok(Self {
+        let mut storage = Self {
             disk,
             config: config.clone(),
             metrics: metrics.clone(),
@@ -206,13 +208,17 @@ impl Storage {
             space,
             reserve: CompactionReserve::default(),
             is_reserve_outdated: true,
+            is_startup_measurement_pending: true,
             first_unflushed_index: None,
             flushing_bytes: 0,
             dead_files: Vec::new(),
             dead_files_held_since: None,
             scrubber: Scrubber::default(),
             new_damage: Vec::new(),
-        })
+        };
+        // Readiness depends on the reserve, and can precede the first `start_maintenance`.
+        storage.update_reserve();
+        Ok(storage)
     }
 
     /// Applies `event` and queues it for the journal.
@@ -284,6 +290,13 @@ impl Storage {
         } else if std::mem::take(&mut self.is_reserve_outdated) {
             self.reserve = CompactionReserve::measure(&self.blocks, self.space.free_bytes);
         }
+        self.is_startup_measurement_pending &= self.reserve.needs_first_measurement;
+    }
+
+    /// Returns whether commits lack space until the streams found at the start are measured. A restart of a second server
+    /// would then leave no write quorum with space.
+    pub fn is_awaiting_startup_measurement(&self) -> bool {
+        self.is_startup_measurement_pending && self.is_space_low()
     }
 
     /// Returns whether `byte_count` bytes of parts fit into the journal and a data file. Some space must remain available,
@@ -293,8 +306,10 @@ impl Storage {
     }
 
     /// Returns whether a compaction or the removal of a file is in progress, which may increase `get_available_bytes`.
+    /// Excludes the startup measurement: like the downtime before it, it must not delay a write quorum that has space.
     pub fn is_reclaiming_space(&self) -> bool {
-        self.compaction.is_some() || !self.dead_files.is_empty() || !self.space.is_measured()
+        !self.is_startup_measurement_pending
+            && (self.compaction.is_some() || !self.dead_files.is_empty() || !self.space.is_measured())
     }
 
     /// Returns whether the reads that hold data files must be aborted, since compaction frees no space until they end.

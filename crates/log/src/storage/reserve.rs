@@ -30,6 +30,8 @@ pub struct CompactionReserve {
     pub total_bytes: u64,
     /// The largest stream that needs a `RowMeasurement`.
     pub unmeasured_stream: Option<StreamId>,
+    /// Whether a stream that needs a `RowMeasurement` has had none since the start, so that all its bytes are reserved.
+    pub needs_first_measurement: bool,
 }
 
 /// Returns whether the stream has grown since its last measurement, and a copy of all of it would soon not fit.
@@ -71,17 +73,25 @@ impl CompactionReserve {
         };
         let (mut stream_bytes, mut due_bytes) = (0, 0);
         let mut unmeasured = None;
+        let mut needs_first_measurement = false;
         for (stream, blocks) in index.streams.iter().filter(|(_, blocks)| needs_space(blocks)) {
             stream_bytes = stream_bytes.max(estimate_merge_bytes(blocks, free_bytes));
             due_bytes += blocks.get_stored_bytes();
             if needs_measurement(blocks, free_bytes) {
                 unmeasured = unmeasured.max(Some((blocks.get_stored_bytes(), *stream)));
+                needs_first_measurement |= blocks.measured_rows.stream_bytes == 0;
             }
         }
         let file_bytes = index.files.values().map(|usage| usage.live_bytes).max().unwrap_or(0);
         let merge_bytes = (stream_bytes + due_bytes / MERGE_ROUND_COUNT).saturating_sub(index.get_staged_bytes());
         let unmeasured_stream = unmeasured.map(|(_, stream)| stream);
-        Self { stream_bytes, file_bytes, total_bytes: merge_bytes + file_bytes, unmeasured_stream }
+        Self {
+            stream_bytes,
+            file_bytes,
+            total_bytes: merge_bytes + file_bytes,
+            unmeasured_stream,
+            needs_first_measurement,
+        }
     }
 }
 

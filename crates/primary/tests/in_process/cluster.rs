@@ -253,10 +253,16 @@ impl Cluster {
     /// Returns the simulated time that it took.
     #[track_caller]
     pub fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Duration {
+        self.run_steps_until(Duration::from_millis(1), is_done)
+    }
+
+    /// Like `wait_until`. Each `step` runs one job of a compaction, so a longer one makes compactions slower.
+    #[track_caller]
+    pub fn run_steps_until(&mut self, step: Duration, is_done: impl Fn(&Self) -> bool) -> Duration {
         let start = self.network.now;
         while !is_done(self) {
             assert!(self.network.now < start + WAIT_TIMEOUT, "condition not met within {WAIT_TIMEOUT:?}");
-            self.run_step(Duration::from_millis(1));
+            self.run_step(step);
         }
         self.network.now - start
     }

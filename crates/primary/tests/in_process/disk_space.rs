@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use livejoin_primary::{Outcome, Precondition};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::json;
 
-use crate::cluster::{Cluster, SERVER_COUNT, create_insert, create_update};
+use crate::cluster::{Cluster, SERVER_COUNT, create_commit, create_insert, create_update, get_outcome};
 use crate::stalls::create_large_operations;
 
 #[test]
@@ -148,6 +149,69 @@ fn continue_after_overwrites_of_a_stream_that_takes_over_half_of_the_disks() {
         assert!(
             outcome.is_ok(),
             "N103: commits do not continue if a stream leaves no space for its merge: {outcome:?}"
+        );
+    }
+}
+
+const SCAN_JOB_DURATION: Duration = Duration::from_millis(20);
+
+/// Starts servers with disks of 26 MB and a small `flush_bytes`, so that a row scan takes hundreds of jobs.
+fn start_cluster_with_slow_scans() -> Cluster {
+    let mut cluster = Cluster::start(2);
+    cluster.flush_bytes = Some(100_000);
+    (0..SERVER_COUNT).for_each(|index| cluster.restart_server(index));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
+    cluster
+}
+
+/// Inserts a row of 20 kB in steps of `SCAN_JOB_DURATION`.
+fn insert_row_during_slow_scans(cluster: &mut Cluster, id: u64) -> Outcome {
+    let title = Alphanumeric.sample_string(&mut cluster.random, 20_000);
+    let transaction = json!({"operations": [create_insert(id, 1), create_update(id, json!({"title": title}))]});
+    let primary_index = cluster.wait_for_active();
+    let request_id = cluster.submit_request(primary_index, create_commit(&transaction, Precondition::default()));
+    cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| cluster.responses.contains_key(&request_id));
+    get_outcome(cluster.wait_for_response(request_id))
+}
+
+/// The rows of `insert_row_during_slow_scans` that take half of a disk.
+const HALF_DISK_ROW_COUNT: u64 = 650;
+
+#[test]
+fn commit_after_each_step_of_a_rolling_restart_with_half_full_disks() {
+    let mut cluster = start_cluster_with_slow_scans();
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
+    for id in 0..HALF_DISK_ROW_COUNT {
+        insert_row_during_slow_scans(&mut cluster, id).unwrap();
+    }
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(26_000_000)));
+    // Below the retention, so the leader still remembers its refusal during the scans that the lower capacity starts.
+    cluster.run_for(Duration::from_secs(100));
+    let mut next_id = HALF_DISK_ROW_COUNT;
+    for index in 0..SERVER_COUNT {
+        cluster.restart_server(index);
+        (0..50).for_each(|_| cluster.run_step(SCAN_JOB_DURATION));
+        for should_await_readiness in [false, true] {
+            cluster.run_steps_until(SCAN_JOB_DURATION, |cluster| {
+                !should_await_readiness || cluster.is_server_ready(index)
+            });
+            next_id += 1;
+            let outcome = insert_row_during_slow_scans(&mut cluster, next_id);
+            assert!(outcome.is_ok(), "server {index}, should_await_readiness={should_await_readiness}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "N811: a bulk load is refused while the servers scan its stream")]
+fn keep_committing_while_a_bulk_load_fills_half_of_the_disks() {
+    let mut cluster = start_cluster_with_slow_scans();
+    for id in 0..HALF_DISK_ROW_COUNT {
+        let outcome = insert_row_during_slow_scans(&mut cluster, id);
+        assert!(
+            outcome.is_ok(),
+            "N811: a bulk load is refused while the servers scan its stream: row {id}: {outcome:?}"
         );
     }
 }
