@@ -1,4 +1,4 @@
-# N762: engines on a busy link do not catch up after a short partition
+# N762: engines on a busy link do not catch up after a short partition (partly fixed)
 
 **Found by** an independent model that checked recorded histories.
 
@@ -25,8 +25,12 @@ With a timeout of 200 ms instead of 1 s, and all replicas asked while none was h
 **Result.** At 8, 20 and 100 Mbit/s the lag is 0 at the first sample after the catch-up, 12 s after the partition, with no duplicate part.
 At 2 Mbit/s it is up to 2 s then, and 0 at the next sample (8 runs). The burst is delayed by 17 s, and an engine receives each byte once.
 
+**What remains.** At 2 Mbit/s the catch-up exceeds the promised 10 s. In one run the lag was 1.8 s after 10 s, 0.3 s after 18 s and 0 after 22 s.
+With all headers the load used 76% of the link, so the backlog alone requires 9.6 s. The cause of the rest is not established; the engine changed its source six times.
+
 **Tests.** The four tests `fetch_a_backlog_*`, `wait_for_a_push_while_the_link_of_its_source_is_congested` and
-`stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided` in `crates/reader`.
+`stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided` in `crates/reader`. The expected failure
+`catch_up_within_10_s_of_a_partition_on_a_slow_busy_link` in `crates/simulation` shows only a lag of 0.3 s, and none at 70% of a link, which drops no packets there.
 
 **Cost.** If a source sends heartbeats but no answers, a backlog waits 1 s for the other replicas. A backlog part that the source lacks takes
 one more round trip. With more than three servers, a source that stops within a message delays its parts by up to 400 ms instead of 15 ms.

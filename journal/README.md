@@ -415,7 +415,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N742 | **open** | [one tenant's old resumes block those of the others](N742-old-resumes-ignore-tenants.md) |
 | N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
-| N762 | fixed | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
+| N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |
@@ -475,6 +475,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N760 | fixed | [after a pause, old attestations counted as new](N760-pause-makes-old-attestations-fresh.md) |
 | N798 | **open** | [the first attestation after a start counts as new](N798-first-attestation-counts-as-new.md) |
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
+| N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 

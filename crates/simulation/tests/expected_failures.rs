@@ -8,6 +8,7 @@ use livejoin_log::DiskLimits;
 use livejoin_simulation::{
     Column, Operation, Query, Simulation, SimulationConfig, Table, Variant, View, heal_faults, measure_delays,
 };
+use livejoin_test_network::LinkLimits;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The limit for an engine's failover.
@@ -118,4 +119,45 @@ fn bound_the_loads_of_an_empty_database_with_many_partitions() {
         input_counts[1] <= 4 * input_counts[0],
         "S12: engines load every empty input before they are ready: {input_counts:?} inputs"
     );
+}
+
+/// Commits 20 transactions per second, which alternately insert and delete 500 issues.
+fn run_steady_load(simulation: &mut Simulation, duration: Duration) {
+    let create_insert = |id| Operation::create_insert(Table::Issues, id, &[(Column::TeamId, 0), (Column::Priority, 1)]);
+    let create_delete = |id| Operation::create_delete(Table::Issues, id);
+    for _ in 0..duration.as_millis() / 100 {
+        for create_operation in [create_insert, create_delete] {
+            simulation.writers.add_transaction(&mut simulation.history, (-600..-100).map(create_operation).collect());
+            simulation.run_for(SECOND / 20);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "N762: engines on a busy link still lag 10 s after a partition")]
+fn catch_up_within_10_s_of_a_partition_on_a_slow_busy_link() {
+    /// Gives about 2 Mbit/s, whose unused share transfers the backlog of 3 s in 9.5 s.
+    const LINK_UTILIZATION_PERCENT: u64 = 76;
+    let config = SimulationConfig {
+        team_count: 1,
+        in_memory_probability: 1.0,
+        slice_rows_max: Some(1024),
+        ..Default::default()
+    };
+    let mut simulation = start_simulation(config, 1, 1);
+    let [engines, servers] = [Role::Engine, Role::Log].map(|role| simulation.cluster.list_nodes(role));
+    let initial_byte_count = simulation.get_traffic(Role::Log, Role::Engine).byte_count;
+    run_steady_load(&mut simulation, 2 * SECOND);
+    let byte_count = simulation.get_traffic(Role::Log, Role::Engine).byte_count - initial_byte_count;
+    let bytes_per_second = (byte_count / 2 / engines.len() as u64 * 100 / LINK_UTILIZATION_PERCENT) as u32;
+    for engine in engines {
+        let network = &mut simulation.cluster.network;
+        network.limit_links(engine, LinkLimits { bytes_per_second, extra_delay: Duration::ZERO });
+        network.block_directions(servers.clone().flat_map(|server| [(engine, server), (server, engine)]));
+    }
+    run_steady_load(&mut simulation, 3 * SECOND);
+    simulation.cluster.network.heal_partitions();
+    run_steady_load(&mut simulation, 10 * SECOND);
+    let lag = measure_delays(&mut simulation, SECOND / 50).engine;
+    assert!(lag <= SECOND / 10, "N762: engines on a busy link still lag 10 s after a partition: by {lag:?}");
 }
