@@ -9,4 +9,4 @@ The primary subscribed to a table of another server. After a switchover without 
 
 **Test.** `recognize_a_replicated_commit_by_the_time_of_its_origin`.
 
-**Limit.** That time also attributes the commit to a run. If it precedes the server's start, the proof ends at the commit.
+**Regression.** That time also attributed the commit to a run: [N824](N824-origin-time-confirms-a-lost-commit.md).

@@ -15,7 +15,7 @@ as `rewound` after a plain restart. A marker before each `sync_version` would ad
 **Tests.** `report_a_lost_commit_above_the_anchor_as_rewound`, `confirm_a_commit_above_the_anchor_after_a_restart_without_a_reload`.
 
 **Cost.** After a restart of PostgreSQL, two further connections and usually under 256 KiB of WAL; 10 s if the server does not respond
-to physical replication.
+to physical replication, and then [a reload](N821-closed-connection-skips-the-wal-check.md).
 
 **Open.** If the server refuses physical replication, the source resumes as before, since it would otherwise reload after most restarts:
 `report_a_lost_commit_above_the_anchor_as_rewound_without_physical_replication` is expected to fail. The WAL is also not read beyond 1 GiB

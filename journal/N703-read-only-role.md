@@ -9,4 +9,4 @@ The role had `default_transaction_read_only`. After `CREATE EXTENSION pg_trgm`, 
 
 **Test.** `test_the_overloads_with_a_read_only_role`.
 
-**Not examined.** An event trigger that raises an exception for the view probably ends the session too.
+**Limit.** An event trigger that raises an exception for the view ends the session too: [N822](N822-event-trigger-and-overloads.md).

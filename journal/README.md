@@ -478,6 +478,12 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
+| N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |
+| N822 | **open** | [an event trigger and an overload stop all queries](N822-event-trigger-and-overloads.md) |
+| N823 | fixed | [a large transaction drops the columns of a failed query](N823-large-transaction-drops-columns.md) |
+| N824 | fixed | [the time of a replication origin confirms a lost commit](N824-origin-time-confirms-a-lost-commit.md) |
+| N825 | fixed | [a replicated commit sets `now()` to the clock of its origin](N825-origin-time-moves-now.md) |
+| N826 | **open** | [a deploy waits without output while a deployed table is unpublished](N826-deploy-beside-an-unpublished-table.md) |
 
 ### Without a number
 

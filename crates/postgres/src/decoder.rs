@@ -8,7 +8,7 @@
 //! PostgreSQL sends a large transaction in segments while it is still open, so that the commits after it need not wait
 //! until all of it is decoded. The changes of several transactions can therefore interleave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pg_walstream::{
@@ -84,6 +84,11 @@ pub(crate) struct CommitKind {
     pub is_streamed: bool,
     /// Whether it changes a published table. PostgreSQL may omit a streamed commit from a replay if it does not.
     pub has_rows: bool,
+    /// Whether `Commit::time_us` may be from the clock of a replication origin. A streamed transaction has an `Origin`
+    /// message only if its first change names the origin, which a logical message does not.
+    pub may_have_origin: bool,
+    /// When the server sent the commit, by its own clock.
+    pub send_time_us: i64,
 }
 
 /// The anchor that the session has to replay first.
@@ -100,6 +105,10 @@ pub(crate) struct Decoder {
     current_xid: Option<u32>,
     /// For each open transaction with row changes, the oldest subtransaction that has any.
     oldest_writer_xids: BTreeMap<u32, u32>,
+    /// The open transactions that have a replication origin.
+    replicated_xids: BTreeSet<u32>,
+    /// From the header of the newest message.
+    send_time_us: i64,
 }
 
 impl Decoder {
@@ -110,6 +119,8 @@ impl Decoder {
             proof,
             current_xid: None,
             oldest_writer_xids: BTreeMap::new(),
+            replicated_xids: BTreeSet::new(),
+            send_time_us: 0,
         }
     }
 
@@ -118,6 +129,8 @@ impl Decoder {
             return self.handle_keepalive(parse_keepalive_message(&bytes)?.wal_end);
         }
         let parsed = self.parser.parse_wal_message_bytes(bytes.slice(DATA_HEADER_BYTES.min(bytes.len())..))?;
+        let time_bytes = bytes.get(..DATA_HEADER_BYTES).and_then(<[u8]>::last_chunk);
+        self.send_time_us = time_bytes.copied().map_or(0, i64::from_be_bytes);
         let is_insert = matches!(parsed.message, Message::Insert { .. });
         let create_row_change = |relation_id, old_tuple, new_tuple| {
             Change::Row(Box::new(RowChange { relation_id, old_tuple, new_tuple, is_insert }))
@@ -158,6 +171,7 @@ impl Decoder {
     fn handle_control_message(&mut self, message: Message) -> Result<Option<Event>> {
         match message {
             Message::Begin { xid, .. } | Message::StreamStart { xid, .. } => self.current_xid = Some(xid),
+            Message::Origin { .. } => self.replicated_xids.extend(self.current_xid),
             Message::StreamStop => self.current_xid = None,
             Message::Commit { commit_lsn: start_lsn, end_lsn, timestamp: time_us, .. } => {
                 let transaction_id = self.get_current_xid()?;
@@ -172,6 +186,9 @@ impl Decoder {
             Message::StreamAbort { xid, subtransaction_xid, .. } => {
                 if self.oldest_writer_xids.get(&xid).is_some_and(|oldest| !is_xid_before(*oldest, subtransaction_xid)) {
                     self.oldest_writer_xids.remove(&xid);
+                }
+                if xid == subtransaction_xid {
+                    self.replicated_xids.remove(&xid);
                 }
                 return Ok(Some(Event::Abort(TransactionId { xid, subtransaction_xid })));
             }
@@ -194,10 +211,12 @@ impl Decoder {
 
     fn handle_commit(&mut self, commit: Commit, is_streamed: bool) -> Result<Option<Event>> {
         let has_rows = self.oldest_writer_xids.remove(&commit.transaction_id).is_some();
+        let may_have_origin = self.replicated_xids.remove(&commit.transaction_id) || is_streamed;
+        let kind = CommitKind { is_streamed, has_rows, may_have_origin, send_time_us: self.send_time_us };
         match self.proof.take() {
             Some(proof) if proof.anchor != commit => Err(proof.create_failure()),
             Some(_) => Ok(None),
-            None => Ok(Some(Event::Commit { commit, kind: CommitKind { is_streamed, has_rows } })),
+            None => Ok(Some(Event::Commit { commit, kind })),
         }
     }
 }

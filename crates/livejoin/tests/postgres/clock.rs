@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, SMALL_CLUSTER, send_signal};
 use crate::database::{Database, query_flush_lsn, query_rows};
-use crate::recorder::{Recorder, sync_to_version};
+use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 
 const SCHEMA: &str = "CREATE TABLE items (
     id integer PRIMARY KEY, team_id integer, created_at timestamptz DEFAULT now(), due_at timestamp)";
@@ -49,4 +49,25 @@ fn show_a_row_with_a_default_time_at_the_version_of_its_commit() {
     }
     recorder.wait_for_rows(&cluster, &vec![vec!["21".to_owned(); 2]]);
     recorder.check_rows(|rows| assert_eq!(rows[0][0], rows[0][1]));
+}
+
+fn check_recent_row_of_origin(insert_sql: &str) {
+    let database = Database::start(SCHEMA);
+    let query_sql = "SELECT id FROM items WHERE created_at > now() - interval '1 hour'";
+    let cluster = Cluster::start(&database.server.get_url(), query_sql, SMALL_CLUSTER);
+    database.commit_with_origin("2 hours", insert_sql);
+    wait_for_result_position(&cluster, query_flush_lsn(&mut database.server.connect()));
+    assert_eq!(Recorder::start(&cluster).get_rows(), [["1"]]);
+}
+
+#[test]
+fn keep_recent_rows_after_a_commit_whose_origin_is_ahead() {
+    check_recent_row_of_origin("INSERT INTO items VALUES (1)");
+}
+
+#[test]
+fn keep_recent_rows_after_a_streamed_commit_without_an_origin_message() {
+    check_recent_row_of_origin(
+        "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 40000000)); INSERT INTO items VALUES (1)",
+    );
 }

@@ -97,6 +97,25 @@ pub fn has_process_state(pid: u64, state: &str) -> bool {
     statuses.all(|status| status.contains(&format!("({state})")))
 }
 
+/// `kill` returns before the signal is delivered, and until then the threads of `process` continue.
+pub fn pause_process(process: &Value) {
+    send_signal(process, Signal::STOP);
+    let pid = process["pid"].as_u64().unwrap();
+    wait_for_value("the process is stopped", || has_process_state(pid, "stopped").then_some(()));
+}
+
+#[track_caller]
+fn wait_for_value<T>(description: &str, mut find_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        if let Some(value) = find_value() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 impl Cluster {
     pub fn start(url: &str, query_sql: &str, arguments: &[&str]) -> Self {
         let cluster = Self::spawn(create_application(query_sql), url, arguments);
@@ -195,10 +214,8 @@ impl Cluster {
         })
     }
 
-    /// `kill` returns before the signal is delivered, and until then the node's threads continue.
     pub fn pause_node(&self, node: &Value) {
-        send_signal(node, Signal::STOP);
-        self.wait_until("the node is stopped", || has_process_state(node["pid"].as_u64().unwrap(), "stopped"));
+        pause_process(node);
     }
 
     /// Kills the active source after `while_paused`, which it does not notice.
@@ -259,15 +276,8 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn wait_for<T>(&self, description: &str, mut find_value: impl FnMut() -> Option<T>) -> T {
-        let deadline = Instant::now() + WAIT_TIMEOUT;
-        loop {
-            if let Some(value) = find_value() {
-                return value;
-            }
-            assert!(Instant::now() < deadline, "timed out waiting until {description}");
-            std::thread::sleep(Duration::from_millis(10));
-        }
+    pub fn wait_for<T>(&self, description: &str, find_value: impl FnMut() -> Option<T>) -> T {
+        wait_for_value(description, find_value)
     }
 }
 

@@ -29,6 +29,15 @@ impl Database {
         Self { server, port }
     }
 
+    /// Commits `sql` with a new replication origin, whose time is `now()` plus the interval `clock_offset`.
+    pub fn commit_with_origin(&self, clock_offset: &str, sql: &str) {
+        self.execute("SELECT pg_replication_origin_create('publisher')");
+        self.execute(&format!(
+            "SELECT pg_replication_origin_session_setup('publisher');
+            SELECT pg_replication_origin_xact_setup('0/1', now() + interval '{clock_offset}'); {sql}"
+        ));
+    }
+
     pub fn execute(&self, sql: &str) {
         self.server.connect().batch_execute(sql).unwrap();
     }

@@ -10,7 +10,7 @@ use livejoin_test_postgres::TestPostgres;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, send_signal};
+use crate::cluster::{Cluster, SMALL_CLUSTER, block_on, create_http_client, create_token, pause_process, send_signal};
 use crate::database::{Database, query_flush_lsn, query_integer, query_rows, query_status_parameters};
 use crate::recorder::{Recorder, sync_to_version, wait_for_result_position};
 use crate::snapshot_races::OpenTransaction;
@@ -298,11 +298,11 @@ fn report_a_lost_commit_below_a_slot_that_was_created_after_the_restore_as_rewou
 }
 
 /// Copies the disk while every process of the server is paused, so that its run continues afterwards.
-fn create_disk_snapshot(cluster: &Cluster, database: &Database) -> TestPostgres {
+fn create_disk_snapshot(database: &Database) -> TestPostgres {
     let mut client = database.server.connect();
     let pid_sql = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)";
     let postmaster = json!({"pid": query_integer(&mut client, pid_sql)});
-    cluster.pause_node(&postmaster);
+    pause_process(&postmaster);
     let rows = client.query("SELECT pid FROM pg_stat_activity", &[]).unwrap();
     let backends = Vec::from_iter(rows.iter().map(|row| json!({"pid": row.get::<_, i32>(0)})));
     backends.iter().for_each(|process| send_signal(process, Signal::STOP));
@@ -318,7 +318,7 @@ pub fn query_commit_lost_above_anchor(rewrite_bytes: fn(&mut [u8])) -> Option<Va
     let address = start_rewriting_forwarder(Arc::new(Mutex::new(database.port.get_address())), rewrite_bytes);
     let mut cluster = Cluster::start(&format!("postgresql://postgres@{address}/postgres"), QUERY, SMALL_CLUSTER);
     assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 1, 0)), Some(json!([[1]])));
-    let copy = create_disk_snapshot(&cluster, &database);
+    let copy = create_disk_snapshot(&database);
     database.execute("INSERT INTO notes VALUES (1)");
     let lost_parameters = query_status_parameters(&mut database.server.connect());
     assert!(query_rows_after_commit(&cluster, &lost_parameters).is_some());
@@ -333,6 +333,66 @@ pub fn query_commit_lost_above_anchor(rewrite_bytes: fn(&mut [u8])) -> Option<Va
 #[test]
 fn report_a_lost_commit_above_the_anchor_as_rewound() {
     assert_eq!(query_commit_lost_above_anchor(|_| {}), None);
+}
+
+/// Replaces the query message of a physical `START_REPLICATION` with a Terminate message. Returns whether it did.
+fn close_physical_replication_connection(bytes: &mut [u8]) -> bool {
+    let has_command = bytes[0] == b'Q' && bytes.windows(8).any(|word| word == b"PHYSICAL");
+    if has_command {
+        bytes[0] = b'X';
+    }
+    has_command
+}
+
+#[test]
+fn report_a_lost_commit_above_the_anchor_as_rewound_if_one_connection_is_closed() {
+    static WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+    let rewrite_bytes = |bytes: &mut [u8]| {
+        if !WAS_CLOSED.load(Ordering::SeqCst) && close_physical_replication_connection(bytes) {
+            WAS_CLOSED.store(true, Ordering::SeqCst);
+        }
+    };
+    assert_eq!(query_commit_lost_above_anchor(rewrite_bytes), None);
+}
+
+#[test]
+fn report_a_lost_commit_above_the_anchor_as_rewound_if_every_connection_is_closed() {
+    assert_eq!(query_commit_lost_above_anchor(|bytes| _ = close_physical_replication_connection(bytes)), None);
+}
+
+#[test]
+fn report_a_lost_commit_as_rewound_after_a_commit_whose_origin_is_ahead() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    database.commit_with_origin("1 hour", "SELECT pg_switch_wal(); INSERT INTO items VALUES (1, 1)");
+    let kept_parameters = query_status_parameters(&mut database.server.connect());
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    let mut newer_copy = None;
+    cluster.restart(QUERY, || {
+        let older_copy = create_disk_snapshot(&database);
+        insert_row(&database, 2, 200_000);
+        newer_copy = Some(create_disk_copy(&database));
+        restore_disk(&mut database, older_copy);
+    });
+    let lost_parameters = insert_row(&database, 3, 0);
+    assert!(query_rows_after_commit(&cluster, &insert_row(&database, 4, 1 << 20)).is_some());
+    cluster.restart(QUERY, || restore_disk(&mut database, newer_copy.unwrap()));
+    assert_eq!(query_rows_after_commit(&cluster, &insert_row(&database, 5, 0)), Some(json!([[1], [2], [5]])));
+    assert_eq!(query_rows_after_commit(&cluster, &lost_parameters), None);
+}
+
+#[test]
+fn confirm_a_commit_with_an_origin_after_a_switchover() {
+    let mut database = Database::start(SCHEMA);
+    let mut cluster = Cluster::start(&database.server.get_url(), QUERY, SMALL_CLUSTER);
+    database.commit_with_origin("-1 second", "INSERT INTO items VALUES (1, 1)");
+    let kept_parameters = query_status_parameters(&mut database.server.connect());
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
+    cluster.restart(QUERY, || {
+        let standby = create_disk_copy(&database);
+        promote_standby(&mut database, standby);
+    });
+    assert_eq!(query_rows_after_commit(&cluster, &kept_parameters), Some(json!([[1]])));
 }
 
 #[test]

@@ -68,18 +68,22 @@ fn fail_a_query_whose_table_stays_dropped_after_a_restart() {
     script.check_followed("INSERT INTO items VALUES (1, 1)");
 }
 
-#[test]
-fn reset_no_query_of_another_table_when_a_failed_join_is_repaired() {
+/// Calls `run_during_failure` while a join of `items` does not compile.
+fn check_repair_without_reset(run_during_failure: fn(&mut Script)) {
     let database = Database::start(&format!("{SCHEMA}; ALTER TABLE items ADD author_id bigint"));
+    let query_sql = "SELECT id FROM items WHERE id < 1000 ORDER BY id";
     let join_sql = "SELECT items.id, name FROM items JOIN authors ON authors.id = author_id ORDER BY items.id";
-    let arguments = [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s"]].concat();
+    let arguments =
+        [SMALL_CLUSTER, &["--primary-arg=--migration-timeout=0s", "--primary-arg=--transaction-bytes-max=1024"]]
+            .concat();
     let cluster =
-        Cluster::start(&database.server.get_url(), &format!("{QUERY};\n-- name: joined\n{join_sql}"), &arguments);
+        Cluster::start(&database.server.get_url(), &format!("{query_sql};\n-- name: joined\n{join_sql}"), &arguments);
     let joined = Recorder::start_for_query(&cluster, "joined");
     joined.expect_refusal();
-    let mut script = Script::attach(database, cluster, QUERY);
+    let mut script = Script::attach(database, cluster, query_sql);
     script.commit_transaction("ALTER TABLE authors RENAME name TO title");
     script.cluster.wait_for("the join fails", || joined.get_refusal());
+    run_during_failure(&mut script);
     let lsn = script.commit_transaction("INSERT INTO items VALUES (1, 1, 1)");
     script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
     script.commit_transaction("ALTER TABLE authors RENAME title TO name");
@@ -87,6 +91,21 @@ fn reset_no_query_of_another_table_when_a_failed_join_is_repaired() {
     joined.wait_for_rows(&script.cluster, &query_rows(&mut script.client, join_sql));
     script.recorder.wait_for_rows(&script.cluster, &script.expected_results[&lsn]);
     assert_eq!(script.recorder.get_reset_count(), 0);
+}
+
+#[test]
+fn reset_no_query_of_another_table_when_a_failed_join_is_repaired() {
+    check_repair_without_reset(|_| {});
+}
+
+#[test]
+fn retain_the_columns_of_a_failed_join_during_a_large_transaction() {
+    check_repair_without_reset(|script| {
+        script.database.execute("INSERT INTO items SELECT generate_series(1000, 600000)");
+        script.cluster.wait_for_log_message("a large transaction is being applied");
+        // Causes a catalog read.
+        script.database.execute("ALTER TABLE authors ADD note text");
+    });
 }
 
 #[test]

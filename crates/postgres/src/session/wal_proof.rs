@@ -4,6 +4,7 @@
 //! commits at the same LSNs. A commit record that the log has seen proves the WAL up to that record. The WAL after it is from
 //! the same run up to the next shutdown checkpoint or end of recovery, one of which precedes every start and promotion.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use pg_walstream::format_lsn;
@@ -13,13 +14,16 @@ use super::TOO_MANY_CONNECTIONS;
 use super::target::Target;
 use crate::connection::{Connection, PostgresUrl};
 use crate::decoder::{Commit, DATA_HEADER_BYTES, KEEPALIVE_TAG};
-use crate::error::{Reload, Result};
+use crate::error::{Reload, Result, SourceError};
 
 const SENDER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const SENDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The requested WAL is flushed, so a server that is silent for this long is lost.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How often a scan is repeated after its connection was closed.
+const SCAN_RETRY_COUNT_MAX: u32 = 2;
 
 /// Bounds the delay of the reload.
 const SCANNED_BYTES_MAX: u64 = 1 << 30;
@@ -90,13 +94,9 @@ pub(super) async fn read_proven_lsn(
 ) -> Result<u64> {
     let mut search = CommitSearch::new(end_lsn);
     for &commit in commits {
-        let connection = wait_for_wal_sender(url, target, "livejoin-history").await?;
-        let mut scan = WalScan::new(commit);
-        let result = scan.read_wal(connection, timeline, end_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX)).await;
-        if let Err(error) = &result {
-            tracing::warn!("cannot read the WAL that precedes the failover or restart: {error}");
-        }
-        if let Some(proven_lsn) = search.add_result(commit, scan.proven_lsn).or(result.is_err().then_some(0)) {
+        let scan_end_lsn = end_lsn.min(commit.end_lsn + SCANNED_BYTES_MAX);
+        let (run_end_lsn, error) = scan_wal(url, target, timeline, commit, scan_end_lsn).await?;
+        if let Some(proven_lsn) = search.add_result(commit, run_end_lsn).or(error.map(|_| 0)) {
             return Ok(proven_lsn);
         }
     }
@@ -104,7 +104,8 @@ pub(super) async fn read_proven_lsn(
 }
 
 /// Returns a reload if the run that wrote `anchor` ends below `head_lsn` in the server's WAL. The replay of `anchor` proves
-/// no later commit, such as one of an unpublished table. Returns `None` also if the server refuses to send its WAL.
+/// no later commit, such as one of an unpublished table. Also returns a reload if `scan_wal` loses its connection, but
+/// `None` if the server refuses to send its WAL.
 pub(super) async fn find_loss_above_anchor(
     url: &PostgresUrl,
     target: &Target,
@@ -114,16 +115,44 @@ pub(super) async fn find_loss_above_anchor(
 ) -> Result<Option<Reload>> {
     // The positions of a deploy are between two words, and have no WAL.
     let end_lsn = (head_lsn - head_lsn % WORD_BYTES as u64).min(anchor.end_lsn + SCANNED_BYTES_MAX);
-    let connection = wait_for_wal_sender(url, target, "livejoin-history").await?;
-    let mut scan = WalScan::new(anchor);
-    if let Err(error) = scan.read_wal(connection, timeline, end_lsn).await {
-        tracing::warn!("cannot read the WAL that precedes the restart: {error}");
-        return Ok(None);
+    let (proven_lsn, error) = scan_wal(url, target, timeline, anchor, end_lsn).await?;
+    let message = match error {
+        Some(error) if is_connection_lost(&error) => format!("cannot read the WAL that precedes the restart: {error}"),
+        None if (anchor.end_lsn..end_lsn).contains(&proven_lsn) => {
+            format!("the server's WAL differs from the log's history below {}", format_lsn(end_lsn))
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(Reload { message, surviving_lsn: proven_lsn.max(anchor.end_lsn) }))
+}
+
+/// Returns `WalScan::proven_lsn` for the WAL from `commit` to `end_lsn`, and the error that ended the last attempt.
+async fn scan_wal(
+    url: &PostgresUrl,
+    target: &Target,
+    timeline: u32,
+    commit: Commit,
+    end_lsn: u64,
+) -> Result<(u64, Option<SourceError>)> {
+    let mut retry_count = 0;
+    loop {
+        let connection = wait_for_wal_sender(url, target, "livejoin-history").await?;
+        let mut scan = WalScan::new(commit);
+        let Err(error) = scan.read_wal(connection, timeline, end_lsn).await else { return Ok((scan.proven_lsn, None)) };
+        tracing::warn!("cannot read the WAL that precedes the failover or restart: {error}");
+        let is_timeout = matches!(&error, SourceError::Connection(cause) if cause.kind() == ErrorKind::TimedOut);
+        if is_timeout || !is_connection_lost(&error) || retry_count == SCAN_RETRY_COUNT_MAX {
+            return Ok((scan.proven_lsn, Some(error)));
+        }
+        retry_count += 1;
     }
-    let message = format!("the server's WAL differs from the log's history below {}", format_lsn(end_lsn));
-    Ok((anchor.end_lsn..end_lsn)
-        .contains(&scan.proven_lsn)
-        .then_some(Reload { message, surviving_lsn: scan.proven_lsn }))
+}
+
+/// Returns false if `error` is the server's refusal to send its WAL.
+fn is_connection_lost(error: &SourceError) -> bool {
+    // The SQLSTATE classes "connection exception" and "operator intervention".
+    matches!(error, SourceError::Connection(_) | SourceError::Response(_))
+        || error.get_sql_state().is_some_and(|state| state.starts_with("08") || state.starts_with("57"))
 }
 
 /// Opens a replication connection to `target`. Its only WAL sender may still belong to one that was just closed, and the
@@ -246,7 +275,6 @@ mod tests {
     use livejoin_test_postgres::TestPostgres;
 
     use super::*;
-    use crate::error::SourceError;
 
     #[test]
     fn read_no_wal_from_another_server_than_that_of_the_session() {

@@ -93,17 +93,18 @@ impl PendingReload {
 }
 
 impl History {
-    /// Keeps `commit` if it is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss. Returns whether it did.
-    pub fn sample_commit(&mut self, commit: Commit) -> bool {
+    /// Returns whether `commit` is the first of its run, of its `SAMPLE_INTERVAL_BYTES` or after a loss.
+    pub fn is_sample_due(&self, commit: &Commit) -> bool {
         let get_group =
             |commit: &Commit| (commit.start_lsn / SAMPLE_INTERVAL_BYTES, self.is_commit_of_current_run(commit));
         // A promoted standby has started before the last commits of the former primary.
         let lost_lsn = self.losses.last().map_or(0, |loss| loss.surviving_lsn);
-        if self
-            .sampled_commits
-            .back()
-            .is_some_and(|last| last.end_lsn > lost_lsn && get_group(last) == get_group(&commit))
-        {
+        self.sampled_commits.back().is_none_or(|last| last.end_lsn <= lost_lsn || get_group(last) != get_group(commit))
+    }
+
+    /// Keeps `commit` if `is_sample_due`, and returns whether it did. Its time must be from the server's own clock.
+    pub fn sample_commit(&mut self, commit: Commit) -> bool {
+        if !self.is_sample_due(&commit) {
             return false;
         }
         if self.sampled_commits.len() == SAMPLED_COMMIT_COUNT_MAX {

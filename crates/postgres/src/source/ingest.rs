@@ -554,14 +554,20 @@ impl Ingest<'_> {
             self.active.origin.history.set_run(self.active.server_start_us, head_lsn);
             self.active.is_origin_changed = true;
         }
-        self.active.is_origin_changed |= self.active.origin.history.sample_commit(commit);
+        if kind.may_have_origin {
+            // The origin's time identifies no run, so a marker of the current run is sampled instead.
+            let marker = Commit { time_us: i64::MAX, ..commit };
+            self.active.is_marker_requested |= self.active.origin.history.is_sample_due(&marker);
+        } else {
+            self.active.is_origin_changed |= self.active.origin.history.sample_commit(commit);
+        }
         let tables = &mut self.active.get_stream_mut().tables;
         tables.prepare_commit(self.replica, &commit);
         if tables.is_deploy_due() || self.is_routing_deploy_due() {
             self.deploy_tables(&commit);
         }
         self.writer.add_commit(position);
-        self.write_commit_time(&commit);
+        self.write_commit_time(&commit, kind);
         self.active.get_stream_mut().tables.start_commit(&commit);
         self.metrics.transactions.inc();
         if kind.has_rows || !kind.is_streamed {

@@ -59,9 +59,11 @@ impl Ingest<'_> {
         // A checkpoint of format 2 has no revisions.
         let has_revisions = origin.snapshot.as_ref().is_some_and(|snapshot| snapshot.publication_id.is_some());
         let expressions = origin.revisions.values().flat_map(|revision| revision.list_expressions());
+        let mut revisions = origin.revisions.clone();
+        revisions.extend(self.active.stream.iter().flat_map(|stream| stream.tables.list_live_revisions()));
         Sources {
             is_target_accepted: self.active.stream.as_ref().is_some_and(|stream| stream.tables.has_target()),
-            revisions: origin.revisions.clone(),
+            revisions,
             known_expressions: has_revisions.then(|| expressions.collect()),
             ..self.active.deployment.get_sources(self.replica.get_application().is_none())
         }

@@ -1,14 +1,14 @@
 //! Derives the time that `now()` returns from PostgreSQL's commit timestamps.
 //!
 //! A transaction commits after its own `now()`, so a row with `DEFAULT now()` is never in the future at its version. A tick is
-//! a marker, which has a position and a timestamp like any commit. The source's own clock only decides when to request one.
+//! a marker, which has a position and a timestamp like any commit. The source's own clock decides when to request one.
 
 use std::time::Instant;
 
 use livejoin_writer::TICK_INTERVAL;
 
 use super::ingest::Ingest;
-use crate::decoder::Commit;
+use crate::decoder::{Commit, CommitKind};
 
 /// 2000-01-01, from which PostgreSQL counts.
 const POSTGRES_EPOCH_UNIX_US: i64 = 946_684_800_000_000;
@@ -19,14 +19,21 @@ pub(super) struct TickTimer(Option<Instant>);
 
 impl Commit {
     pub(super) fn get_unix_time_us(&self) -> i64 {
-        self.time_us + POSTGRES_EPOCH_UNIX_US
+        self.time_us.saturating_add(POSTGRES_EPOCH_UNIX_US)
     }
 }
 
 impl Ingest<'_> {
     /// Gives the writer's newest commit the time of `commit`, if a query reads it.
-    pub(super) fn write_commit_time(&mut self, commit: &Commit) {
-        if self.replica.has_clock_readers() {
+    pub(super) fn write_commit_time(&mut self, commit: &Commit, kind: CommitKind) {
+        if !self.replica.has_clock_readers() {
+            return;
+        }
+        if kind.may_have_origin {
+            // The origin's time can be ahead of PostgreSQL's or behind it, so it postpones no tick.
+            let unix_time_us = commit.time_us.min(kind.send_time_us) + POSTGRES_EPOCH_UNIX_US;
+            self.replica.advance_clock(self.writer, unix_time_us);
+        } else {
             self.replica.advance_clock(self.writer, commit.get_unix_time_us());
             self.active.tick_timer.0 = Some(self.environment.get_time());
         }

@@ -162,6 +162,11 @@ impl Tables {
         exact_copies.map(|copy| (copy.id, copy.revision.clone())).collect()
     }
 
+    /// Unlike `list_revisions`, includes the live copies that have a wait reason.
+    pub fn list_live_revisions(&self) -> impl Iterator<Item = (TableId, Arc<TableRevision>)> {
+        self.copies.iter().filter(|copy| copy.is_live).map(|copy| (copy.id, copy.revision.clone()))
+    }
+
     fn find_copy(&self, name: &str, is_live: bool) -> Option<&TableCopy> {
         self.copies.iter().find(|copy| copy.is_live == is_live && copy.get_name() == name)
     }

@@ -56,7 +56,9 @@ impl WalSender {
 
     fn send_message(&mut self, tag: u8, append_fields: impl FnOnce(&mut Vec<u8>)) {
         let mut message = vec![b'w'];
-        message.put_bytes(0, 24);
+        message.put_bytes(0, 16);
+        // The send time, which must not precede the time of a commit.
+        message.put_i64(i64::MAX);
         message.push(tag);
         append_fields(&mut message);
         self.messages.push(message.into());
