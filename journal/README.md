@@ -477,6 +477,7 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N810 | fixed | [resumes in round-robin order aborted engines](N810-round-robin-resumes-abort.md) |
 | N811 | **partly fixed** | [a row scan stops all commits on half-full disks](N811-row-scan-stops-commits.md) |
 | N812 | **partly fixed** | [`check` accepts further guards that one element satisfies](N812-guards-that-resemble-a-full-test.md) |
+| N813 | fixed | [scratch files filled the disks, and all log servers exited](N813-scratch-files-fill-the-disks.md) |
 | N820 | fixed | [while a query failed, row level security was ignored](N820-failed-query-hides-row-security.md) |
 | N821 | fixed | [a closed connection skips the check of the WAL above the anchor](N821-closed-connection-skips-the-wal-check.md) |
 | N822 | **open** | [an event trigger and an overload stop all queries](N822-event-trigger-and-overloads.md) |

@@ -220,7 +220,7 @@ mod tests {
             (0..copy_count).for_each(|_| builder.add_parts(stream, &parts));
             let part_blocks = builder.write_file(&disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
             let history = StreamHistory { stream, snapshot: Vec::new(), part_blocks, memory_parts: Vec::new() };
-            let scratch = ScratchSpaces::default().create_space();
+            let scratch = ScratchSpaces::default().create_space(0);
             let context = ScanContext { timelines: Default::default(), scratch, step_bytes: 1 << 20 };
             let horizon = RecordPoint { index: 1, version: Version::new(1, 1), hash: 0 };
             let target = MergeTarget { horizon, snapshot_id: 1, segment_bytes: 1 << 20 };

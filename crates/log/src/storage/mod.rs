@@ -360,7 +360,8 @@ impl Storage {
 
     pub fn create_scan_context(&mut self, state: &ReplicatedState) -> ScanContext {
         let (timelines, step_bytes) = (state.timelines.clone(), self.config.get_job_bytes() as usize);
-        ScanContext { timelines, scratch: self.scratch_spaces.create_space(), step_bytes }
+        let reserved_bytes = self.config.get_reserved_disk_bytes().max(self.get_flush_reserve_bytes());
+        ScanContext { timelines, scratch: self.scratch_spaces.create_space(reserved_bytes), step_bytes }
     }
 
     /// Stops listing `id` as missing if its stream's snapshot covers it. No event is needed: a start repeats this.

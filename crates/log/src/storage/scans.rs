@@ -1,7 +1,8 @@
 //! Reads a stream's rows at a version, or its changes between two, in steps and in bounded memory. Runs inside disk jobs.
 //!
 //! A row scan reads the parts twice: first to find the newest change of each key, and then to emit those changes. It
-//! reads the snapshot once, or twice if the changed keys do not fit into memory.
+//! reads the snapshot once, or twice if the changed keys do not fit into memory. If they do not fit on the disk either,
+//! it reads both once more for each further pass of its `KeyIndex`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,7 +67,7 @@ impl ScanStep<'_> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     IndexParts,
-    /// This and the next phase are empty unless the keys were spilled.
+    /// This and the next phase are empty unless the keys have overflowed their table.
     IndexSnapshot,
     ResolveKeys,
     EmitSnapshot,
@@ -134,7 +135,7 @@ impl RowScan {
                     self.part_change_count = self.change_number;
                     self.enter_phase(Phase::IndexSnapshot, self.part_change_count);
                 }
-                Phase::IndexSnapshot if has_segment && self.keys.has_spilled() => self.index_segment(step)?,
+                Phase::IndexSnapshot if has_segment && self.keys.has_overflowed() => self.index_segment(step)?,
                 Phase::IndexSnapshot => self.enter_phase(Phase::ResolveKeys, 0),
                 Phase::ResolveKeys if self.keys.is_resolved() => self.restart_rows(),
                 Phase::ResolveKeys => {
@@ -144,6 +145,10 @@ impl RowScan {
                 Phase::EmitSnapshot => self.enter_phase(Phase::EmitParts, 0),
                 Phase::EmitParts if has_parts => self.emit_parts(step, &mut visit_row)?,
                 Phase::EmitParts | Phase::Complete => self.enter_phase(Phase::Complete, 0),
+            }
+            if self.keys.start_next_pass() {
+                self.input_bytes = 0;
+                self.enter_phase(Phase::IndexParts, 0);
             }
         }
         Ok(())
@@ -188,7 +193,7 @@ impl RowScan {
         let rows = step.read_segment(&self.history, self.source_index)?;
         self.input_bytes += rows.len();
         for row in ChangeReader::new(&rows) {
-            let is_superseded = match self.keys.has_spilled() {
+            let is_superseded = match self.keys.has_overflowed() {
                 true => self.keys.is_superseded(self.change_number),
                 false => self.keys.contains_key(row.key),
             };
@@ -262,5 +267,94 @@ impl ChangeScan {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livejoin_data::{PartitionId, StreamId, TableId, append_change};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::storage::data_file::{BlockContent, ChangeCounts, DataFileBuilder, SnapshotHeader};
+    use crate::storage::scratch::ScratchSpaces;
+
+    const KEY_COUNT: u64 = 6000;
+    const LAST_POSITION: u64 = 40;
+    const RESERVED_BYTES: usize = 10_000;
+
+    type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+    /// Writes a snapshot followed by random puts and deletes. Returns their history and the final rows, sorted.
+    fn write_stream(disk: &MemoryDisk) -> (StreamHistory, Rows) {
+        let stream = StreamId { table: TableId(1), partition: PartitionId(0) };
+        let (mut builder, mut rows) = (DataFileBuilder::default(), BTreeMap::new());
+        let mut random = StdRng::seed_from_u64(1);
+        for position in 0..=LAST_POSITION {
+            let (is_snapshot, value, mut changes) = (position == 0, position.to_le_bytes(), Vec::new());
+            for key_number in 0..KEY_COUNT {
+                if is_snapshot || random.random_bool(0.05) {
+                    let key = format!("{key_number:0110}").into_bytes();
+                    let row = (is_snapshot || random.random_bool(0.8)).then_some(&value[..]);
+                    append_change(&mut changes, Change { position, key: &key, row });
+                    rows.insert(key, row.map(<[u8]>::to_vec));
+                }
+            }
+            if is_snapshot {
+                let header = SnapshotHeader {
+                    id: 1,
+                    record_index: 1,
+                    version: Version::new(1, 0),
+                    last_change_position: 0,
+                    segment_index: 0,
+                    is_last_segment: true,
+                };
+                builder.add_block(stream, BlockContent::SnapshotSegment(header), ChangeCounts::default(), &changes);
+            } else {
+                let (record_index, changes) = (position + 1, changes.into());
+                builder
+                    .add_parts(stream, &[StoredPart { record_index, ordinal: 0, timeline: 1, checksum: 0, changes }]);
+            }
+        }
+        let mut snapshot: Vec<_> = builder.write_file(disk, 1).unwrap().list_blocks(&Arc::new(1)).collect();
+        let part_blocks = snapshot.split_off(1);
+        let rows = rows.into_iter().filter_map(|(key, row)| Some((key, row?))).collect();
+        (StreamHistory { stream, snapshot, part_blocks, memory_parts: Vec::new() }, rows)
+    }
+
+    /// Checks a scan whose disk has `get_spare_bytes()` beyond the data file in each step. Returns its `input_bytes`.
+    fn check_scan(step_bytes: usize, mut get_spare_bytes: impl FnMut() -> usize) -> usize {
+        let disk = MemoryDisk::default();
+        let (history, expected_rows) = write_stream(&disk);
+        let data_bytes = disk.get_used_bytes();
+        let scratch = ScratchSpaces::default().create_space(RESERVED_BYTES as u64);
+        let context = ScanContext { timelines: Default::default(), scratch, step_bytes };
+        let mut scan = RowScan::new(history, Version::new(1, LAST_POSITION), &context.start_step(&disk)).ok().unwrap();
+        let mut rows = Rows::new();
+        while !scan.is_complete() {
+            disk.set_capacity(Some(data_bytes + get_spare_bytes()));
+            let add_row = |change: Change<'_>| rows.push((change.key.to_vec(), change.row.unwrap().to_vec()));
+            scan.visit_rows(&mut context.start_step(&disk), add_row).map_err(|failure| failure.error).unwrap();
+            assert!(rows.is_empty() || disk.get_used_bytes() == data_bytes, "scratch files remain after the first row");
+        }
+        rows.sort();
+        assert!(rows == expected_rows, "the rows differ with step_bytes={step_bytes}");
+        scan.input_bytes
+    }
+
+    #[test]
+    fn scan_rows_whose_keys_exceed_the_free_disk_space() {
+        let mut random = StdRng::seed_from_u64(1);
+        // These give 4, 13 and 32 buckets.
+        for step_bytes in [8 << 10, 104 << 10, 256 << 10] {
+            let mut input_sizes = Vec::new();
+            for spare_bytes in (0..2_400_000).step_by(150_000) {
+                input_sizes.push(check_scan(step_bytes, || spare_bytes));
+                input_sizes.push(check_scan(step_bytes, || random.random_range(spare_bytes / 4..=spare_bytes)));
+            }
+            input_sizes.dedup();
+            assert_eq!(input_sizes, [check_scan(step_bytes, || 1 << 30)]);
+        }
     }
 }
