@@ -11,7 +11,7 @@ and was left. Its queued pushes were then missing, and were fetched three times 
 **Fix.** Missing parts are a backlog if they belong to several records, or if the link of their source is congested.
 
 - A backlog is fetched only from the shard's source, and in record order from the next one if that link closes. A source whose own link
-  is slow is still left for its lag. The other replicas are asked when the source lacks a part, or after 1 s without progress.
+  is slow is left for its lag, or [after a timeout](N830-backlog-stays-on-a-slow-log-server.md). The other replicas are asked when the source lacks a part, or after 1 s without progress.
 - It takes up to 16 requests, so that a change of the source discards only a small incomplete answer.
 - A push is not overdue while its link is congested.
 - With more than three servers, those without the shard defeated the limit of [H4](H4-large-commit-on-slow-link.md) on changes of the

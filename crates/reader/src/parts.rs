@@ -37,6 +37,9 @@ const BACKLOG_RECORD_COUNT_MIN: usize = 2;
 const BACKLOG_REQUEST_COUNT_MAX: usize = 16;
 /// The other replicas are asked for a backlog after this long without progress. It exceeds a TCP retransmission timeout.
 const BACKLOG_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A source that is still sending a backlog after this long is replaced, because its own link may be the slow one.
+/// The timeout doubles with each such change until the backlog is empty, because the reader's link may be as well.
+const BACKLOG_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Is added to `THROUGHPUT_FETCH_RETRY_INTERVAL` while more than `HEDGED_FETCH_COUNT_MAX` fetches are unanswered.
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The retries of one poll. Links are read only between polls, so retrying a whole backlog would delay its answers.
@@ -45,6 +48,12 @@ const RETRY_COUNT_MAX: usize = 1024;
 const EARLY_BYTES_MAX: usize = 64 << 20;
 /// The ids of this many parts stay known even after every source has passed their records.
 const NAMED_PART_COUNT_MIN: usize = 4096;
+
+struct BacklogFetch {
+    sent_at: Instant,
+    /// When the fetch was sent or was last found in progress.
+    progress_at: Instant,
+}
 
 #[derive(Default)]
 pub(crate) struct Parts {
@@ -60,9 +69,9 @@ pub(crate) struct Parts {
     awaiting_fetch: VecDeque<(PartId, Instant)>,
     /// The parts in `awaiting_fetch` that are fetched only from their shard's source, until it lacks them or stops answering.
     /// Copies from the other replicas would saturate a busy network link of the reader, and so cause the next backlog.
-    /// A source whose own link is slow falls behind and is replaced.
-    /// The value is when the fetch was sent or was last found in progress.
-    backlog: FxHashMap<PartId, Instant>,
+    backlog: FxHashMap<PartId, BacklogFetch>,
+    /// How many sources have exceeded `BACKLOG_SOURCE_TIMEOUT` since `backlog` was last empty.
+    slow_source_count: u32,
     /// The unanswered fetches, with their server.
     fetches: FxHashSet<(usize, PartId)>,
     /// When each server last answered a fetch with a part.
@@ -249,6 +258,12 @@ impl LogReader {
     pub(crate) fn fetch_missing_parts(&mut self, environment: &mut dyn Environment) -> Option<Instant> {
         let now = environment.get_time();
         let topology = &self.state.as_ref()?.topology;
+        if self.parts.backlog.is_empty() {
+            self.parts.slow_source_count = 0;
+        }
+        let slow_source_count = self.parts.slow_source_count;
+        let source_timeout = BACKLOG_SOURCE_TIMEOUT * 2u32.saturating_pow(slow_source_count);
+        let mut slow_source = None;
         let Parts { shard_sources, awaiting_push, awaiting_fetch, backlog, fetches, fetched_at, .. } = &mut self.parts;
         let (push_timeout, retry_interval) = match self.prefers_throughput {
             true => (THROUGHPUT_PUSH_TIMEOUT, THROUGHPUT_FETCH_RETRY_INTERVAL),
@@ -291,6 +306,17 @@ impl LogReader {
                 continue;
             }
             let shard = topology.get_shard(id.stream);
+            if backlog.get(&id).is_some_and(|fetch| fetch.sent_at + source_timeout <= now) {
+                let is_replaceable = |&source: &usize| {
+                    // A change discards the incomplete answer and restarts loads. Only the first may interrupt a long answer.
+                    let has_just_answered = fetched_at.get(&source).is_some_and(|time| now < *time + retry_interval);
+                    fetches.contains(&(source, id))
+                        && (has_just_answered || slow_source_count == 0 && is_congested(source))
+                        && !self.loads.uses_server(source)
+                        && topology.get_replicas(shard).any(|other| other != source && self.servers.is_healthy(other))
+                };
+                slow_source = slow_source.or_else(|| topology.get_replicas(shard).find(is_replaceable));
+            }
             // A server answers in order, so one that keeps answering will reach this part.
             let is_in_progress = |server_index: usize| {
                 fetches.contains(&(server_index, id))
@@ -298,11 +324,11 @@ impl LogReader {
                         || backlog.contains_key(&id) && is_congested(server_index))
             };
             if topology.get_replicas(shard).any(is_in_progress) {
-                backlog.entry(id).and_modify(|progress_at| *progress_at = now);
+                backlog.entry(id).and_modify(|fetch| fetch.progress_at = now);
                 continue;
             }
             let is_unanswered = topology.get_replicas(shard).any(|replica| fetches.contains(&(replica, id)));
-            if is_unanswered && backlog.get(&id).is_some_and(|progress_at| now < *progress_at + BACKLOG_FETCH_TIMEOUT) {
+            if is_unanswered && backlog.get(&id).is_some_and(|fetch| now < fetch.progress_at + BACKLOG_FETCH_TIMEOUT) {
                 continue;
             }
             self.metrics.fetched_parts.inc();
@@ -332,7 +358,7 @@ impl LogReader {
             };
             let backlog_source =
                 source.filter(|&source| is_in_backlog && self.servers.get_applied_index(source) >= oldest_record_index);
-            backlog.extend(is_in_backlog.then_some((id, now)));
+            backlog.extend(is_in_backlog.then_some((id, BacklogFetch { sent_at: now, progress_at: now })));
             let only_replica = backlog_source.or(pushing_source).or(only_replica);
             for server_index in replicas.filter(|&replica| only_replica.is_none_or(|only| only == replica)) {
                 if fetches.insert((server_index, id)) {
@@ -345,6 +371,12 @@ impl LogReader {
             for ids in ids.chunks(ids.len().div_ceil(request_count)).map(Vec::from) {
                 self.servers.send_request(environment, server_index, ReaderRequest::FetchParts { ids });
             }
+        }
+        if let Some(server_index) = slow_source {
+            self.parts.slow_source_count += 1;
+            self.servers.avoid_server(server_index, now);
+            self.abandon_server(environment, server_index);
+            return Some(now);
         }
         let push_deadline = awaiting_push.first().map(|(_, named_at)| *named_at + push_timeout);
         // An overdue part that remains is queued on a congested link.

@@ -269,6 +269,10 @@ impl Servers {
         }
     }
 
+    pub fn avoid_server(&mut self, index: usize, now: Instant) {
+        self.servers[index].avoided_until = Some(now + AVOIDANCE_PERIOD);
+    }
+
     pub fn is_silent(&self, index: usize, now: Instant) -> bool {
         self.servers[index].is_silent(now)
     }

@@ -753,7 +753,7 @@ fn fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving() {
     assert_eq!(script.take_fetches(), [(FEED, ids.clone())]);
 
     script.network.receiving_links.push(FEED);
-    for _ in 0..30 {
+    for _ in 0..15 {
         script.network.now += Duration::from_millis(100);
         [2, 3].into_iter().for_each(|link| script.send_batch(LinkId(link), None, Vec::new()));
     }
@@ -764,6 +764,45 @@ fn fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving() {
     assert_eq!(script.take_fetches(), []);
     script.wait(Duration::from_millis(500));
     assert_eq!(script.take_fetches(), [(LinkId(2), ids.clone()), (LinkId(3), ids)]);
+}
+
+#[test]
+fn replace_a_slow_backlog_source_once_if_no_answer_completes() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let ids = script.commit_backlog(60);
+    assert_eq!(script.take_fetches(), [(FEED, ids.clone())]);
+
+    script.wait(Duration::ZERO);
+    script.network.receiving_links = vec![FEED, LinkId(2)];
+    for (step_count, expected_fetches) in [(22, vec![(LinkId(2), ids)]), (300, Vec::new())] {
+        for _ in 0..step_count {
+            script.network.now += Duration::from_millis(100);
+            script.send_batch(LinkId(3), None, Vec::new());
+        }
+        assert_eq!(script.take_fetches(), expected_fetches);
+        assert_eq!(script.metrics.source_changes.get(), 1);
+    }
+}
+
+#[test]
+fn double_the_timeout_of_each_next_backlog_source() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    let previous = script.head;
+    script.commit_backlog(400);
+    script.take_fetches();
+    let mut source = FEED;
+    let mut change_times_s = Vec::new();
+    for step in 1..=300 {
+        let parts = vec![create_part(previous.index + step, ISSUES, previous.version.position + step)];
+        script.respond(source, ReaderResponse::FetchedParts { parts, unavailable: Vec::new(), expired: Vec::new() });
+        script.wait(Duration::from_millis(50));
+        script.wait_without_messages(Duration::ZERO);
+        for (link, _) in script.take_fetches() {
+            source = link;
+            change_times_s.push(step / 20);
+        }
+    }
+    assert_eq!(change_times_s, [2, 6, 14]);
 }
 
 #[test]
