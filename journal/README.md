@@ -416,6 +416,8 @@ A bug's file has its symptom, cause, fix, test and cost. [Known issues](../READM
 | N743 | **open** | [a rewind below the history expires surviving tokens](N743-deep-rewind-expires-surviving-tokens.md) |
 | N744 | **open** | [bisected resumes exceed 10 s](N744-bisected-resumes-exceed-10-s.md) |
 | N762 | **partly fixed** | [engines on a busy link do not catch up after a short partition](N762-catch-up-on-a-busy-link.md) |
+| N830 | fixed | [a backlog stayed on a slow log server](N830-backlog-stays-on-a-slow-log-server.md) |
+| N831 | **open** | [large commits make an engine leave healthy log servers](N831-large-commits-change-the-source.md) |
 | N780 | **open** | [the reload of an input beside large views exceeds `RLIMIT_DATA`](N780-reload-beside-large-views.md) |
 | N684 | fixed | [two blocked resumes starved all others](N684-blocked-reads-starve-resumes.md) |
 | N685 | fixed | [after a rollback, a resume used an old base and was reset](N685-rollback-selects-an-old-base.md) |

@@ -706,6 +706,20 @@ fn stop_changing_servers_if_each_falls_behind_within_a_large_message() {
 }
 
 #[test]
+#[should_panic(expected = "N831: a healthy source is left during the transfer of a large commit")]
+fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.network.receiving_links.push(FEED);
+    script.head.index += 1;
+    for _ in 0..7 {
+        script.network.now += Duration::from_millis(100);
+        [2, 3].into_iter().for_each(|link| script.send_batch(LinkId(link), None, Vec::new()));
+    }
+    let change_count = script.metrics.source_changes.get();
+    assert_eq!(change_count, 0, "N831: a healthy source is left during the transfer of a large commit");
+}
+
+#[test]
 fn stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided() {
     let mut script = Script::start_with_servers(usize::MAX, 5);
     script.follow_stream_of_another_source();
