@@ -10,18 +10,22 @@ It reports the records before it sends their parts, so on an idle log it has no 
 during which the partition made the reader avoid the others.
 
 **Fix.** A source that is still sending a backlog after 2 s is left and avoided, if another replica is healthy. Closing its link cancels
-the fetch, so no part is queued twice. The reader's own link may be the slow one, so three rules bound the discarded bytes:
+the fetch, so no part is queued twice. The reader's own link may be the slow one, so four rules bound the discarded bytes:
 
+- A replica that was behind within the last 10 s is no alternative.
 - The timeout doubles with each change, until the backlog is empty.
 - Only the first change may interrupt a long answer. Later ones follow a complete answer, so each further source makes progress.
 - A server from which snapshots are loading is not left for this reason.
 
 These rules choose whom to ask. No frontier depends on them, and the protocol is unchanged.
 
+**Failed attempt.** Without the first rule, N762's burst was delayed by over 22 s instead of 17 s in 5 of 8 runs.
+
 **Result.** The two cases take 0.8 and 1.3 s after the partition's end. N762's partition still holds at 2, 8 and 20 Mbit/s.
 
-**Tests.** `replace_a_slow_backlog_source_once_if_no_answer_completes` and `double_the_timeout_of_each_next_backlog_source` in `crates/reader`.
+**Tests.** `replace_a_slow_backlog_source_once_if_no_answer_completes`, `keep_a_backlog_source_if_the_other_replicas_were_left_for_their_lag`
+and `double_the_timeout_of_each_next_backlog_source` in `crates/reader`.
 `fetch_a_backlog_only_from_the_source_while_its_answer_is_arriving` required the bug by keeping the source for 3 s, and now covers 1.5 s.
 
 **Cost.** A backlog of over 2 s changes its source even if that was the fastest, and each change discards the bytes in flight. If the next
-source is slow, it is kept for the doubled timeout and until it completes an answer.
+source is slow, it is kept for the doubled timeout and until it completes an answer. N762's burst is delayed by 19 s instead of 17 s.

@@ -310,10 +310,12 @@ impl LogReader {
                 let is_replaceable = |&source: &usize| {
                     // A change discards the incomplete answer and restarts loads. Only the first may interrupt a long answer.
                     let has_just_answered = fetched_at.get(&source).is_some_and(|time| now < *time + retry_interval);
+                    let is_alternative =
+                        |other| other != source && self.servers.is_healthy_without_recent_lag(other, now);
                     fetches.contains(&(source, id))
                         && (has_just_answered || slow_source_count == 0 && is_congested(source))
                         && !self.loads.uses_server(source)
-                        && topology.get_replicas(shard).any(|other| other != source && self.servers.is_healthy(other))
+                        && topology.get_replicas(shard).any(is_alternative)
                 };
                 slow_source = slow_source.or_else(|| topology.get_replicas(shard).find(is_replaceable));
             }

@@ -79,6 +79,8 @@ struct Server {
     is_healthy: bool,
     /// Renewed while the server is silent, or behind by more than the lag timeout.
     avoided_until: Option<Instant>,
+    /// As `avoided_until`, but renewed only while the server is behind.
+    avoided_for_lag_until: Option<Instant>,
 }
 
 pub(crate) struct Servers {
@@ -262,6 +264,7 @@ impl Servers {
             server.is_healthy = report.is_in_contact && !is_behind && server.has_log(self.log_id);
             if is_behind && report.is_in_contact {
                 server.avoided_until = Some(now + AVOIDANCE_PERIOD);
+                server.avoided_for_lag_until = server.avoided_until;
             }
         }
         if self.servers.iter().any(|server| server.is_healthy) {
@@ -302,6 +305,11 @@ impl Servers {
 
     pub fn is_healthy(&self, index: usize) -> bool {
         self.servers[index].is_healthy
+    }
+
+    /// Returns whether the server is healthy, and has not been behind within `AVOIDANCE_PERIOD`.
+    pub fn is_healthy_without_recent_lag(&self, index: usize, now: Instant) -> bool {
+        self.is_healthy(index) && self.servers[index].avoided_for_lag_until.is_none_or(|time| time <= now)
     }
 
     /// Returns the newest record that the server reported on its current link.
@@ -376,7 +384,8 @@ impl Servers {
         server.get_links().for_each(|link| environment.close_link(link.id));
         let reconnect_at = Some(environment.get_time() + RECONNECT_DELAY);
         let address = std::mem::take(&mut server.address);
-        *server = Server { address, reconnect_at, avoided_until: server.avoided_until, ..Server::default() };
+        let Server { avoided_until, avoided_for_lag_until, .. } = *server;
+        *server = Server { address, reconnect_at, avoided_until, avoided_for_lag_until, ..Server::default() };
     }
 }
 

@@ -720,6 +720,14 @@ fn keep_a_source_whose_commit_takes_700_ms_to_transfer() {
 }
 
 #[test]
+fn keep_a_backlog_source_if_the_other_replicas_were_left_for_their_lag() {
+    let mut script = Script::start_with_loaded_inputs(usize::MAX);
+    script.commit_backlog(60);
+    script.network.receiving_links.push(FEED);
+    assert_eq!(count_source_changes_on_a_slow_link(script), 2);
+}
+
+#[test]
 fn stop_changing_sources_if_only_servers_without_the_shard_are_not_avoided() {
     let mut script = Script::start_with_servers(usize::MAX, 5);
     script.follow_stream_of_another_source();
